@@ -1,0 +1,1 @@
+"""Local clusters, multi-host initialization and the etcd launch guard."""

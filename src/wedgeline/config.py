@@ -1,0 +1,175 @@
+"""The cluster configuration file and the credential that it names.
+
+Relative paths are resolved against the directory of the configuration file.
+"""
+
+import enum
+import hmac
+import os
+import re
+import tomllib
+from collections import Counter
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+
+from wedgeline.errors import ConfigurationError
+from wedgeline.units import parse_duration, parse_size
+
+CLUSTER_VARIABLE = "WEDGELINE_CLUSTER"
+
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+NodeName = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z")]
+
+
+class ByteCount(int):
+    """A size that the file may give with a unit."""
+
+
+class Seconds(float):
+    """A duration that the file may give with a unit."""
+
+
+class Role(enum.IntEnum):
+    ADMIN = 1
+    WORKER = 2  # May read, claim and commit. May not write frames, or create, finish or delete runs.
+
+
+class Credential(msgspec.Struct, frozen=True):
+    role: Role
+    key: bytes
+
+    def __repr__(self) -> str:
+        return f"Credential({self.role.name})"
+
+    def derive(self, role: Role) -> "Credential":
+        """Return the credential for `role`. The worker key is a one-way function of the admin key."""
+        return self if role == self.role else Credential(role, hmac.digest(self.key, role.name.encode(), "sha256"))
+
+    def format_file(self) -> str:
+        return f"{self.role.name.lower()}:{self.key.hex()}\n"
+
+
+class _Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class NodeConfig(_Section, frozen=True, kw_only=True):
+    name: NodeName
+    host: Annotated[str, msgspec.Meta(min_length=1)]
+    port: Port
+    listen_host: str | None = None  # Default: `host`.
+    metrics_port: Port | None = None
+
+    @property
+    def bind_host(self) -> str:
+        return self.listen_host or self.host
+
+
+class RegistryNodeConfig(NodeConfig, frozen=True, kw_only=True):
+    """One etcd member, its launch guard and one coordinator, which listens on `port`."""
+
+    data_directory: Path
+    etcd_client_port: Port
+    etcd_peer_port: Port
+    guard_port: Port
+
+
+class ReceiverConfig(NodeConfig, frozen=True, kw_only=True):
+    data_directories: Annotated[list[Path], msgspec.Meta(min_length=1)]
+    failure_domain: str | None = None  # Default: `host`.
+    buffer_pool: ByteCount = ByteCount(2 << 30)
+    result_reserve: ByteCount = ByteCount(1 << 30)  # Free space in each directory that frames may not use.
+    capacity: ByteCount | None = None  # Limit on the bytes stored in each directory. Default: the file system's.
+    scrub_rate: ByteCount = ByteCount(50_000_000)  # Bytes per second; 0 disables the background scrub.
+
+    @property
+    def domain(self) -> str:
+        return self.failure_domain or self.host
+
+
+class EtcdConfig(_Section, frozen=True, kw_only=True):
+    binary: Path | None = None
+    tls_directory: Path | None = None  # Holds ca.pem, member.pem and member.key. Absent from the worker's file.
+
+
+class ClusterConfig(_Section, frozen=True, kw_only=True):
+    credential_file: Path
+    repair_delay: Seconds = Seconds(10)  # How long a receiver is down before its copies are made again.
+    pack_delay: Seconds = Seconds(60)  # How long a finished run is idle before it is packed.
+    etcd: EtcdConfig = EtcdConfig()
+    registry_nodes: Annotated[list[RegistryNodeConfig], msgspec.Meta(min_length=1)] = msgspec.field(name="registry")
+    receivers: list[ReceiverConfig] = msgspec.field(name="receiver", default_factory=list)
+
+    def __post_init__(self) -> None:
+        nodes = [*self.registry_nodes, *self.receivers]
+        for label, values in (
+            ("node name", [node.name for node in nodes]),
+            ("address", [f"{node.host}:{node.port}" for node in nodes]),
+        ):
+            value, use_count = Counter(values).most_common(1)[0]
+            if use_count > 1:
+                raise ValueError(f"{label} {value} is used {use_count} times")
+
+    def get_receiver(self, name: str) -> ReceiverConfig:
+        return _get_node(self.receivers, name, "receiver")
+
+    def get_registry_node(self, name: str) -> RegistryNodeConfig:
+        return _get_node(self.registry_nodes, name, "registry node")
+
+    def load_credential(self) -> Credential:
+        match = re.fullmatch(r"(admin|worker):([0-9a-f]{64})", _read_text(self.credential_file, "credential").strip())
+        if match is None:
+            raise ConfigurationError(f"{self.credential_file} is not a credential file; copy it again from its source")
+        return Credential(Role[match[1].upper()], bytes.fromhex(match[2]))
+
+
+_Node = TypeVar("_Node", bound=NodeConfig)
+
+
+def _get_node(nodes: list[_Node], name: str, kind: str) -> _Node:
+    for node in nodes:
+        if node.name == name:
+            return node
+    raise ConfigurationError(f"no {kind} is named {name!r}; the names are {', '.join(node.name for node in nodes)}")
+
+
+def _read_text(path: Path, kind: str) -> str:
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {kind} file {path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise ConfigurationError(f"{kind} file {path} is not UTF-8 text; save it as UTF-8") from None
+
+
+_Schema = TypeVar("_Schema")
+
+
+def load_toml(path: Path, schema: type[_Schema], kind: str) -> _Schema:
+    """Read the TOML file at `path` as `schema`, whose fields may be `Path`, `ByteCount` or `Seconds`."""
+
+    def convert_value(value_type: type, value: Any) -> Any:
+        if value_type is ByteCount:
+            return ByteCount(parse_size(value))
+        if value_type is Seconds:
+            return Seconds(parse_duration(value))
+        return path.absolute().parent / os.path.expanduser(value)
+
+    try:
+        return msgspec.convert(tomllib.loads(_read_text(path, kind)), schema, dec_hook=convert_value)
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        raise ConfigurationError(f"invalid {kind} file {path}: {error}") from None
+
+
+def resolve_config_path(path: str | os.PathLike[str] | None) -> Path:
+    path = path or os.environ.get(CLUSTER_VARIABLE)
+    if not path:
+        raise ConfigurationError(f"no cluster file was given; pass --cluster FILE or set ${CLUSTER_VARIABLE}")
+    return Path(path)
+
+
+def load_config(path: str | os.PathLike[str] | None = None) -> ClusterConfig:
+    """Read the cluster file at `path`, or at `$WEDGELINE_CLUSTER` if `path` is None."""
+    return load_toml(resolve_config_path(path), ClusterConfig, "cluster")

@@ -1,0 +1,1 @@
+"""DECTRIS Stream V2 input."""

@@ -1,0 +1,41 @@
+"""Structured logs and Prometheus metrics for a node process."""
+
+import logging
+from collections.abc import Callable, Iterator, Mapping
+
+from pythonjsonlogger.msgspec import MsgspecFormatter
+
+from wedgeline.errors import ConfigurationError
+
+
+def configure_logging(node_name: str) -> None:
+    """Write one JSON object per log record to stderr. The `extra` of a record becomes fields."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(
+        MsgspecFormatter("%(levelname)s %(name)s %(message)s", static_fields={"node": node_name}, timestamp=True)
+    )
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+def start_metrics_server(host: str, port: int | None, get_metrics: Callable[[], Mapping[str, float]]) -> None:
+    """Serve `get_metrics()` from a thread, unless `port` is None.
+
+    Names get the prefix `wedgeline_`. A name that ends in `_total` is a counter; any other is a gauge.
+    """
+    if port is None:
+        return
+    # Imported here because the import would add 40 ms to the start of every worker.
+    from prometheus_client import REGISTRY, start_http_server
+    from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+    class Collector:
+        def collect(self) -> Iterator[Metric]:
+            for name, value in get_metrics().items():
+                family = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+                yield family(f"wedgeline_{name}", name.replace("_", " "), value=value)
+
+    REGISTRY.register(Collector())
+    try:
+        start_http_server(port, host)
+    except OSError as error:
+        raise ConfigurationError(f"cannot serve metrics on {host}:{port}: {error.strerror}") from None

@@ -1,0 +1,1 @@
+"""Messages, codec, placement and checksums. No module here performs I/O."""

@@ -1,0 +1,510 @@
+"""The control protocol: any node to the active coordinator.
+
+Rules:
+- A connection starts with `Hello`. After that, calls are multiplexed and answered in any order.
+- `Hello` and `Ping` are answered at once, by standbys too. Every other reply, refusals and reads included, is sent
+  only after a batch that began after the request arrived has been confirmed by etcd.
+- A coordinator that is not active answers `NotActive`. One that stops being active closes its connections.
+- Every request is safe to repeat, also to another coordinator. A request that creates something carries a random
+  `request_key`, or an id that was reserved before, and a repeat gets the first answer.
+- A request with `wait_seconds` parks until its condition holds or that time has passed.
+- Leases and sender sessions belong to the `client_id` in `Hello`, which outlives a connection.
+"""
+
+from typing import Annotated, Any
+
+import msgspec
+
+from wedgeline.protocol.limits import MAX_TEXT_LENGTH
+from wedgeline.protocol.messages import Failure, Message, Position
+from wedgeline.protocol.placement import Membership, Partition, ReceiverInfo
+from wedgeline.protocol.records import Count, Identifier, ObjectPointer, RecordSet, RecordTable
+from wedgeline.protocol.status import ClusterStatus, Gap, ReceiverHealth, RunStatus, WedgeEvent
+
+Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
+Key = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+WaitSeconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
+
+
+class Done(Message, frozen=True):
+    pass
+
+
+# Connection
+
+
+class Hello(Message, frozen=True):
+    """Reply: `Pong`."""
+
+    client_id: Key
+
+
+class Ping(Message, frozen=True):
+    """Reply: `Pong`."""
+
+
+class Pong(Message, frozen=True):
+    is_active: bool
+    epoch: int
+    detail: str = ""  # Why this coordinator is not active.
+
+
+class NotActive(Message, frozen=True):
+    pass
+
+
+class GetMembership(Message, frozen=True):
+    """Reply: `MembershipReply`."""
+
+
+class MembershipReply(Message, frozen=True):
+    membership: Membership
+
+
+# Runs
+
+
+class RunInfo(Message, frozen=True):
+    """The immutable part of a run."""
+
+    run_id: int
+    frame_set_id: int  # Shared by a run and the runs that reprocess it.
+    name: str
+    processor: str
+    wedge_size: int
+    primaries: list[str]  # For `Placement`, of both frames and objects.
+    metadata_json: bytes
+    attachments: dict[str, ObjectPointer]
+    expected_frame_count: int | None = None
+
+
+class ReserveRun(Message, frozen=True):
+    """Reply: `RunReservation`, or `RunExistsError`. Reserves ids only, not the name."""
+
+    name: str
+    attachment_count: Count
+
+
+class RunReservation(Message, frozen=True):
+    run_id: int
+    object_ids: list[int]
+    primaries: list[str]
+
+
+class CreateRun(Message, frozen=True):
+    """Reply: `RunInfo`. The attachments are already stored on two receivers, in the collection `run_id`.
+
+    With `source_run_id`, the run shares that run's frame set, primaries and frame count.
+    """
+
+    run_id: Identifier
+    name: str
+    processor: Key
+    wedge_size: Count
+    metadata_json: bytes
+    attachments: dict[str, ObjectPointer]
+    expected_frame_count: Count | None = None
+    source_run_id: Identifier | None = None
+
+
+class GetRun(Message, frozen=True):
+    """Reply: `RunInfo`. `key` is a name or a run id."""
+
+    key: str | int
+
+
+class ListRuns(Message, frozen=True):
+    """Reply: `RunList`, oldest first: one page, which is empty after the last run."""
+
+    after_run_id: Identifier = 0
+
+
+class RunList(Message, frozen=True):
+    runs: list[RunInfo]
+
+
+class FinishRun(Message, frozen=True):
+    """Reply: `Done`, after every session has ended or been sealed and the frame count is fixed.
+
+    `frame_count` None means one more than the highest frame that is saved or was reported as failed.
+    A count that excludes a saved frame, or that differs from one fixed earlier, is an `InvalidRequestError`.
+    """
+
+    run_id: Identifier
+    frame_count: Count | None
+    reason: Text | None = None
+
+
+class SetPriority(Message, frozen=True):
+    """Reply: `Done`. `priority` is the run's weight in the share of grants, 1 to 1000."""
+
+    run_id: Identifier
+    priority: int
+
+
+class RecordExport(Message, frozen=True):
+    """Reply: `Done`. The frames in the roaring bitmap `frames` have a verified copy outside the cluster."""
+
+    run_id: Identifier
+    frames: bytes
+
+
+class DeleteRun(Message, frozen=True):
+    """Reply: `Done`, also when repeated. Without `force`, refused for the last run over frames that lack an export."""
+
+    run_id: Identifier
+    force: bool
+
+
+# Sender sessions
+
+
+class OpenSession(Message, frozen=True):
+    """Reply: `SessionOpened`, or `PartitionHeldError`. Parks while an overlapping session is being sealed or is
+    within its reconnect grace period.
+
+    `previous_session_id` is the sender's own last session. It is sealed first if it is still open.
+    """
+
+    request_key: Key
+    run_id: Identifier
+    partition: Partition
+    previous_session_id: Identifier | None = None
+
+
+class SessionOpened(Message, frozen=True):
+    session_id: int
+    frame_count: int | None  # Set if the run is finished: frame numbers must be below it.
+    saved_frames: bytes  # Roaring bitmap of the whole run. `GetFrameTable` has the checksums.
+    lost_frames: bytes  # Roaring bitmap. Sending one of these again, with the same bytes, restores it.
+
+
+class FailedFrames(msgspec.Struct, frozen=True, array_like=True):
+    frames: bytes  # Roaring bitmap.
+    reason: Text
+
+
+class ReportFrames(Message, frozen=True):
+    """Reply: `Done`, or `SessionSealedError`. An empty report keeps the session alive.
+
+    `table` holds at most 65,536 acknowledged frames. A sender has one report in flight, and sends at least one
+    a second. After `is_final` the session has ended, and repeating that report answers `Done`.
+    """
+
+    session_id: Identifier
+    table: bytes = b""
+    failures: list[FailedFrames] = []
+    is_final: bool = False
+
+
+class GetFrameTable(Message, frozen=True):
+    """Reply: `FrameTable`, with the saved frames among `frame_count` (at most 100,000) from `first_frame`."""
+
+    run_id: Identifier
+    first_frame: Count
+    frame_count: Count
+
+
+class FrameTable(Message, frozen=True):
+    table: bytes
+
+
+# Leases
+
+
+class ClaimWedge(Message, frozen=True):
+    """Reply: `Grant` or `NoWork`. A repeat of `request_key` gets the same grant while that lease is open.
+
+    A run whose pinned fingerprint differs from `fingerprint` grants nothing.
+    """
+
+    request_key: Key
+    worker_id: Key
+    processor: Key
+    fingerprint: Text
+    lease_duration: float
+    wait_seconds: WaitSeconds
+
+
+class CancelClaim(Message, frozen=True):
+    """Reply: `Done`. Answers the parked claim with `NoWork`, or releases its lease without counting a failure."""
+
+    request_key: Key
+
+
+class Grant(Message, frozen=True):
+    run_id: int
+    wedge_index: int
+    token: int
+    failure_count: int  # Earlier attempts on this wedge that failed, expired or lost their worker.
+    table: bytes  # The frames of the wedge, in order.
+
+
+class NoWork(Message, frozen=True):
+    unfinished_wedge_count: int  # Leased or in backoff, in runs that this worker could serve.
+    open_run_count: int  # Runs that this worker could serve and that may still get frames.
+    reason: str | None = None  # Set if wedges wait that this worker may not take.
+
+
+class RenewLease(Message, frozen=True):
+    """Reply: `Done` (also for the winning token of a completed wedge), or `StaleTokenError`."""
+
+    run_id: Identifier
+    wedge_index: Count
+    token: Identifier
+
+
+class ReleaseLease(Message, frozen=True):
+    """Reply: `Done`, also for a stale token. With `error`, the attempt counts as a failure and the wedge backs off."""
+
+    run_id: Identifier
+    wedge_index: Count
+    token: Identifier
+    error: Text | None = None
+
+
+class CommitResult(Message, frozen=True):
+    """Reply: `Done` (also for a repeat of the winning commit), or `StaleTokenError`.
+
+    The result is already stored on two receivers. `result.collection_id` is the run id; `result.object_id` the token.
+    """
+
+    wedge_index: Count
+    result: ObjectPointer
+    counters: dict[str, int] = {}
+
+
+# Readers
+
+
+class GetRunStatus(Message, frozen=True):
+    """Reply: `RunStatusReply`. With `wait_seconds`, parks until the run is drained. `gap_limit` is at most 100,000."""
+
+    run_id: Identifier
+    gap_limit: Count
+    wait_seconds: WaitSeconds = 0
+
+
+class RunStatusReply(Message, frozen=True):
+    status: RunStatus
+
+
+class GetGaps(Message, frozen=True):
+    """Reply: `GapList`, with at most `limit` (100,000) gaps from `first_frame` on; lost frames if `is_lost`."""
+
+    run_id: Identifier
+    first_frame: Count
+    limit: Count
+    is_lost: bool = False
+
+
+class GapList(Message, frozen=True):
+    gaps: list[Gap]
+
+
+class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
+    wedge_index: int
+    cursor: int  # Commit order within the run, from 1.
+    worker_id: str
+    pointer: ObjectPointer
+    counters: dict[str, int]
+
+
+class GetResult(Message, frozen=True):
+    """Reply: `ResultList` with one entry or none."""
+
+    run_id: Identifier
+    wedge_index: Count
+
+
+class ListResults(Message, frozen=True):
+    """Reply: `ResultList`, one page in commit order. Parks until a result follows `after` or the run is drained."""
+
+    run_id: Identifier
+    after: Count
+    wait_seconds: WaitSeconds = 0
+
+
+class ResultList(Message, frozen=True):
+    results: list[AcceptedResult]
+    is_drained: bool = False
+
+
+class GetWedgeHistory(Message, frozen=True):
+    """Reply: `WedgeHistory`."""
+
+    run_id: Identifier
+    wedge_index: Count
+
+
+class WedgeHistory(Message, frozen=True):
+    events: list[WedgeEvent]
+    omitted_event_count: int = 0  # Only the first and the latest events of a long history are kept.
+
+
+class GetWedgeMap(Message, frozen=True):
+    """Reply: `WedgeMap`."""
+
+    run_id: Identifier
+
+
+class WedgeMap(Message, frozen=True):
+    states: bytes  # One `WedgeState` per wedge.
+
+
+class GetRequiredRecords(Message, frozen=True):
+    """Reply: `RequiredRecords`: every frame and object of the run that must have two copies."""
+
+    run_id: Identifier
+
+
+class RequiredRecords(Message, frozen=True):
+    records: list[RecordSet]
+
+
+class GetClusterStatus(Message, frozen=True):
+    """Reply: `ClusterStatusReply`."""
+
+
+class ClusterStatusReply(Message, frozen=True):
+    status: ClusterStatus
+
+
+# Receivers
+
+
+class DrainReceiver(Message, frozen=True):
+    """Reply: `Done`. The receiver is draining, and is retired once it holds no needed copy; at once if `is_dead`."""
+
+    name: str
+    is_dead: bool
+
+
+class SyncReceiver(Message, frozen=True):
+    """Reply: `ReceiverDirective`. A receiver has one in flight, and sends about five a second.
+
+    The inventory is a stream of changes: `added` is applied, then `removed`. `sequence` 0 starts a new stream, which
+    replaces the last one when it first reaches `is_complete`. A repeated `sequence` is ignored. If the coordinator has
+    missed part of the stream, it answers `needs_full_inventory`.
+
+    With `is_complete`, the stream holds every record that was durable when the message was built. That moment is after
+    the receiver applied the directive that was confirmed at `applied_position`, so every session which that directive
+    excludes is sealed on this receiver, and each of its frames that the receiver has acknowledged is in the stream.
+    """
+
+    receiver: ReceiverInfo  # `state` is ignored.
+    stream_key: Key  # Random for each inventory stream.
+    sequence: Count
+    added: list[RecordSet]
+    removed: list[RecordSet]
+    is_complete: bool
+    applied_position: Position
+    health: ReceiverHealth
+    descriptions: list[RecordTable] = []  # Answers to `describe`: the records among them that it holds.
+    repair_task_ids: list[int] = []  # Tasks that are queued or running. The records of any other are in the stream.
+
+
+class RepairTask(msgspec.Struct, frozen=True):
+    """Copy `records` from `source`."""
+
+    task_id: int
+    source: str
+    records: RecordSet
+
+
+class ReceiverDirective(Message, frozen=True):
+    """A session may write if its id is in `open_session_ids` or is at least `next_id`."""
+
+    membership: Membership
+    open_session_ids: list[int]
+    next_id: int
+    needs_full_inventory: bool = False
+    deleted_collection_ids: list[int] = []  # Tombstones for collections in this receiver's inventory.
+    describe: list[RecordSet] = []  # At most 65,536 records in all.
+    repair_tasks: list[RepairTask] = []  # New tasks. One that the next message does not list has ended.
+
+
+WorkerRequest = (
+    Hello
+    | Ping
+    | GetMembership
+    | GetRun
+    | ListRuns
+    | GetFrameTable
+    | ClaimWedge
+    | CancelClaim
+    | RenewLease
+    | ReleaseLease
+    | CommitResult
+    | GetRunStatus
+    | GetGaps
+    | GetResult
+    | ListResults
+    | GetWedgeHistory
+    | GetWedgeMap
+    | GetRequiredRecords
+    | GetClusterStatus
+)
+AdminRequest = (
+    ReserveRun
+    | CreateRun
+    | FinishRun
+    | SetPriority
+    | RecordExport
+    | DeleteRun
+    | OpenSession
+    | ReportFrames
+    | DrainReceiver
+    | SyncReceiver
+)
+Request = WorkerRequest | AdminRequest
+Reply = (
+    Failure
+    | Done
+    | Pong
+    | NotActive
+    | MembershipReply
+    | RunInfo
+    | RunReservation
+    | RunList
+    | SessionOpened
+    | FrameTable
+    | Grant
+    | NoWork
+    | RunStatusReply
+    | GapList
+    | ResultList
+    | WedgeHistory
+    | WedgeMap
+    | RequiredRecords
+    | ClusterStatusReply
+    | ReceiverDirective
+)
+
+
+class Call(msgspec.Struct, frozen=True, array_like=True):
+    """`registry_id` and `seen_position` are what the caller had seen before it built the request.
+
+    Another `registry_id` gets `RegistryMismatchError`. If the registry's history lacks `seen_position`, it has lost
+    confirmed writes, and it stops. `request` is decoded separately, so that an invalid one gets a `Failure`.
+    """
+
+    call_id: int
+    registry_id: str | None
+    seen_position: Position
+    request: msgspec.Raw
+
+
+class Answer(msgspec.Struct, frozen=True, array_like=True):
+    """`registry_id` is None, and the other two fields are zero, unless the reply waited for a batch."""
+
+    call_id: int
+    reply: Reply
+    registry_id: str | None = None
+    position: Position = Position()
+    membership_version: int = 0
+
+
+call_decoder = msgspec.msgpack.Decoder(Call)
+request_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(Request)
+answer_decoder = msgspec.msgpack.Decoder(Answer)

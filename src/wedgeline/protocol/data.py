@@ -1,0 +1,108 @@
+"""The data protocol: clients and other receivers to a receiver.
+
+A connection carries one request at a time, until `OpenWriteStream` turns it into a pipelined stream of `WriteBatch`.
+A payload follows its message directly: the records in the order of the table, with the sizes that the table gives.
+"""
+
+from typing import Any
+
+import msgspec
+
+from wedgeline.protocol.messages import Failure, Message, Position
+from wedgeline.protocol.records import Identifier, ObjectPointer, RecordSet, Series
+from wedgeline.protocol.status import ReceiverHealth
+
+
+class OpenWriteStream(Message, frozen=True):
+    """Reply: `Credit`. `is_copy` marks a stream from another receiver, which draws on the reserved pool."""
+
+    is_copy: bool = False
+
+
+class WriteBatch(Message, frozen=True):
+    """Frames, with a payload. Replies: one `CopyOutcome` for this receiver, and one for `forward_to` if it is set."""
+
+    batch_id: int
+    series: Series
+    table: bytes
+    forward_to: str | None = None
+
+
+class Credit(Message, frozen=True):
+    """How many payload bytes the stream may have unanswered. Zero comes with a `reason`. Sent when it changes."""
+
+    byte_count: int
+    reason: str | None = None
+
+
+class CopyOutcome(Message, frozen=True):
+    """Without `failure`: `receiver` verified the checksums of the batch, and its fdatasync returned."""
+
+    batch_id: int
+    receiver: str
+    disk_id: str | None = None
+    failure: Failure | None = None
+
+
+class WriteObject(Message, frozen=True):
+    """One object, with a payload. Reply: `CopyOutcome`."""
+
+    pointer: ObjectPointer
+
+
+class ReadRecords(Message, frozen=True):
+    """Reply: `Records`. A record must match its row's size and checksum. `origin` None means any sender session.
+
+    Lower `priority` values are served first.
+    """
+
+    collection_id: Identifier
+    origin: Identifier | None
+    table: bytes
+    priority: int = 0
+    is_repair: bool = False
+
+
+class Records(Message, frozen=True):
+    """Followed by the payload of `table`, which holds the requested rows that the receiver has, in their order."""
+
+    table: bytes
+
+
+class DescribeRecords(Message, frozen=True):
+    """Reply: `Records` without a payload, for the first of `records` that the receiver holds, up to one batch."""
+
+    records: RecordSet
+
+
+class VerifyCollection(Message, frozen=True):
+    """Read every record from disk. Replies: `VerifyProgress` until one has `is_done`."""
+
+    collection_id: Identifier
+
+
+class VerifyProgress(Message, frozen=True):
+    byte_count: int
+    valid: list[RecordSet]  # Since the last message, as is `corrupt`.
+    corrupt: list[RecordSet]
+    is_done: bool
+
+
+class GetReceiverReport(Message, frozen=True):
+    """Reply: `ReceiverReport`. Answered even before the receiver has reached the registry."""
+
+
+class ReceiverReport(Message, frozen=True):
+    version: str
+    is_serving: bool
+    registry_id: str | None
+    seen_position: Position
+    health: ReceiverHealth
+
+
+DataRequest = OpenWriteStream | WriteObject | ReadRecords | DescribeRecords | VerifyCollection | GetReceiverReport
+DataReply = Failure | Credit | CopyOutcome | Records | VerifyProgress | ReceiverReport
+
+data_request_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(DataRequest)
+data_reply_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(DataReply)
+write_batch_decoder = msgspec.msgpack.Decoder(WriteBatch)

@@ -1,0 +1,38 @@
+"""Stated limits, and the checks that both clients and servers apply."""
+
+import re
+
+from wedgeline.errors import InvalidRequestError
+
+MAX_FRAME_SIZE = 256 << 20
+MAX_OBJECT_SIZE = 256 << 20  # One result, one attachment or one part of a packed run.
+MAX_FRAME_COUNT = 1 << 28  # Frame numbers are below this.
+MAX_WEDGE_SIZE = 100_000
+MAX_BATCH_RECORD_COUNT = 4096
+MAX_METADATA_SIZE = 64 << 10  # Encoded as JSON.
+MAX_ATTACHMENT_COUNT = 64
+MAX_COUNTER_COUNT = 32
+MAX_NAME_LENGTH = 128
+MAX_TEXT_LENGTH = 4096  # Reasons and fingerprints.
+MAX_PARTITION_COUNT = 4096
+MIN_LEASE_DURATION = 0.1
+MAX_LEASE_DURATION = 3600.0
+MAX_DATA_HEADER_SIZE = 128 << 10  # A message to a receiver, without its payload.
+MAX_CONTROL_MESSAGE_SIZE = 32 << 20
+MAX_CONNECTION_COUNT = 16_000  # Authenticated connections to one node.
+
+_NAME = re.compile(r"\w[\w.+-]*")
+
+
+def validate_name(kind: str, name: str) -> None:
+    """Check a run, attachment or counter name. A valid name is safe as a file name and as a command argument."""
+    if not isinstance(name, str) or not _NAME.fullmatch(name) or len(name.encode()) > MAX_NAME_LENGTH:
+        raise InvalidRequestError(
+            f"{kind} {name!r:.200} is invalid: use 1 to {MAX_NAME_LENGTH} bytes of letters, digits and . _ + -, "
+            "starting with a letter, digit or underscore"
+        )
+
+
+def validate_range(parameter: str, value: float, minimum: float, maximum: float) -> None:
+    if not minimum <= value <= maximum:
+        raise InvalidRequestError(f"{parameter} is {value}, expected {minimum} to {maximum}")

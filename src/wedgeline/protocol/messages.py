@@ -1,0 +1,33 @@
+"""What the control and data protocols share."""
+
+import msgspec
+
+from wedgeline import errors
+
+
+class Message(msgspec.Struct, tag=True, frozen=True, omit_defaults=True):
+    pass
+
+
+class Failure(Message, frozen=True):
+    """An exception from `wedgeline.errors`, on the wire."""
+
+    error_type: str
+    message: str
+
+    @classmethod
+    def create(cls, error: errors.WedgelineError) -> "Failure":
+        return cls(type(error).__name__, str(error))
+
+    def to_error(self) -> errors.WedgelineError:
+        error_type = getattr(errors, self.error_type, None)
+        is_known = isinstance(error_type, type) and issubclass(error_type, errors.WedgelineError)
+        error: errors.WedgelineError = (error_type if is_known and error_type else errors.WedgelineError)(self.message)
+        return error
+
+
+class Position(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """A confirmed batch in the registry's history."""
+
+    epoch: int = 0
+    batch: int = 0

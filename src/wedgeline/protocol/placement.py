@@ -1,0 +1,94 @@
+"""Which receivers hold a record. Senders and readers compute the same answer without asking anyone."""
+
+import enum
+import math
+from collections.abc import Sequence
+
+import msgspec
+
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_PARTITION_COUNT, validate_range
+
+# (exclusive limit on frame size, frames per stripe). Larger frames have a stripe each.
+STRIPE_SIZES = ((8 << 10, 512), (64 << 10, 64), (512 << 10, 8))
+
+
+class ReceiverState(enum.StrEnum):
+    ACTIVE = "active"
+    DRAINING = "draining"  # Serves reads and refuses writes.
+    RETIRED = "retired"  # Drained, or declared dead. Its copies do not count.
+
+
+class ReceiverInfo(msgspec.Struct, frozen=True):
+    name: str
+    host: str
+    port: int
+    failure_domain: str
+    state: ReceiverState = ReceiverState.ACTIVE
+
+
+class Membership(msgspec.Struct, frozen=True):
+    """Every receiver that the registry has ever known. `version` rises with each change."""
+
+    version: int
+    receivers: list[ReceiverInfo]
+
+
+class Partition(msgspec.Struct, frozen=True):
+    """The frames with `number // block_size % count == index`."""
+
+    index: int = 0
+    count: int = 1
+    block_size: int = 1
+
+    def __post_init__(self) -> None:
+        validate_range("partition count", self.count, 1, MAX_PARTITION_COUNT)
+        validate_range("partition index", self.index, 0, self.count - 1)
+        validate_range("partition block_size", self.block_size, 1, MAX_FRAME_COUNT)
+
+    def __contains__(self, frame_number: int) -> bool:
+        return frame_number // self.block_size % self.count == self.index
+
+    def overlaps(self, other: "Partition") -> bool:
+        # Each partition is one interval modulo its period. They meet if the intervals meet modulo the periods' gcd.
+        modulus = math.gcd(self.count * self.block_size, other.count * other.block_size)
+        distance = (other.index * other.block_size - self.index * self.block_size) % modulus
+        return distance < self.block_size or modulus - distance < other.block_size
+
+
+def get_stripe_size(frame_size: int) -> int:
+    """Return how many consecutive frames of this size share their receivers, so that they can travel as one batch."""
+    for size_limit, stripe_size in STRIPE_SIZES:
+        if frame_size < size_limit:
+            return stripe_size
+    return 1
+
+
+class Placement:
+    """Preference lists for one collection.
+
+    `primaries` is the receiver list fixed at the creation of the run. The first entry of a list rotates over them
+    by stripe index. The following entries rotate over the other failure domains, so that the load of a dead receiver
+    spreads evenly. Receivers that joined later come last. Retired receivers are omitted.
+    """
+
+    def __init__(self, collection_id: int, primaries: Sequence[str], membership: Membership) -> None:
+        receivers = {receiver.name: receiver for receiver in membership.receivers}
+        self.membership_version = membership.version
+        self._offset = collection_id
+        self._primaries = [receivers[name] for name in primaries] or membership.receivers
+        self._fallbacks = [receiver for receiver in membership.receivers if receiver not in self._primaries]
+        self._cache: dict[tuple[int, int], tuple[ReceiverInfo, ...]] = {}
+
+    def get_preference_list(self, stripe_index: int) -> tuple[ReceiverInfo, ...]:
+        if not self._primaries:
+            return ()
+        cycle, primary_index = divmod(stripe_index + self._offset, len(self._primaries))
+        primary = self._primaries[primary_index]
+        successors = self._primaries[primary_index + 1 :] + self._primaries[:primary_index]
+        others = [receiver for receiver in successors if receiver.failure_domain != primary.failure_domain]
+        rotation = cycle % max(len(others), 1)
+        if (key := (primary_index, rotation)) not in self._cache:
+            neighbors = [receiver for receiver in successors if receiver.failure_domain == primary.failure_domain]
+            ordered = [primary, *others[rotation:], *others[:rotation], *neighbors, *self._fallbacks]
+            self._cache[key] = tuple(receiver for receiver in ordered if receiver.state != ReceiverState.RETIRED)
+        return self._cache[key]

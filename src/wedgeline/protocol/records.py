@@ -1,0 +1,125 @@
+"""The address and checksum of stored data.
+
+Frames and objects (results, attachments, packed runs) are all records. A record's address is
+(collection_id, origin, number), and one address never has two contents:
+
+| Record | collection_id            | origin                    | number                |
+|--------|--------------------------|---------------------------|-----------------------|
+| frame  | the run's `frame_set_id` | id of the sender session  | frame number          |
+| object | `run_id`, `frame_set_id` | high 32 bits of object id | low 32 bits of the id |
+
+The registry draws every id (run, frame set, session, token, object) from one sequence, `epoch << 32 | counter`,
+with epochs from 1. A frame's origin is therefore at least 2**32, and an object's origin is below that.
+A result's object id is the token of its lease.
+
+Because an address fixes the content, a bitmap of numbers per (collection_id, origin) is an exact inventory.
+"""
+
+import struct
+from collections.abc import Iterable, Iterator
+from typing import Annotated, NamedTuple
+
+import msgspec
+import xxhash
+from pyroaring import AbstractBitMap, BitMap
+
+from wedgeline.errors import ProtocolError
+
+ID_COUNTER_BITS = 32
+
+Identifier = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+Count = Identifier
+Payload = bytes | bytearray | memoryview
+
+compute_checksum = xxhash.xxh3_64_intdigest
+
+# One row of a record table: number, size, checksum. Tables travel as bytes, so that NumPy can read them whole.
+ROW = struct.Struct("<IIQ")
+ROW_FIELDS = [("number", "<u4"), ("size", "<u4"), ("checksum", "<u8")]
+Row = tuple[int, int, int]
+
+
+def pack_rows(rows: Iterable[Row]) -> bytes:
+    return b"".join([ROW.pack(*row) for row in rows])
+
+
+def unpack_rows(table: bytes) -> list[Row]:
+    if len(table) % ROW.size:
+        raise ProtocolError(f"a record table of {len(table)} bytes is not a multiple of {ROW.size} bytes")
+    return list(ROW.iter_unpack(table))
+
+
+class Series(NamedTuple):
+    """The records of one origin in one collection."""
+
+    collection_id: Identifier
+    origin: Identifier
+
+    @property
+    def holds_frames(self) -> bool:
+        return self.origin >> ID_COUNTER_BITS > 0
+
+
+def split_object_id(object_id: int) -> tuple[int, int]:
+    """Return (origin, number)."""
+    return divmod(object_id, 1 << ID_COUNTER_BITS)
+
+
+class ObjectPointer(msgspec.Struct, frozen=True, array_like=True):
+    collection_id: Identifier
+    object_id: Identifier
+    size: Count
+    checksum: Annotated[bytes, msgspec.Meta(min_length=8, max_length=8)]  # Little-endian.
+
+    @classmethod
+    def create(cls, collection_id: int, object_id: int, payload: Payload) -> "ObjectPointer":
+        return cls(collection_id, object_id, len(payload), compute_checksum(payload).to_bytes(8, "little"))
+
+    @property
+    def series(self) -> Series:
+        return Series(self.collection_id, split_object_id(self.object_id)[0])
+
+    @property
+    def row(self) -> Row:
+        return split_object_id(self.object_id)[1], self.size, int.from_bytes(self.checksum, "little")
+
+
+class RecordSet(msgspec.Struct, frozen=True, array_like=True):
+    """Record numbers of one series, as a serialized roaring bitmap."""
+
+    series: Series
+    bitmap: bytes
+
+    @classmethod
+    def create(cls, series: Series, numbers: AbstractBitMap) -> "RecordSet":
+        return cls(series, numbers.serialize())
+
+    def decode_numbers(self) -> BitMap:
+        return decode_bitmap(self.bitmap)
+
+
+class RecordTable(msgspec.Struct, frozen=True, array_like=True):
+    series: Series
+    table: bytes
+
+
+def decode_bitmap(data: bytes) -> BitMap:
+    try:
+        return BitMap.deserialize(data)
+    except (ValueError, IndexError) as error:
+        raise ProtocolError(f"invalid roaring bitmap of {len(data)} bytes: {error}") from None
+
+
+def iter_ranges(numbers: AbstractBitMap) -> Iterator[range]:
+    """Yield the maximal ranges of consecutive numbers, at a Python cost per range and not per number."""
+    for first, last in zip(numbers - numbers.shift(1), numbers - numbers.shift(-1), strict=True):
+        yield range(first, last + 1)
+
+
+def format_ranges(ranges: Iterable[range], limit: int = 10) -> str:
+    parts: list[str] = []
+    for numbers in ranges:
+        if len(parts) == limit:
+            return ", ".join([*parts, "..."])
+        parts.append(str(numbers[0]) if len(numbers) == 1 else f"{numbers[0]}-{numbers[-1]}")
+    return ", ".join(parts)

@@ -1,0 +1,131 @@
+"""What the registry reports about runs, wedges and nodes. Times are seconds; `*_time` fields are Unix times."""
+
+import enum
+
+import msgspec
+
+from wedgeline.protocol.placement import ReceiverState
+
+
+class Gap(msgspec.Struct, frozen=True, gc=False):
+    first_frame: int
+    last_frame: int  # Inclusive.
+    reason: str
+    is_pending: bool = False  # An open sender session may still save it, and has reported no failure.
+
+
+class FailingWedge(msgspec.Struct, frozen=True):
+    wedge_index: int
+    failure_count: int
+    reason: str
+    retry_in_seconds: float
+
+
+class WedgeState(enum.IntEnum):
+    """One byte of a wedge map."""
+
+    FILLING = 0
+    READY = 1
+    LEASED = 2
+    DONE = 3
+    FAILING = 4
+    GAP = 5
+
+
+class WedgeEvent(msgspec.Struct, frozen=True):
+    kind: str  # granted, committed, released, failed, expired or disconnected.
+    event_time: float
+    token: int
+    worker_id: str
+    detail: str = ""
+
+
+class RunStatus(msgspec.Struct, kw_only=True):
+    name: str
+    processor: str
+    fingerprint: str | None  # Pinned by the first grant.
+    priority: int
+    wedge_size: int
+    creation_time: float
+    is_finished: bool
+    is_drained: bool  # Finished, no session is open, and every wedge whose frames are all saved has its result.
+    is_complete: bool  # Drained, with no gap.
+    is_packed: bool
+    finish_reason: str | None
+    frame_count: int | None  # None until the run is finished.
+    expected_frame_count: int | None
+    saved_frame_count: int
+    saved_bytes: int
+    missing_frame_count: int  # Frames in all gaps.
+    pending_frame_count: int  # Frames in pending gaps.
+    gap_count: int
+    gaps: list[Gap]  # The first `gap_limit` of them.
+    under_replicated_frame_count: int
+    lost_frame_count: int
+    lost_frames: list[Gap]  # Saved, but no reachable receiver holds a copy.
+    under_replicated_object_count: int  # Results, attachments and packed records.
+    lost_object_count: int
+    watermark: int
+    wedge_count: int
+    completed_wedge_count: int
+    completed_frame_count: int
+    backlog_wedge_count: int  # Wedges whose frames are all saved and that have no result, leased ones included.
+    leased_wedge_count: int
+    failing_wedge_count: int
+    failing_wedges: list[FailingWedge]  # At most 100.
+    sender_count: int
+    worker_count: int  # Slots that hold a lease or wait for one, for this run's processor.
+    counters: dict[str, int]
+    ingest_frames_per_second: float
+    ingest_bytes_per_second: float
+    completed_wedges_per_second: float
+    backlog_wedges_per_second: float  # The trend: positive when the backlog grows.
+    mean_wedge_seconds: float | None
+    needed_worker_count: int | None  # Slots needed to keep up with the present ingest rate.
+    eta_seconds: float | None
+    is_exported: bool  # Every saved frame has a verified export.
+
+
+class ReceiverHealth(msgspec.Struct, frozen=True, kw_only=True):
+    """What a receiver says about itself."""
+
+    disk_ids: list[str]
+    used_bytes: int
+    free_bytes: int  # Available for frames: the result reserve is excluded.
+    written_bytes: int  # This and the next three count from the start of the process.
+    read_bytes: int
+    repaired_bytes: int
+    corrupt_record_count: int
+    connection_count: int
+    problem: str | None  # Why it refuses frames, or which directory has failed.
+
+
+class ReceiverStatus(msgspec.Struct, kw_only=True):
+    name: str
+    host: str
+    port: int
+    failure_domain: str
+    state: ReceiverState
+    is_up: bool
+    health: ReceiverHealth | None
+    write_bytes_per_second: float
+    remaining_record_count: int  # While draining: its records that lack two copies on receivers that stay.
+
+
+class ClusterStatus(msgspec.Struct, kw_only=True):
+    registry_id: str
+    coordinator: str
+    epoch: int
+    registry_nodes: dict[str, bool]  # Whether each node's etcd member answers.
+    etcd_size_bytes: int
+    receivers: list[ReceiverStatus]
+    worker_count: int
+    run_count: int
+    runs: list[RunStatus]  # Runs that are not drained or that have a problem, and the newest few. At most 10 gaps each.
+    free_frame_bytes: int  # Frame bytes that still fit, at two copies each.
+    seconds_until_full: float | None
+    under_replicated_record_count: int
+    lost_record_count: int
+    repair_bytes: int  # Estimate of the space that repair needs.
+    repair_eta_seconds: float | None
+    problems: list[str]  # Each needs a person, and says what to do. Empty on a healthy cluster.

@@ -1,0 +1,1 @@
+"""History recording, promise checking and fault scenarios."""

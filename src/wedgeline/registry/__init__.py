@@ -1,0 +1,1 @@
+"""The coordinator: runs, sender sessions, leases and repair planning."""

@@ -1,0 +1,1 @@
+"""A synthetic detector and a fake integration."""
