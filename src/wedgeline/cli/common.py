@@ -1,0 +1,37 @@
+"""Options and output that every command shares."""
+
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from cyclopts import Parameter, Token
+
+from wedgeline.config import CLUSTER_VARIABLE
+from wedgeline.units import parse_duration, parse_size
+
+EXIT_FAILURE = 1
+EXIT_USAGE = 2
+EXIT_GAPS = 3
+
+
+def _convert_size(_: object, tokens: Sequence[Token]) -> int:
+    return parse_size(tokens[0].value)
+
+
+def _convert_duration(_: object, tokens: Sequence[Token]) -> float:
+    return parse_duration(tokens[0].value)
+
+
+SIZE = Parameter(converter=_convert_size)
+DURATION = Parameter(converter=_convert_duration)
+Size = Annotated[int, SIZE]
+Duration = Annotated[float, DURATION]
+ClusterFile = Annotated[Path | None, Parameter(name="--cluster", env_var=CLUSTER_VARIABLE, help="The cluster file.")]
+JsonFlag = Annotated[bool, Parameter(name="--json", help="Print JSON.")]
+
+
+def print_json(value: object) -> None:
+    sys.stdout.buffer.write(msgspec.json.encode(value) + b"\n")
+    sys.stdout.buffer.flush()

@@ -1,0 +1,62 @@
+"""The entry point. A command's module is imported only when that command runs, so that a worker starts fast."""
+
+import os
+import sys
+from typing import NoReturn
+
+from cyclopts import App, CycloptsError, Parameter
+
+from wedgeline.cli.common import EXIT_FAILURE, EXIT_USAGE
+from wedgeline.errors import InvalidRequestError, WedgelineError
+
+# Each target is a function that returns an exit status or None, or an App with subcommands.
+COMMANDS = {
+    "demo": ("demo:run_demo", "Run the whole job on a temporary cluster, with failures, and check every promise."),
+    "local": ("local:app", "Start, inspect and stop a cluster on this machine."),
+    "cluster": ("cluster:app", "Configure and check a cluster of several hosts."),
+    "registry": ("registry:app", "Run or recover a registry node."),
+    "receiver": ("receiver:app", "Run a receiver."),
+    "worker": ("worker:run_worker", "Claim wedges and process them."),
+    "simulate": ("simulate:simulate_detector", "Stream synthetic frames at a fixed rate."),
+    "gateway": ("gateway:run_gateway", "Store a DECTRIS Stream V2 stream, one run per series."),
+    "status": ("status:show_status", "Show the state of the cluster or of one run."),
+    "gaps": ("status:show_gaps", "List the missing frames of a run."),
+    "history": ("status:show_history", "List each grant, revocation and commit of one wedge."),
+    "run": ("run:app", "List, finish, reprocess, prioritize and delete runs."),
+    "verify": ("maintenance:verify_run", "Read every copy of a run and check each checksum."),
+    "drain": ("maintenance:drain_receiver", "Move a receiver's copies away so that it can be retired."),
+    "export": ("export:app", "Write frames as NXmx, or results in wedge order."),
+    "dashboard": ("dashboard:serve_dashboard", "Serve a live read-only web page."),
+    "qualify": ("qualify:run_qualification", "Run a fault scenario and check every promise."),
+}
+
+
+def create_app() -> App:
+    app = App(
+        name="wedgeline",
+        help="A replicated frame pipeline for serial crystallography.",
+        default_parameter=Parameter(negative=()),
+        result_action="return_value",
+    )
+    for name, (target, description) in COMMANDS.items():
+        app.command(f"wedgeline.cli.{target}", name=name, help=description)
+    return app
+
+
+def _exit_with_error(message: object, exit_status: int) -> NoReturn:
+    print("error:", " ".join(str(message).split()), file=sys.stderr)
+    sys.exit(exit_status)
+
+
+def main() -> None:
+    try:
+        sys.exit(create_app()(print_error=False, exit_on_error=False, suppress_keyboard_interrupt=False))
+    except (CycloptsError, InvalidRequestError) as error:
+        _exit_with_error(error, EXIT_USAGE)
+    except BrokenPipeError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())  # The flush at exit would fail again.
+        sys.exit(EXIT_FAILURE)
+    except (WedgelineError, OSError) as error:
+        _exit_with_error(error, EXIT_FAILURE)
+    except KeyboardInterrupt:
+        sys.exit(130)
