@@ -1,0 +1,136 @@
+"""One data directory: its lock, identity and space accounting."""
+
+import errno
+import fcntl
+import os
+import secrets
+import threading
+import time
+from pathlib import Path
+
+import msgspec
+
+from wedgeline.errors import ConfigurationError
+from wedgeline.protocol.messages import Position
+from wedgeline.storage import files, layout
+
+METADATA_NAME = "metadata"
+_METADATA_OFFSETS = (0, layout.ALIGNMENT)  # Two copies, so that one bad block does not cost the directory.
+_STATVFS_CACHE_SECONDS = 0.1
+_PREALLOCATION_HEADROOM = 8  # Preallocate at most this fraction (1/n) of the free space.
+
+
+class Metadata(msgspec.Struct, frozen=True):
+    disk_id: str
+    registry_id: str | None = None
+    seen_position: Position = Position()
+
+
+class DataDirectory:
+    """The constructor takes the lock. `problem` is set once, when the directory fails, and never cleared."""
+
+    def __init__(self, path: Path, result_reserve: int, capacity: int | None) -> None:
+        self.path = path
+        self.problem: str | None = None
+        self.metadata = Metadata(secrets.token_hex(8))
+        self.used_bytes = 0
+        self.pending_bytes = 0  # Of appends that were admitted and have not completed.
+        self._result_reserve = result_reserve
+        self._capacity = capacity
+        self._space_lock = threading.Lock()
+        self._file_system_free_bytes = 0
+        self._statvfs_expiry = 0.0
+        try:
+            _create_directory(path.absolute())
+            self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        except OSError as error:
+            raise ConfigurationError(f"cannot open data directory {path}: {error.strerror}") from None
+        try:
+            fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError as error:
+            self.close()
+            raise ConfigurationError(
+                f"cannot lock data directory {path} ({error.strerror}): stop the receiver that is using it, "
+                "and list each directory once"
+            ) from None
+        self.device = os.fstat(self._descriptor).st_dev
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+    def load_metadata(self, has_segments: bool) -> None:
+        path = self.path / METADATA_NAME
+        if not has_segments and not path.exists():
+            self.save_metadata(self.metadata)
+        try:
+            os.close(os.open(path, os.O_RDONLY | os.O_DIRECT))
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+            raise ConfigurationError("the file system does not support O_DIRECT: use ext4 or XFS") from None
+        data = path.read_bytes()
+        bodies = [
+            layout.decode_block(layout.METADATA_MAGIC, data[offset : offset + layout.ALIGNMENT], 0, offset)
+            for offset in _METADATA_OFFSETS
+        ]
+        body = next(filter(None, bodies), None)
+        if body is None:
+            raise OSError(errno.EIO, f"both copies in the file {METADATA_NAME!r} are corrupt")
+        self.metadata = msgspec.json.decode(body, type=Metadata)
+        if None in bodies:
+            self.save_metadata(self.metadata)
+
+    def save_metadata(self, metadata: Metadata) -> None:
+        body = msgspec.json.encode(metadata).ljust(layout.ALIGNMENT - layout.BLOCK_PREFIX_SIZE)
+        blocks = [memoryview(layout.encode_block(layout.METADATA_MAGIC, body, 0, at)) for at in _METADATA_OFFSETS]
+        temporary_path = self.path / f"{METADATA_NAME}.new"
+        with files.open_descriptor(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as descriptor:
+            files.write_all(descriptor, blocks, 0)
+            files.sync_file(descriptor)
+        temporary_path.replace(self.path / METADATA_NAME)
+        files.sync_directory(self.path)
+        self.metadata = metadata
+
+    def get_file_system_free_bytes(self, may_use_reserve: bool = False) -> int:
+        now = time.monotonic()
+        if now >= self._statvfs_expiry:
+            status = os.fstatvfs(self._descriptor)
+            self._file_system_free_bytes = status.f_bavail * status.f_frsize
+            self._statvfs_expiry = now + _STATVFS_CACHE_SECONDS
+        return self._subtract_commitments(self._file_system_free_bytes, may_use_reserve)
+
+    def get_free_bytes(self, may_use_reserve: bool = False) -> int:
+        free_bytes = self.get_file_system_free_bytes(may_use_reserve)
+        if self._capacity is None:
+            return free_bytes
+        return min(free_bytes, self._subtract_commitments(self._capacity - self.used_bytes, may_use_reserve))
+
+    def _subtract_commitments(self, byte_count: int, may_use_reserve: bool) -> int:
+        return max(0, byte_count - self.pending_bytes - (0 if may_use_reserve else self._result_reserve))
+
+    def can_preallocate(self, size: int) -> bool:
+        return size * _PREALLOCATION_HEADROOM <= self.get_file_system_free_bytes()
+
+    def reserve_space(self, size: int, may_use_reserve: bool) -> bool:
+        with self._space_lock:
+            if size > self.get_free_bytes(may_use_reserve):
+                return False
+            self.pending_bytes += size
+            return True
+
+    def release_space(self, size: int) -> None:
+        with self._space_lock:
+            self.pending_bytes -= size
+
+    def add_used_bytes(self, byte_count: int) -> None:
+        with self._space_lock:
+            self.used_bytes += byte_count
+            self._file_system_free_bytes -= byte_count
+
+
+def _create_directory(path: Path) -> None:
+    """Create `path` and its parents, each durably."""
+    if not path.is_dir():
+        _create_directory(path.parent)
+        path.mkdir(exist_ok=True)
+        files.sync_directory(path.parent)

@@ -1,0 +1,210 @@
+"""Group commit.
+
+A lane is one thread with its own open segment for each collection. It takes a group of appends from its queue, writes
+them with one call, syncs, indexes them, and only then completes them. So what a segment has acknowledged is always a
+contiguous, synced prefix. Lanes that share a queue overlap one group's write with another's fdatasync.
+"""
+
+import logging
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+from wedgeline.errors import DiskFullError, StorageError
+from wedgeline.storage import files
+from wedgeline.storage.catalog import Catalog, Collection, require_writable
+from wedgeline.storage.directory import DataDirectory
+from wedgeline.storage.segment import Entry, Segment, SegmentWriter
+
+logger = logging.getLogger(__name__)
+
+# journal/segment-store.md has the measurements behind these values.
+BULK_LANE_COUNT = 2
+MAX_GROUP_SIZE = 16 << 20
+MAX_GROUP_ENTRY_COUNT = 256  # Below IOV_MAX.
+MAX_EXPRESS_ENTRY_SIZE = 4 << 20
+MAX_OPEN_SEGMENT_COUNT = 64  # For each lane.
+IDLE_SEAL_SECONDS = 30.0
+_MAINTENANCE_SECONDS = 1.0
+
+
+class EntryLocation(NamedTuple):
+    disk_id: str
+    segment_id: int
+    offset: int  # Of the entry's first byte in the segment file.
+
+
+DoneCallback = Callable[[EntryLocation | StorageError], None]
+
+
+class Append(NamedTuple):
+    entry: Entry
+    on_done: DoneCallback
+
+
+class _AppendQueue:
+    """First in, first out within a collection; round-robin between collections."""
+
+    def __init__(self) -> None:
+        self.is_closed = False
+        self._condition = threading.Condition(threading.Lock())
+        self._appends: dict[Collection, deque[Append]] = {}
+
+    def put_append(self, collection: Collection, append: Append) -> bool:
+        with self._condition:
+            if self.is_closed:
+                return False
+            self._appends.setdefault(collection, deque()).append(append)
+            self._condition.notify()
+            return True
+
+    def take_group(self, timeout: float | None) -> tuple[Collection, list[Append]] | None:
+        with self._condition:
+            self._condition.wait_for(lambda: self._appends or self.is_closed, timeout)
+            if not self._appends:
+                return None
+            collection = next(iter(self._appends))
+            queued = self._appends.pop(collection)
+            group = [queued.popleft()]
+            size = len(group[0].entry.buffer)
+            while queued and len(group) < MAX_GROUP_ENTRY_COUNT:
+                size += len(queued[0].entry.buffer)
+                if size > MAX_GROUP_SIZE:
+                    break
+                group.append(queued.popleft())
+            if queued:
+                self._appends[collection] = queued
+            return collection, group
+
+    def close(self) -> None:
+        with self._condition:
+            self.is_closed = True
+            self._condition.notify_all()
+
+
+class _Lane:
+    def __init__(self, directory: DataDirectory, catalog: Catalog, queue: _AppendQueue) -> None:
+        self._directory = directory
+        self._catalog = catalog
+        self._queue = queue
+        self._writers: dict[Collection, SegmentWriter] = {}  # Least recently used first.
+
+    def run(self) -> None:
+        maintenance_time = 0.0
+        while True:
+            was_closed = self._queue.is_closed
+            if group := self._queue.take_group(_MAINTENANCE_SECONDS if self._writers else None):
+                self._commit_group(*group)
+            elif was_closed:
+                break
+            if (now := time.monotonic()) >= maintenance_time:
+                maintenance_time = now + _MAINTENANCE_SECONDS
+                self._close_idle_segments(now)
+        for collection in list(self._writers):
+            self._close_segment(collection)
+
+    def _commit_group(self, collection: Collection, group: list[Append]) -> None:
+        entries = [append.entry for append in group]
+        size = sum(entry.used_bytes for entry in entries)
+        outcomes: Sequence[EntryLocation | StorageError]
+        try:
+            outcomes = self._write_entries(collection, entries, size)
+        except Exception as error:
+            outcomes = [self._handle_error(error)] * len(group)
+            self._close_segment(collection)  # The file may hold part of the group, so nothing may follow it.
+        self._directory.release_space(size)
+        for append, outcome in zip(group, outcomes, strict=True):
+            try:
+                append.on_done(outcome)
+            except Exception:
+                logger.exception("on_done of an append raised")
+        if collection in self._writers and self._writers[collection].is_full:
+            self._close_segment(collection)
+        if len(self._writers) > MAX_OPEN_SEGMENT_COUNT:
+            self._close_segment(next(iter(self._writers)))
+
+    def _write_entries(self, collection: Collection, entries: list[Entry], size: int) -> list[EntryLocation]:
+        require_writable(collection, self._directory)
+        if collection in self._writers:
+            writer = self._writers[collection] = self._writers.pop(collection)
+        else:
+            segment = Segment(self._catalog.allocate_segment_id(), self._directory, collection.collection_id)
+            writer = self._writers[collection] = SegmentWriter(segment)
+            self._catalog.add_segment(collection, segment)
+        written = writer.write_entries(entries)
+        self._catalog.add_extents(collection, writer.segment, [extent for _, extent in written], size)
+        disk_id = self._directory.metadata.disk_id
+        return [EntryLocation(disk_id, writer.segment.segment_id, offset) for offset, _ in written]
+
+    def _handle_error(self, error: Exception) -> StorageError:
+        if isinstance(error, StorageError):
+            return error
+        if isinstance(error, OSError):
+            return handle_write_error(self._catalog, self._directory, error)
+        logger.error("append failed", exc_info=error)
+        return StorageError(f"cannot write to data directory {self._directory.path}: {error!r}")
+
+    def _close_idle_segments(self, now: float) -> None:
+        for collection, writer in list(self._writers.items()):
+            if collection.is_deleted or self._directory.problem or now - writer.last_write_time >= IDLE_SEAL_SECONDS:
+                self._close_segment(collection)
+
+    def _close_segment(self, collection: Collection) -> None:
+        writer = self._writers.pop(collection, None)
+        if writer is None:
+            return
+        try:
+            if writer.is_empty:
+                self._catalog.remove_empty_segment(writer.segment)
+                writer.segment.delete_files()
+            elif not collection.is_deleted and self._directory.problem is None:
+                self._catalog.set_sealed_size(writer.segment, writer.seal())
+        except OSError as error:
+            handle_write_error(self._catalog, self._directory, error)
+        with suppress(OSError):  # Everything that was acknowledged has been synced.
+            writer.close()
+
+
+def handle_write_error(catalog: Catalog, directory: DataDirectory, error: OSError) -> StorageError:
+    """Fail `directory` unless the error is a lack of space or resources. Returns the error for the caller."""
+    if not isinstance(error, files.SyncError):
+        if error.errno in files.NO_SPACE_ERRNOS:
+            return DiskFullError(
+                f"data directory {directory.path} is full ({error.strerror}): delete a run or add space"
+            )
+        if error.errno in files.RESOURCE_ERRNOS:
+            return StorageError(f"cannot write to data directory {directory.path}: {error.strerror}")
+    catalog.fail_directory(directory, error)
+    return StorageError(directory.problem)
+
+
+class DirectoryWriter:
+    """The lanes of one directory. Small objects have an express lane, so that they never queue behind frames."""
+
+    def __init__(self, directory: DataDirectory, catalog: Catalog) -> None:
+        self.directory = directory
+        self._bulk_queue = _AppendQueue()
+        self._express_queue = _AppendQueue()
+        self._threads = [
+            threading.Thread(target=_Lane(directory, catalog, queue).run, name="storage-lane", daemon=True)
+            for queue in [self._express_queue] + [self._bulk_queue] * BULK_LANE_COUNT
+        ]
+        for thread in self._threads:
+            thread.start()
+
+    def submit_append(self, collection: Collection, append: Append, is_urgent: bool) -> None:
+        """Queue an append whose space is reserved."""
+        is_express = is_urgent and len(append.entry.buffer) <= MAX_EXPRESS_ENTRY_SIZE
+        if not (self._express_queue if is_express else self._bulk_queue).put_append(collection, append):
+            self.directory.release_space(append.entry.used_bytes)
+            append.on_done(StorageError("the store is closed"))
+
+    def close(self) -> None:
+        """Complete the queued appends and seal every segment."""
+        self._bulk_queue.close()
+        self._express_queue.close()
+        for thread in self._threads:
+            thread.join()
