@@ -1,0 +1,77 @@
+"""Collects the writes and replies of the state machine into batches. One batch is one etcd transaction.
+
+Rules:
+- Writes between two calls of `end_group` are in one batch. The stored state is consistent after each group, and so
+  after any prefix of the batches.
+- A reply is in the batch of the last write before it, or in a later one. It is released when that batch is confirmed.
+- A batch that has been taken accepts nothing more, so it began after each of its requests arrived.
+"""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from wedgeline.protocol.messages import Position
+from wedgeline.registry.schema import Record, encode_stored
+
+# A batch closes at the first end of a group past these limits. A group has at most about 100 operations and
+# MAX_GROUP_SIZE bytes, so a transaction stays within etcd's configured 4,096 operations and 8 MiB.
+BATCH_OPERATION_LIMIT = 2000
+BATCH_SIZE_LIMIT = 2 << 20
+MAX_GROUP_SIZE = 4 << 20
+
+
+@dataclass(slots=True)
+class Batch:
+    position: Position
+    writes: dict[bytes, bytes | None] = field(default_factory=dict)  # None deletes the key.
+    deleted_prefixes: list[bytes] = field(default_factory=list)  # None of them covers a key in `writes`.
+    answers: list[tuple[int, bytes]] = field(default_factory=list)  # Connection id and framed `Answer`.
+    byte_count: int = 0
+
+
+class BatchQueue:
+    def __init__(
+        self, last_position: Position, operation_limit: int = BATCH_OPERATION_LIMIT, size_limit: int = BATCH_SIZE_LIMIT
+    ) -> None:
+        self._operation_limit, self._size_limit = operation_limit, size_limit
+        self._closed: deque[Batch] = deque()
+        self._open = Batch(Position(last_position.epoch, last_position.batch + 1))
+
+    @property
+    def position(self) -> Position:
+        """The position at which the next write or reply will be confirmed."""
+        return self._open.position
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self._closed or self._open.writes or self._open.deleted_prefixes or self._open.answers)
+
+    def put_record(self, record: Record) -> None:
+        self._open.writes[record.key] = value = encode_stored(record)
+        self._open.byte_count += len(value)
+
+    def delete_key(self, key: bytes) -> None:
+        self._open.writes[key] = None
+
+    def delete_prefix(self, prefix: bytes) -> None:
+        """The rest of the group must not write under `prefix`: etcd refuses a put that overlaps a deletion."""
+        self._open.writes = {key: value for key, value in self._open.writes.items() if not key.startswith(prefix)}
+        self._open.deleted_prefixes.append(prefix)
+
+    def add_answer(self, connection_id: int, data: bytes) -> None:
+        self._open.answers.append((connection_id, data))
+
+    def end_group(self) -> None:
+        batch = self._open
+        if batch.deleted_prefixes or len(batch.writes) >= self._operation_limit or batch.byte_count >= self._size_limit:
+            self._close_batch()
+
+    def take_batch(self) -> Batch:
+        """Return the oldest batch, which may be empty."""
+        if not self._closed:
+            self._close_batch()
+        return self._closed.popleft()
+
+    def _close_batch(self) -> None:
+        self._closed.append(self._open)
+        self._open = Batch(Position(self.position.epoch, self.position.batch + 1))

@@ -1,0 +1,35 @@
+"""The times that the state machine is given, and rates over them."""
+
+from collections import deque
+from dataclasses import dataclass
+
+RATE_WINDOW = 10
+
+
+@dataclass(slots=True)
+class Clock:
+    monotonic: float = 0.0
+    wall: float = 0.0  # Only displayed.
+    service: float = 0.0  # Stops while clients cannot be served. Every expiry is measured on it.
+
+
+class RateMeter:
+    """The mean rate over the last `RATE_WINDOW` seconds, or since the first amount after an idle window."""
+
+    def __init__(self) -> None:
+        self._buckets: deque[list[float]] = deque(maxlen=RATE_WINDOW + 1)  # Start time and amount.
+        self._start_time = 0.0
+
+    def add_amount(self, now: float, amount: float) -> None:
+        if not self._buckets or now - self._buckets[-1][0] > RATE_WINDOW:
+            self._start_time = now
+        if not self._buckets or now - self._buckets[-1][0] >= 1:
+            self._buckets.append([now, 0.0])
+        self._buckets[-1][1] += amount
+
+    def get_rate(self, now: float) -> float:
+        buckets = [bucket for bucket in self._buckets if now - bucket[0] <= RATE_WINDOW]
+        if not buckets:
+            return 0.0
+        start_time = max(self._start_time, min(buckets[0][0], now - RATE_WINDOW + 1))
+        return sum(amount for _, amount in buckets) / max(now - start_time, 1.0)

@@ -1,0 +1,98 @@
+"""One authenticated client connection to the coordinator."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from typing import cast
+
+from wedgeline.errors import ProtocolError
+from wedgeline.protocol.codec import PREFIX_SIZE, decode_length, decode_message
+from wedgeline.protocol.control import Call, call_decoder
+from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
+
+logger = logging.getLogger(__name__)
+
+PAUSE_SIZE = 4 << 20  # With this many unsent bytes, no further request is read.
+MAX_UNSENT_SIZE = 4 * MAX_CONTROL_MESSAGE_SIZE  # With this many, the connection is closed.
+CALLS_PER_TURN = 64  # After this many calls, other connections have their turn.
+
+
+class ClientConnection(asyncio.Protocol):
+    def __init__(self, receive_call: Callable[[Call], None]) -> None:
+        self._receive_call = receive_call
+        self._transport: asyncio.Transport | None = None
+        self._buffer = bytearray()
+        self._is_writing_paused = False
+        self._is_turn_scheduled = False
+        self.closed = asyncio.Event()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(PAUSE_SIZE)
+
+    def connection_lost(self, _: Exception | None) -> None:
+        self._transport = None
+        self.closed.set()
+
+    def eof_received(self) -> None:
+        self.abort()
+
+    def data_received(self, data: bytes) -> None:
+        self._buffer += data
+        if not self._is_turn_scheduled:
+            self._process_calls()
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused = False
+        self._schedule_turn()
+
+    def send_answer(self, data: bytes) -> None:
+        if self._transport and not self._transport.is_closing():
+            self._transport.write(data)
+            if self._transport.get_write_buffer_size() > MAX_UNSENT_SIZE:
+                self.abort()
+
+    def abort(self) -> None:
+        transport, self._transport = self._transport, None
+        if transport:
+            transport.abort()
+
+    def _schedule_turn(self) -> None:
+        if not self._is_turn_scheduled:
+            self._is_turn_scheduled = True
+            asyncio.get_running_loop().call_soon(self._process_calls)
+
+    def _process_calls(self) -> None:
+        self._is_turn_scheduled = False
+        for _ in range(CALLS_PER_TURN):
+            if self._transport is None:
+                return
+            if self._is_writing_paused:
+                self._transport.pause_reading()
+                return
+            try:
+                call = self._take_call()
+            except ProtocolError as error:
+                logger.warning("closing a connection that sent invalid bytes", extra={"error": str(error)})
+                self.abort()
+                return
+            if call is None:
+                self._transport.resume_reading()
+                return
+            self._receive_call(call)
+        if self._transport:
+            self._transport.pause_reading()
+            self._schedule_turn()
+
+    def _take_call(self) -> Call | None:
+        if len(self._buffer) < PREFIX_SIZE:
+            return None
+        end = PREFIX_SIZE + decode_length(self._buffer[:PREFIX_SIZE], MAX_CONTROL_MESSAGE_SIZE)
+        if len(self._buffer) < end:
+            return None
+        message = self._buffer[PREFIX_SIZE:end]
+        del self._buffer[:end]
+        return decode_message(call_decoder, message)

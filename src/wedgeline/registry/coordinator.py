@@ -1,0 +1,238 @@
+"""The coordinator process: connects `CoordinatorCore` to sockets, clocks, etcd and the receivers."""
+
+import asyncio
+import itertools
+import logging
+import secrets
+import socket
+import time
+from collections.abc import Callable, Coroutine
+from functools import partial
+
+from wedgeline.client.records import RecordClient
+from wedgeline.config import ClusterConfig, Role
+from wedgeline.errors import RegistryMismatchError, UnavailableError, WedgelineError
+from wedgeline.observability import start_metrics_server
+from wedgeline.protocol.control import Call
+from wedgeline.protocol.placement import Membership, ReceiverInfo
+from wedgeline.registry.archive import ReadArchive, WriteArchive
+from wedgeline.registry.connections import ClientConnection
+from wedgeline.registry.core import TICK_INTERVAL, CloseConnection, CoordinatorCore, Output, Phase, SendAnswer
+from wedgeline.registry.etcd import EtcdStore
+from wedgeline.registry.state import Settings
+from wedgeline.registry.store import ReadHead, ReadPage, StoreRequest, StoreResult
+from wedgeline.transport.listener import Listener
+
+logger = logging.getLogger(__name__)
+
+STATUS_INTERVAL = 1.0
+COMPACTION_INTERVAL = 10.0
+ARCHIVE_TIMEOUT = 10.0
+
+
+class Coordinator:
+    def __init__(self, config: ClusterConfig, node_name: str) -> None:
+        self._node = node = config.get_registry_node(node_name)
+        credential = config.load_credential()
+        receivers = [ReceiverInfo(entry.name, entry.host, entry.port, entry.domain) for entry in config.receivers]
+        settings = Settings(receivers, config.repair_delay, config.pack_delay)
+        self._core = CoordinatorCore(node_name, settings, secrets.token_hex(16))
+        self._store = EtcdStore(config, node_name)
+        self._records = RecordClient(credential, self._get_membership)
+        self._listener = Listener(node_name, node.bind_host, node.port, credential, self._serve_connection)
+        self._connections: dict[int, ClientConnection] = {}
+        self._connection_ids = itertools.count()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._is_flush_scheduled = False
+        self._logged_state = (Phase.STANDBY, False)
+        self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._metrics: dict[str, float] = {}
+
+    async def serve_forever(self) -> None:
+        try:
+            start_metrics_server(self._node.bind_host, self._node.metrics_port, lambda: self._metrics)
+            for coroutine in (
+                self._listener.serve_forever(),
+                self._run_ticks(),
+                self._watch_store(),
+                self._compact_store(),
+            ):
+                self._start_task(coroutine)
+            await self._failure
+        finally:
+            self._failure.cancel()
+            for connection in self._connections.values():
+                connection.abort()
+            for task in self._tasks:
+                task.cancel()
+            self._records.close()
+            await asyncio.gather(*self._tasks, return_exceptions=True)
+            await self._store.close()
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._reap_task)
+
+    def _reap_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            self._stop_serving(error)
+
+    def _stop_serving(self, error: BaseException) -> None:
+        if not self._failure.done():
+            self._failure.set_exception(error)
+
+    # The core
+
+    def _deliver_event(self, event: Callable[[], None] | None = None) -> None:
+        """Pass an event to the core. Its outputs are taken after the other events of this turn of the loop."""
+        self._call_core(event)
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            asyncio.get_running_loop().call_soon(self._call_core, self._flush_outputs)
+
+    def _call_core(self, event: Callable[[], None] | None) -> None:
+        if self._failure.done():
+            return
+        try:
+            self._core.advance_time(time.monotonic(), time.time())
+            if event:
+                event()
+        except RegistryMismatchError as error:
+            self._stop_serving(error)
+        except Exception:
+            logger.exception("the state machine failed; its state is loaded again from etcd")
+            self._core.step_down()
+
+    def _flush_outputs(self) -> None:
+        self._is_flush_scheduled = False
+        core = self._core
+        if core.phase == Phase.HALTED:
+            raise RegistryMismatchError(core.halt_reason)
+        for output in core.take_outputs():
+            self._execute_output(output)
+        if (core.phase, core.is_active) != self._logged_state:
+            self._logged_state = (core.phase, core.is_active)
+            epoch = core.head.position.epoch if core.head else 0
+            logger.info("phase changed", extra={"phase": core.phase.value, "is_active": core.is_active, "epoch": epoch})
+
+    def _execute_output(self, output: Output) -> None:
+        if isinstance(output, SendAnswer):
+            if connection := self._connections.get(output.connection_id):
+                connection.send_answer(output.data)
+        elif isinstance(output, CloseConnection):
+            if connection := self._connections.get(output.connection_id):
+                connection.abort()
+        elif isinstance(output, ReadArchive | WriteArchive):
+            self._start_task(self._transfer_archive(output))
+        else:
+            self._start_task(self._call_store(output))
+
+    async def _run_ticks(self) -> None:
+        while True:
+            self._deliver_event()
+            await asyncio.sleep(TICK_INTERVAL)
+
+    # Clients
+
+    async def _serve_connection(self, tcp_socket: socket.socket, role: Role) -> None:
+        connection_id = next(self._connection_ids)
+
+        def receive_call(call: Call) -> None:
+            self._deliver_event(partial(self._core.receive_call, connection_id, role, call))
+
+        connection = self._connections[connection_id] = ClientConnection(receive_call)
+        try:
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, tcp_socket)
+            await connection.closed.wait()
+        finally:
+            connection.abort()
+            del self._connections[connection_id]
+            self._deliver_event(partial(self._core.close_connection, connection_id))
+
+    # etcd
+
+    async def _call_store(self, request: StoreRequest) -> None:
+        result: StoreResult | None = None
+        try:
+            if isinstance(request, ReadHead):
+                result = await self._store.read_head()
+            elif isinstance(request, ReadPage):
+                result = await self._store.read_page(request)
+            else:
+                result = await self._store.commit_transaction(request)
+        except UnavailableError as error:
+            level = logging.DEBUG if isinstance(request, ReadHead) else logging.WARNING
+            logger.log(level, "etcd request failed", extra={"request": type(request).__name__, "error": str(error)})
+        self._deliver_event(partial(self._core.finish_store_request, request, result))
+
+    async def _watch_store(self) -> None:
+        while True:
+            status = await self._store.get_status()
+            self._core.store_status.members, self._core.store_status.size_bytes = status.members, status.size_bytes
+            self._metrics = self._collect_metrics()
+            await asyncio.sleep(STATUS_INTERVAL)
+
+    async def _compact_store(self) -> None:
+        """A successor loads at a later revision than any that this coordinator has written, so this is always safe."""
+        while True:
+            await asyncio.sleep(COMPACTION_INTERVAL)
+            if self._core.is_active:
+                try:
+                    await self._store.compact_history(self._core.revision)
+                except UnavailableError as error:
+                    logger.warning("etcd compaction failed", extra={"error": str(error)})
+
+    # Receivers
+
+    def _get_membership(self) -> Membership:
+        machine = self._core.machine
+        return machine.state.membership if machine else Membership(0, [])
+
+    async def _transfer_archive(self, request: ReadArchive | WriteArchive) -> None:
+        pointer = request.pointer
+        outcome: bytes | WedgelineError
+        try:
+            if isinstance(request, ReadArchive):
+                outcome = await asyncio.to_thread(
+                    self._records.read_object, pointer, request.primaries, ARCHIVE_TIMEOUT
+                )
+            else:
+                outcome = request.payload
+                arguments = (pointer.collection_id, pointer.object_id, outcome, request.primaries, ARCHIVE_TIMEOUT)
+                await asyncio.to_thread(self._records.write_object, *arguments)
+        except WedgelineError as error:
+            logger.warning("archive request failed", extra={"request": type(request).__name__, "error": str(error)})
+            outcome = error
+        self._deliver_event(partial(self._core.finish_archive_request, request, outcome))
+
+    def _collect_metrics(self) -> dict[str, float]:
+        core = self._core
+        metrics: dict[str, float] = {
+            "coordinator_active": core.is_active,
+            "coordinator_epoch": core.head.position.epoch if core.head else 0,
+            "coordinator_connections": len(self._connections),
+            "coordinator_batches_total": core.confirmed_batch_count,
+            "etcd_size_bytes": core.store_status.size_bytes,
+            "etcd_members_up": sum(core.store_status.members.values()),
+        }
+        if core.machine and core.is_active:
+            state = core.machine.state
+            metrics |= {
+                "runs": len(state.runs),
+                "sender_sessions": len(core.machine.sessions.active),
+                "leases": len(core.machine.scheduler.leases),
+                "waiting_claims": state.parked.count_claims(None),
+                "backlog_wedges": sum(run.backlog_wedge_count for run in state.runs.values()),
+                "failing_wedges": sum(len(run.failing) for run in state.runs.values()),
+                "receivers_up": sum(receiver.is_readable for receiver in state.locations.receivers.values()),
+                "under_replicated_records": sum(map(len, state.locations.under_replicated.values())),
+                "lost_records": sum(map(len, state.locations.lost.values())),
+            }
+        return metrics
+
+
+async def serve_coordinator(config: ClusterConfig, node_name: str) -> None:
+    """Serve until cancelled. Raise `RegistryMismatchError` if the registry has lost confirmed writes."""
+    await Coordinator(config, node_name).serve_forever()

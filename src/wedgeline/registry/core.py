@@ -1,0 +1,363 @@
+"""One coordinator, without I/O: takeover, loading, batches and their confirmation, and the rollback detector.
+
+    STANDBY ──▶ TAKING_OVER ──▶ LOADING ──▶ ACTIVE ──▶ HALTED
+       ▲─────────────┴─────────────┴──────────┘ a transaction finds another head
+
+Rules:
+- At most one transaction is in flight. It is conditional on the head that this coordinator wrote last, and after a
+  timeout the identical transaction is sent again.
+- An answer that depends on state leaves only when its batch is confirmed. A deposed coordinator confirms nothing.
+- Service time, on which everything expires, stops while a batch is overdue or this process is stalled.
+
+The driver calls `advance_time` before other events and at least every `TICK_INTERVAL`, and `take_outputs` after them.
+It reports the outcome of each store and archive request exactly once, in any order, with the same request object.
+"""
+
+import enum
+from dataclasses import dataclass
+from typing import get_args
+
+import msgspec
+
+from wedgeline.config import Role
+from wedgeline.errors import AuthenticationError, ProtocolError, RegistryMismatchError, WedgelineError
+from wedgeline.protocol import control
+from wedgeline.protocol.codec import decode_message, encode_message
+from wedgeline.protocol.messages import Failure, Position
+from wedgeline.protocol.records import ID_COUNTER_BITS
+from wedgeline.registry import election, schema
+from wedgeline.registry.archive import ReadArchive, WriteArchive
+from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, Batch, BatchQueue
+from wedgeline.registry.clock import Clock
+from wedgeline.registry.machine import StateMachine
+from wedgeline.registry.state import Settings, State, StoreStatus
+from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage, StoreRequest, StoreResult, Transaction
+
+TICK_INTERVAL = 0.025
+TIMER_INTERVAL = 0.04
+HEARTBEAT_INTERVAL = 0.1
+OVERDUE_SECONDS = 0.25  # Service time stops when a batch or a tick is this late.
+OUTAGE_SECONDS = 1.0  # After a delay this long, every timer gets a full term.
+MAX_SUSPENSION_TIMEOUT = 10.0
+ID_COUNTER_LIMIT = 1 << (ID_COUNTER_BITS - 1)  # An epoch that has used this many ids is ended.
+
+WORKER_REQUEST_TYPES = frozenset(get_args(control.WorkerRequest))
+
+
+class Phase(enum.StrEnum):
+    STANDBY = "standby"
+    TAKING_OVER = "taking over"
+    LOADING = "loading"
+    ACTIVE = "active"
+    HALTED = "halted"
+
+
+@dataclass(frozen=True, slots=True)
+class SendAnswer:
+    connection_id: int
+    data: bytes  # One framed `Answer`.
+
+
+@dataclass(frozen=True, slots=True)
+class CloseConnection:
+    """The core has already forgotten the connection."""
+
+    connection_id: int
+
+
+Output = SendAnswer | CloseConnection | StoreRequest | ReadArchive | WriteArchive
+
+
+@dataclass(slots=True)
+class InFlight:
+    transaction: Transaction
+    head: schema.Head
+    batch: Batch | None  # None for a takeover.
+    age: float = 0.0  # Excludes stalls of this process.
+
+
+class CoordinatorCore:
+    def __init__(
+        self, node_name: str, settings: Settings, random_seed: str, operation_limit: int = BATCH_OPERATION_LIMIT
+    ) -> None:
+        """`random_seed` differs for each start of each node. `operation_limit` is the size at which a batch closes."""
+        self._node_name, self._settings, self._random_seed = node_name, settings, random_seed
+        self._operation_limit = operation_limit
+        self.phase = Phase.STANDBY
+        self.halt_reason: str | None = None  # Being persisted; in the phase HALTED, persisted.
+        self.machine: StateMachine | None = None
+        self.clock = Clock()
+        self.store_status = StoreStatus()
+        self.head: schema.Head | None = None  # The last that it has read or written.
+        self.revision = 0  # Of its last confirmed transaction.
+        self.confirmed_batch_count = 0
+        self._confirmed_head: schema.Head | None = None  # The last that it has written.
+        self._detector = election.FailureDetector(node_name)
+        self._takeover_count = 0
+        self._in_flight: InFlight | None = None
+        self._read: ReadHead | ReadPage | None = None
+        self._record_types: list[type[schema.Record]] = []  # Still to be loaded.
+        self._archive_requests: list[ReadArchive | WriteArchive] = []
+        self._is_store_reachable = False
+        self._is_suspended = False  # Active, but cut off from etcd: clients are sent to look for a successor.
+        self._suspension_timeout = OUTAGE_SECONDS
+        self._next_store_time = self._next_timer_time = 0.0
+        self._client_ids: dict[int, str] = {}  # By connection id, from `Hello` on.
+        self._outputs: list[Output] = []
+
+    @property
+    def is_active(self) -> bool:
+        return self.phase == Phase.ACTIVE and not self._is_suspended and self.halt_reason is None
+
+    @property
+    def _active_machine(self) -> StateMachine | None:
+        return self.machine if self.phase == Phase.ACTIVE else None
+
+    # Time
+
+    def advance_time(self, monotonic: float, wall: float) -> None:
+        clock, in_flight, machine = self.clock, self._in_flight, self._active_machine
+        elapsed = monotonic - clock.monotonic
+        step = min(elapsed, OVERDUE_SECONDS)
+        clock.monotonic, clock.wall = monotonic, wall
+        clock.service += min(step, max(OVERDUE_SECONDS - in_flight.age, 0.0)) if in_flight else step
+        if in_flight:
+            in_flight.age += step
+        if machine is None:
+            return
+        if elapsed >= OUTAGE_SECONDS:
+            machine.restart_timers()
+        if in_flight and in_flight.age >= self._suspension_timeout and not self._is_suspended:
+            self._is_suspended = True
+            self._close_connections()
+
+    def take_outputs(self) -> list[Output]:
+        """Run the timers, start the next store request if it is due, and return what the driver has to do."""
+        now = self.clock.monotonic
+        is_overdue = self._in_flight is not None and self._in_flight.age >= OVERDUE_SECONDS
+        if self.machine and self.is_active:
+            if now >= self._next_timer_time and not is_overdue:
+                self._next_timer_time = now + TIMER_INTERVAL
+                self.machine.run_timers()
+            archive = self.machine.state.archive
+            self._archive_requests += archive.requests
+            self._outputs += archive.requests
+            archive.requests = []
+        if self.phase == Phase.STANDBY and self._read is None and now >= self._next_store_time:
+            self._start_read(ReadHead())
+        elif self.machine and self._in_flight is None:
+            batches = self.machine.state.batches
+            if not batches.is_empty or self.halt_reason or now >= self._next_store_time:
+                self._start_batch(batches.take_batch())
+        outputs, self._outputs = self._outputs, []
+        return outputs
+
+    # Connections
+
+    def receive_call(self, connection_id: int, role: Role, call: control.Call) -> None:
+        try:
+            request = decode_message(control.request_decoder, call.request)
+            if role != Role.ADMIN and type(request) not in WORKER_REQUEST_TYPES:
+                raise AuthenticationError(
+                    f"the worker credential does not permit {type(request).__name__}; use the admin's cluster file"
+                )
+            if isinstance(request, control.Hello):
+                self._register_client(connection_id, request.client_id)
+            elif connection_id not in self._client_ids and not isinstance(request, control.Ping):
+                raise ProtocolError("a connection must start with Hello")
+        except WedgelineError as error:
+            self._answer_at_once(connection_id, call.call_id, Failure.create(error))
+            return
+        if isinstance(request, control.Hello | control.Ping):
+            self._answer_at_once(connection_id, call.call_id, self._describe_self())
+        elif self.machine is None or not self.is_active:
+            self._answer_at_once(connection_id, call.call_id, control.NotActive())
+        elif call.registry_id not in (None, registry_id := self.machine.state.head.registry_id):
+            mismatch = RegistryMismatchError(
+                f"this node belongs to registry {call.registry_id!s:.64}, but the cluster file leads to registry "
+                f"{registry_id}; check the addresses, or restore the registry's data directories"
+            )
+            self.machine.refuse_call(connection_id, call.call_id, mismatch)
+        elif call.registry_id is not None and not self.machine.has_position(call.seen_position):
+            self._start_halt(f"client {self._client_ids[connection_id]!r}", call.seen_position)
+        else:
+            self.machine.receive_request(connection_id, call.call_id, request)
+
+    def _register_client(self, connection_id: int, client_id: str) -> None:
+        if connection_id not in self._client_ids:
+            self._client_ids[connection_id] = client_id
+            if machine := self._active_machine:
+                machine.open_connection(connection_id, client_id)
+        elif self._client_ids[connection_id] != client_id:
+            raise ProtocolError("a connection cannot change its client_id")
+
+    def close_connection(self, connection_id: int) -> None:
+        if self._client_ids.pop(connection_id, None) is not None and (machine := self._active_machine):
+            machine.close_connection(connection_id)
+
+    def _close_connections(self) -> None:
+        for connection_id in list(self._client_ids):
+            self.close_connection(connection_id)
+            self._outputs.append(CloseConnection(connection_id))
+
+    def _answer_at_once(self, connection_id: int, call_id: int, reply: control.Reply) -> None:
+        self._outputs.append(SendAnswer(connection_id, encode_message(control.Answer(call_id, reply))))
+
+    def _describe_self(self) -> control.Pong:
+        epoch = self.head.position.epoch if self.head else 0
+        if self.is_active:
+            return control.Pong(True, epoch)
+        if self._is_suspended or not self._is_store_reachable:
+            return control.Pong(False, epoch, "it cannot reach a quorum of etcd")
+        return control.Pong(False, epoch, self.halt_reason or self.phase.value)
+
+    # The store
+
+    def finish_store_request(self, request: StoreRequest, result: StoreResult | None) -> None:
+        """`result` is None after a timeout or an error, when the outcome of a transaction is unknown."""
+        is_transaction = self._in_flight is not None and request is self._in_flight.transaction
+        if not is_transaction and request is not self._read:
+            return
+        self._is_store_reachable = result is not None
+        if result is None:
+            self._detector.record_failed_read()
+            self._outputs.append(request)
+        elif isinstance(result, Page):
+            assert isinstance(request, ReadPage)
+            self._load_page(request, result)
+        elif is_transaction:
+            self._finish_transaction(result)
+        else:
+            self._read = None
+            self._observe_head(result.value)
+
+    def _start_read(self, request: ReadHead | ReadPage) -> None:
+        self._read = request
+        self._outputs.append(request)
+
+    def _observe_head(self, value: bytes | None) -> None:
+        previous = self.head = election.decode_head(value)
+        self._next_store_time = self.clock.monotonic + election.POLL_INTERVAL
+        if previous and previous.halt_reason:
+            self.phase, self.halt_reason = Phase.HALTED, previous.halt_reason
+        elif self._detector.observe_head(previous, self.clock.monotonic):
+            self._takeover_count += 1
+            epoch = previous.position.epoch + 1 if previous else 1
+            writer_id = f"{self._random_seed}-{self._takeover_count}"
+            head = election.create_first_head(previous, epoch, writer_id, self._node_name)
+            self.phase = Phase.TAKING_OVER
+            self._start_transaction(InFlight(election.create_takeover(value, head), head, None))
+
+    def _start_batch(self, batch: Batch) -> None:
+        assert self.head is not None
+        head = msgspec.structs.replace(self.head, position=batch.position, halt_reason=self.halt_reason)
+        expected_head, new_head = schema.encode_stored(self.head), schema.encode_stored(head)
+        transaction = Transaction(expected_head, new_head, batch.writes, batch.deleted_prefixes)
+        if self.halt_reason:
+            transaction, batch = Transaction(expected_head, new_head), Batch(batch.position)
+        self._start_transaction(InFlight(transaction, head, batch))
+
+    def _start_transaction(self, in_flight: InFlight) -> None:
+        self._in_flight = in_flight
+        self._next_store_time = self.clock.monotonic + HEARTBEAT_INTERVAL
+        self._outputs.append(in_flight.transaction)
+
+    def _finish_transaction(self, result: HeadValue) -> None:
+        in_flight, self._in_flight = self._in_flight, None
+        assert in_flight is not None
+        if result.value != in_flight.transaction.new_head:
+            self.step_down()
+            self._observe_head(result.value)
+            return
+        self.head, self.revision = in_flight.head, result.revision
+        if in_flight.head.halt_reason:
+            self.step_down()
+            self.phase, self.halt_reason = Phase.HALTED, in_flight.head.halt_reason
+        elif in_flight.batch is None:
+            self._start_loading(in_flight.head)
+        else:
+            self._release_batch(in_flight.batch, in_flight.age)
+
+    def _release_batch(self, batch: Batch, latency: float) -> None:
+        self.confirmed_batch_count += 1
+        machine = self._active_machine
+        if machine is None or self.halt_reason:
+            return
+        self._confirmed_head = self.head
+        for connection_id, data in batch.answers:
+            machine.held_answer_sizes[connection_id] -= len(data)
+            if not machine.held_answer_sizes[connection_id]:
+                del machine.held_answer_sizes[connection_id]
+            if connection_id in self._client_ids:
+                self._outputs.append(SendAnswer(connection_id, data))
+        if latency >= OUTAGE_SECONDS:
+            machine.restart_timers()
+        # On a uniformly slow etcd, answers must still get out before their connections are closed.
+        self._suspension_timeout = min(max(OUTAGE_SECONDS, 3 * latency), MAX_SUSPENSION_TIMEOUT)
+        self._is_suspended = False
+        if machine.state.next_id % (1 << ID_COUNTER_BITS) >= ID_COUNTER_LIMIT:
+            self.step_down()
+
+    def step_down(self) -> None:
+        """Discard everything that is not confirmed."""
+        was_active = self.phase == Phase.ACTIVE
+        self.phase, self._is_suspended = Phase.STANDBY, False
+        self.machine = self._in_flight = self._read = self.halt_reason = None
+        self._archive_requests = []
+        if was_active:
+            self._close_connections()
+
+    # Loading
+
+    def _start_loading(self, head: schema.Head) -> None:
+        """Heartbeats continue meanwhile, so that a long load is not taken for a failure."""
+        self.phase = Phase.LOADING
+        batches = BatchQueue(head.position, self._operation_limit)
+        self.machine = StateMachine(State(head, self._settings, self.clock, batches), self.store_status)
+        self._record_types = list(schema.LOAD_ORDER)
+        self._read_first_page(self.revision)
+
+    def _read_first_page(self, revision: int) -> None:
+        record_type = self._record_types[0]
+        self._start_read(ReadPage(record_type.format_key(), record_type.format_key(), record_type.PAGE_SIZE, revision))
+
+    def _load_page(self, request: ReadPage, page: Page) -> None:
+        machine, self._read = self.machine, None
+        assert machine is not None
+        for value in page.values:
+            machine.restore_record(schema.decode_stored(value, self._record_types[0]))
+        if page.next_key is not None:
+            self._start_read(ReadPage(request.prefix, page.next_key, request.limit, request.revision))
+            return
+        del self._record_types[0]
+        if self._record_types:
+            self._read_first_page(request.revision)
+            return
+        machine.finish_restore()
+        self.phase = Phase.ACTIVE
+        for connection_id, client_id in self._client_ids.items():
+            machine.open_connection(connection_id, client_id)
+        known = self._confirmed_head
+        if known and known.registry_id == machine.state.head.registry_id and not machine.has_position(known.position):
+            self._start_halt(self._node_name, known.position)
+
+    def _start_halt(self, witness: str, position: Position) -> None:
+        """The halt is a conditional write. If it fails, this coordinator was merely deposed, and nothing is lost."""
+        self.halt_reason = (
+            f"the registry has lost confirmed writes: {witness} has seen batch {position.batch} of epoch "
+            f"{position.epoch}, which is not in its history; restore the newest etcd data, or accept the loss with "
+            "`wedgeline registry recover`"
+        )
+        self._close_connections()
+
+    # Archive objects
+
+    def finish_archive_request(self, request: ReadArchive | WriteArchive, outcome: bytes | WedgelineError) -> None:
+        """`outcome` is the error, or else the payload that was read or written."""
+        if self.machine is None or not any(request is pending for pending in self._archive_requests):
+            return
+        self._archive_requests.remove(request)
+        if isinstance(request, ReadArchive):
+            self.machine.finish_archive_read(request.pointer, outcome)
+        else:
+            self.machine.finish_archive_write(request.pointer, not isinstance(outcome, WedgelineError))

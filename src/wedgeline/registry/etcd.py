@@ -1,0 +1,160 @@
+"""etcd as a compare-and-swap store.
+
+Each member has its own channel. A request goes to the member that answered last. If that fails or is slow, the same
+request also goes to the next member, and the first answer wins. The slow attempt is not cancelled, so a hung member
+costs one `HEDGE_DELAY`, and a uniformly slow cluster still makes progress. Every request is safe to repeat.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import grpc
+from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
+
+from wedgeline.config import ClusterConfig, RegistryNodeConfig
+from wedgeline.errors import ConfigurationError, UnavailableError
+from wedgeline.registry.schema import HEAD_KEY
+from wedgeline.registry.state import StoreStatus
+from wedgeline.registry.store import HeadValue, Page, ReadPage, Transaction
+
+HEDGE_DELAY = 0.2
+HEDGE_BYTES_PER_SECOND = 10e6  # A large transaction waits longer before it is repeated.
+PAGE_HEDGE_DELAY = 0.7
+ERROR_DELAY = 0.03
+ATTEMPT_COUNT = 12
+HEAD_READ_TIMEOUT = 0.5
+REQUEST_TIMEOUT = 10.0
+STATUS_TIMEOUT = 2.0
+METADATA = (("hasleader", "true"),)  # A member without a leader fails at once.
+CHANNEL_OPTIONS = (
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 500),
+)
+
+
+def compute_prefix_end(prefix: bytes) -> bytes:
+    return prefix[:-1] + bytes([prefix[-1] + 1])
+
+
+def load_tls_credentials(config: ClusterConfig) -> Any:
+    directory = config.etcd.tls_directory
+    if directory is None:
+        raise ConfigurationError("the cluster file has no etcd.tls_directory; a registry node needs the admin's file")
+    try:
+        return grpc.ssl_channel_credentials(
+            *[(directory / name).read_bytes() for name in ("ca.pem", "member.key", "member.pem")]
+        )
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {error.filename}: {error.strerror}") from None
+
+
+class Member:
+    def __init__(self, node: RegistryNodeConfig, credentials: Any) -> None:
+        self.name = node.name
+        host = f"[{node.host}]" if ":" in node.host else node.host
+        self.channel = grpc.aio.secure_channel(f"{host}:{node.etcd_client_port}", credentials, CHANNEL_OPTIONS)
+        self.key_value = rpc_pb2_grpc.KVStub(self.channel)
+        self.maintenance = rpc_pb2_grpc.MaintenanceStub(self.channel)
+
+
+class EtcdStore:
+    """Each method raises `UnavailableError` if no member answers in time."""
+
+    def __init__(self, config: ClusterConfig, preferred_node_name: str | None = None) -> None:
+        credentials = load_tls_credentials(config)
+        self._members = [Member(node, credentials) for node in config.registry_nodes]
+        names = [member.name for member in self._members]
+        self._member_index = names.index(preferred_node_name) if preferred_node_name else 0
+
+    async def close(self) -> None:
+        for member in self._members:
+            await member.channel.close()
+
+    async def read_head(self, timeout: float = HEAD_READ_TIMEOUT) -> HeadValue:
+        request = rpc_pb2.RangeRequest(key=HEAD_KEY)
+        return self._extract_head(await self._call_members("Range", request, HEDGE_DELAY, timeout))
+
+    async def commit_transaction(self, transaction: Transaction) -> HeadValue:
+        request = rpc_pb2.TxnRequest()
+        if transaction.expected_head is None:
+            request.compare.add(key=HEAD_KEY, target="VERSION", result="EQUAL", version=0)
+        else:
+            request.compare.add(key=HEAD_KEY, target="VALUE", result="EQUAL", value=transaction.expected_head)
+        for prefix in transaction.deleted_prefixes:
+            request.success.add(request_delete_range={"key": prefix, "range_end": compute_prefix_end(prefix)})
+        for key, value in (*transaction.writes.items(), (HEAD_KEY, transaction.new_head)):
+            if value is None:
+                request.success.add().request_delete_range.key = key
+            else:
+                put = request.success.add().request_put
+                put.key, put.value = key, value
+        request.failure.add(request_range={"key": HEAD_KEY})
+        hedge_delay = HEDGE_DELAY + request.ByteSize() / HEDGE_BYTES_PER_SECOND
+        response = await self._call_members("Txn", request, hedge_delay, REQUEST_TIMEOUT)
+        if response.succeeded:
+            return HeadValue(transaction.new_head, response.header.revision)
+        return self._extract_head(response.responses[0].response_range)
+
+    @staticmethod
+    def _extract_head(response: Any) -> HeadValue:
+        return HeadValue(response.kvs[0].value, response.kvs[0].mod_revision) if response.kvs else HeadValue(None, 0)
+
+    async def read_page(self, page: ReadPage) -> Page:
+        request = rpc_pb2.RangeRequest(
+            key=page.start_key, range_end=compute_prefix_end(page.prefix), limit=page.limit, revision=page.revision
+        )
+        response = await self._call_members("Range", request, PAGE_HEDGE_DELAY, REQUEST_TIMEOUT)
+        return Page([entry.value for entry in response.kvs], response.kvs[-1].key + b"\0" if response.more else None)
+
+    async def compact_history(self, revision: int) -> None:
+        request = rpc_pb2.CompactionRequest(revision=revision)
+        await self._call_members("Compact", request, REQUEST_TIMEOUT, REQUEST_TIMEOUT)
+
+    async def get_status(self) -> StoreStatus:
+        async def get_size(member: Member) -> int | None:
+            try:
+                return int((await member.maintenance.Status(rpc_pb2.StatusRequest(), timeout=STATUS_TIMEOUT)).dbSize)
+            except grpc.RpcError:
+                return None
+
+        sizes = await asyncio.gather(*map(get_size, self._members))
+        members = {member.name: size is not None for member, size in zip(self._members, sizes, strict=True)}
+        return StoreStatus(members, max(size or 0 for size in sizes))
+
+    async def _call_members(self, method_name: str, request: Any, hedge_delay: float, timeout: float) -> Any:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout
+        attempts: dict[asyncio.Future[Any], int] = {}  # With the index of the member.
+        error = "timed out"
+        try:
+            for _ in range(ATTEMPT_COUNT):
+                method: Callable[..., Awaitable[Any]] = getattr(
+                    self._members[self._member_index].key_value, method_name
+                )
+                call = method(request, timeout=deadline - loop.time(), metadata=METADATA)
+                attempts[asyncio.ensure_future(call)] = self._member_index
+                finished, _ = await asyncio.wait(attempts, timeout=hedge_delay, return_when=asyncio.FIRST_COMPLETED)
+                for attempt in finished:
+                    member_index = attempts.pop(attempt)
+                    try:
+                        response = attempt.result()
+                    except grpc.RpcError as rpc_error:
+                        error = f"{self._members[member_index].name}: {rpc_error.details()}"
+                    else:
+                        self._member_index = member_index
+                        return response
+                self._member_index = (self._member_index + 1) % len(self._members)
+                if finished:
+                    await asyncio.sleep(ERROR_DELAY)
+                elif len(attempts) >= 2 * len(self._members):
+                    hedge_delay *= 1.5
+                if loop.time() >= deadline:
+                    break
+        finally:
+            for attempt in attempts:
+                if not attempt.cancel():
+                    attempt.exception()  # Marks it as retrieved.
+        raise UnavailableError(f"etcd did not answer: {error}")

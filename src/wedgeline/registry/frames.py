@@ -1,0 +1,245 @@
+"""A frame set: which frames are saved, their sizes and checksums, and the gaps between them.
+
+The bitmaps are always in memory. A row is in `rows` until the frame set is packed, and in an archive part after that.
+"""
+
+import heapq
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from wedgeline.errors import ProtocolError
+from wedgeline.protocol.control import FailedFrames
+from wedgeline.protocol.records import ROW, ROW_FIELDS, decode_bitmap
+from wedgeline.protocol.status import Gap
+from wedgeline.registry import bitmaps
+from wedgeline.registry.archive import ArchiveCache
+from wedgeline.registry.batches import BatchQueue
+from wedgeline.registry.clock import RateMeter
+from wedgeline.registry.schema import ArchivePart, FrameLogRecord, FrameSetRecord, SessionRecord, decode_stored
+
+Rows = NDArray[Any]
+
+ROW_TYPE = np.dtype(ROW_FIELDS)
+CHUNK_SIZE = 2048  # Rows in one array.
+LOG_MERGE_COUNT = 64
+LOG_RECORD_SIZE = 256 << 10
+MAX_REASON_COUNT = 64
+MAX_GAP_TEXT_SIZE = 4 << 20  # Characters of the reasons in one list of gaps.
+
+OTHER_REASON = "the sender reported a failure"
+PENDING_REASON = "not saved yet; a sender is open"
+UNREPORTED_REASON = "no sender saved it"
+
+
+def parse_rows(table: bytes) -> Rows:
+    if len(table) % ROW.size:
+        raise ProtocolError(f"a record table of {len(table)} bytes is not a multiple of {ROW.size} bytes")
+    return np.frombuffer(table, ROW_TYPE)
+
+
+def sort_unique_rows(rows: Rows) -> Rows:
+    """Sort by number, and keep the first row of each number."""
+    return rows[np.unique(rows["number"], return_index=True)[1]]
+
+
+def select_rows(rows: Rows, numbers: BitMap) -> Rows:
+    """`rows` is sorted, and has a row for each of `numbers`."""
+    if len(numbers) == len(rows):
+        return rows
+    return rows[np.searchsorted(rows["number"], bitmaps.convert_to_array(numbers))]
+
+
+class RowStore:
+    """Rows by frame number, at 16 bytes each."""
+
+    def __init__(self) -> None:
+        self.numbers = BitMap()
+        self._chunks: dict[int, Rows] = {}
+
+    def put_rows(self, rows: Rows, numbers: BitMap) -> None:
+        self.numbers |= numbers
+        for chunk_index, row_slice, offsets in self._split_by_chunk(rows["number"]):
+            if chunk_index not in self._chunks:
+                self._chunks[chunk_index] = np.zeros(CHUNK_SIZE, ROW_TYPE)
+            self._chunks[chunk_index][offsets] = rows[row_slice]
+
+    def get_rows(self, numbers: BitMap) -> Rows:
+        rows = np.empty(len(numbers), ROW_TYPE)
+        for chunk_index, row_slice, offsets in self._split_by_chunk(bitmaps.convert_to_array(numbers)):
+            rows[row_slice] = self._chunks[chunk_index][offsets]
+        return rows
+
+    @staticmethod
+    def _split_by_chunk(sorted_numbers: NDArray[Any]) -> Iterator[tuple[int, slice, NDArray[Any]]]:
+        chunk_indexes, offsets = np.divmod(np.ascontiguousarray(sorted_numbers), CHUNK_SIZE)
+        start = 0
+        while start < len(chunk_indexes):
+            stop = int(chunk_indexes.searchsorted(chunk_indexes[start], "right"))
+            yield int(chunk_indexes[start]), slice(start, stop), offsets[start:stop]
+            start = stop
+
+
+class FrameLog:
+    """Appends reports to etcd, and merges small ones, so that the number of keys follows bytes and not reports."""
+
+    def __init__(self, frame_set_id: int) -> None:
+        self._frame_set_id = frame_set_id
+        self._tail: list[FrameLogRecord] = []
+        self._tail_size = 0
+        self.next_sequence = 0
+
+    def append_report(self, batches: BatchQueue, session_id: int, table: bytes, failures: list[FailedFrames]) -> None:
+        record = FrameLogRecord(self._frame_set_id, self.next_sequence, {session_id: table}, failures)
+        self.next_sequence += 1
+        self._tail.append(record)
+        self._tail_size += len(table) + sum(len(failure.frames) + len(failure.reason) for failure in failures)
+        if self._tail_size >= LOG_RECORD_SIZE or len(self._tail) >= LOG_MERGE_COUNT:
+            for merged_record in self._tail[1:]:
+                batches.delete_key(merged_record.key)
+            record = self._merge_tail()
+            self._tail = [record]
+        if self._tail_size >= LOG_RECORD_SIZE:
+            self._tail, self._tail_size = [], 0
+        batches.put_record(record)
+
+    def _merge_tail(self) -> FrameLogRecord:
+        tables: dict[int, list[bytes]] = {}
+        for record in self._tail:
+            for session_id, table in record.tables.items():
+                tables.setdefault(session_id, []).append(table)
+        return FrameLogRecord(
+            self._frame_set_id,
+            self._tail[0].sequence,
+            {session_id: b"".join(parts) for session_id, parts in tables.items()},
+            [failure for record in self._tail for failure in record.failures],
+        )
+
+
+class GapClass(NamedTuple):
+    """Frames that are missing for one reason, and the bounds of their ranges."""
+
+    reason: str
+    is_pending: bool
+    frames: BitMap
+    firsts: BitMap
+    lasts: BitMap
+
+    @classmethod
+    def create(cls, reason: str, is_pending: bool, frames: BitMap) -> "GapClass":
+        return cls(reason, is_pending, frames, *bitmaps.find_range_bounds(frames))
+
+    def iter_gaps(self, first_frame: int) -> Iterator[Gap]:
+        firsts: Iterable[int] = self.firsts.iter_equal_or_larger(first_frame)
+        if first_frame in self.frames and first_frame not in self.firsts:
+            firsts = itertools.chain([first_frame], firsts)
+        for first, last in zip(firsts, self.lasts.iter_equal_or_larger(first_frame), strict=True):
+            yield Gap(first, last, self.reason, self.is_pending)
+
+
+def list_gaps(gap_classes: list[GapClass], first_frame: int, limit: int) -> list[Gap]:
+    limit = min([limit, *[MAX_GAP_TEXT_SIZE // max(len(gap_class.reason), 1) for gap_class in gap_classes]])
+    streams = [gap_class.iter_gaps(first_frame) for gap_class in gap_classes]
+    return list(itertools.islice(heapq.merge(*streams, key=lambda gap: gap.first_frame), limit))
+
+
+class FrameSet:
+    def __init__(self, record: FrameSetRecord, archive: ArchiveCache) -> None:
+        self.record = record
+        self.frame_set_id = record.frame_set_id
+        self._archive = archive
+        self.run_ids: list[int] = []
+        self.sessions: dict[int, SessionRecord] = {}
+        self.active_sessions: dict[int, SessionRecord] = {}  # Open or sealing. Their partitions are disjoint.
+        self.saved = BitMap()
+        self.saved_bytes = 0
+        self.exported = BitMap()
+        self.failures: dict[str, BitMap] = {}  # Disjoint, by reason.
+        self.rows = RowStore()
+        self.log = FrameLog(self.frame_set_id)
+        self.parts: list[ArchivePart] = []
+        self.is_packed = False
+        self.version = 0  # Rises with each change of the frames, the sessions or the frame count.
+        self.frame_rate, self.byte_rate = RateMeter(), RateMeter()
+        self._gap_classes: tuple[int, list[GapClass]] = (-1, [])
+
+    @property
+    def is_closed(self) -> bool:
+        return self.record.frame_count is not None and not self.active_sessions
+
+    @property
+    def extent(self) -> int:
+        """The frame count; before the run is finished, one more than the highest frame that is saved or failed."""
+        if self.record.frame_count is not None:
+            return self.record.frame_count
+        return max((frames.max() + 1 for frames in (self.saved, *self.failures.values()) if frames), default=0)
+
+    def add_rows(self, rows: Rows, numbers: BitMap) -> None:
+        """`rows` is sorted and unique, and `numbers` holds its frame numbers."""
+        new_numbers = numbers - self.saved
+        new_rows = select_rows(rows, new_numbers)
+        self.rows.put_rows(new_rows, new_numbers)
+        self.saved |= new_numbers
+        self.saved_bytes += int(new_rows["size"].sum(dtype=np.int64))
+        self.is_packed = False
+        self.version += 1
+
+    def add_failures(self, failures: list[FailedFrames]) -> None:
+        for failure in failures:
+            frames = decode_bitmap(failure.frames)
+            for reason in list(self.failures):
+                bitmaps.remove_numbers(self.failures, reason, frames)
+            has_entry = failure.reason in self.failures or len(self.failures) < MAX_REASON_COUNT
+            bitmaps.add_numbers(self.failures, failure.reason if has_entry else OTHER_REASON, frames)
+            self.is_packed = False
+            self.version += 1
+
+    def get_rows(self, numbers: BitMap) -> Rows:
+        """Return the rows of the saved frames among `numbers`, in order. May raise `ArchiveMissError`."""
+        numbers = numbers & self.saved
+        packed_numbers = numbers - self.rows.numbers
+        if not packed_numbers:
+            return self.rows.get_rows(numbers)
+        parts = [part for part in self.parts if packed_numbers.range_cardinality(part.first, part.last + 1)]
+        selections = [self.rows.get_rows(numbers - packed_numbers)]
+        packed_array = bitmaps.convert_to_array(packed_numbers)
+        for payload in self._archive.get_payloads(parts, self.record.primaries):
+            rows = parse_rows(decode_stored(payload, bytes))
+            candidates = rows[np.minimum(np.searchsorted(rows["number"], packed_array), len(rows) - 1)]
+            selections.append(candidates[candidates["number"] == packed_array])
+        return sort_unique_rows(np.concatenate(selections))
+
+    def find_full_wedges(self, wedge_size: int, first_frame: int, last_frame: int) -> BitMap:
+        """Return the wedges whose frames are all saved, among those that overlap the inclusive range of frames."""
+        stop = (last_frame // wedge_size + 1) * wedge_size
+        frames = self.saved & bitmaps.create_range(first_frame // wedge_size * wedge_size, stop)
+        if self.record.frame_count is not None:
+            # Frames past the frame count complete the short last wedge.
+            frames |= bitmaps.create_range(
+                self.record.frame_count, min(stop, -(-self.record.frame_count // wedge_size) * wedge_size)
+            )
+        if len(frames) < wedge_size:
+            return BitMap()
+        firsts, lasts = map(bitmaps.convert_to_array, bitmaps.find_range_bounds(frames))
+        starts, stops = -(-firsts // wedge_size), (lasts + 1) // wedge_size
+        wedges = BitMap()
+        for index in np.flatnonzero(starts < stops):
+            wedges.add_range(int(starts[index]), int(stops[index]))
+        return wedges
+
+    def classify_gaps(self) -> list[GapClass]:
+        """Gaps are derived from the saved frames. Reports only supply their reasons."""
+        if self._gap_classes[0] != self.version:
+            missing = bitmaps.create_range(0, self.extent) - self.saved
+            groups = [(reason, False, missing & frames) for reason, frames in self.failures.items()]
+            missing -= bitmaps.compute_union(self.failures.values())
+            pending = bitmaps.compute_union(
+                bitmaps.select_partition(missing, session.partition) for session in self.active_sessions.values()
+            )
+            groups += [(PENDING_REASON, True, pending), (UNREPORTED_REASON, False, missing - pending)]
+            self._gap_classes = (self.version, [GapClass.create(*group) for group in groups if group[2]])
+        return self._gap_classes[1]

@@ -1,0 +1,98 @@
+"""What must hold between any two events of the state machine. The checks cost O(state), so only tests run them."""
+
+import itertools
+from typing import Any
+
+from wedgeline.registry import bitmaps
+from wedgeline.registry.frames import FrameSet
+from wedgeline.registry.locations import Inventory
+from wedgeline.registry.machine import StateMachine
+from wedgeline.registry.schema import SessionState
+from wedgeline.registry.wedges import Run
+
+
+def check_invariants(machine: StateMachine) -> None:
+    """Raise `AssertionError` with the name of the first invariant that is broken."""
+    state, locations = machine.state, machine.state.locations
+    for frame_set in state.frame_sets.values():
+        _check_frame_set(machine, frame_set)
+    for run in state.runs.values():
+        _check_run(machine, run)
+    assert len(state.runs_by_name) == len(state.runs), "run names are unique"
+    lease_count = sum(len(run.leased) for run in state.runs.values())
+    assert len(machine.scheduler.leases) == lease_count, "each lease belongs to one leased wedge"
+    collection_ids = state.runs.keys() | state.frame_sets.keys()
+    assert not collection_ids & state.tombstones, "no live collection has a tombstone"
+    assert {series.collection_id for series in locations.required} <= collection_ids, "required records have an owner"
+    for inventory in (locations.under_replicated, locations.lost, locations.repairable):
+        assert _is_subset(inventory, locations.required), "only required records are judged"
+
+
+def _is_subset(inventory: Inventory, other: Inventory) -> bool:
+    return all(series in other and numbers <= other[series] for series, numbers in inventory.items())
+
+
+def _check_frame_set(machine: StateMachine, frame_set: FrameSet) -> None:
+    locations = machine.state.locations
+    addresses = [
+        locations.required[series] for series in locations.list_series(frame_set.frame_set_id) if series.holds_frames
+    ]
+    assert bitmaps.compute_union(addresses) == frame_set.saved, "each saved frame is required"
+    assert sum(map(len, addresses)) == len(frame_set.saved), "each saved frame has one address"
+    packed_count = sum(part.entry_count for part in frame_set.parts)
+    assert len(frame_set.rows.numbers) + packed_count == len(frame_set.saved), "each saved frame has one row"
+    assert not frame_set.saved or frame_set.saved.max() < frame_set.extent, "the frame count covers each saved frame"
+    assert frame_set.run_ids, "each frame set has a run"
+    for first, second in itertools.combinations(frame_set.active_sessions.values(), 2):
+        assert not first.partition.overlaps(second.partition), "each frame number has one writer"
+    for session_id, record in frame_set.sessions.items():
+        is_active = record.state in (SessionState.OPEN, SessionState.SEALING)
+        assert (session_id in frame_set.active_sessions) == (session_id in machine.sessions.active) == is_active
+
+
+def _check_run(machine: StateMachine, run: Run) -> None:
+    frame_set = run.frame_set
+    full = frame_set.find_full_wedges(run.info.wedge_size, 0, frame_set.extent)
+    assert run.full == full, "exactly the wedges whose frames are all saved are released"
+    wedge_indexes = sorted([*run.ready, *run.waiting, *run.leased, *run.completed])
+    assert wedge_indexes == list(full), "each released wedge is in exactly one state"
+    assert bitmaps.create_range(0, run.watermark) <= run.completed, "each wedge below the watermark has a result"
+    assert run.watermark not in run.completed, "the watermark stops only at a hole"
+    packed_count = sum(part.entry_count for part in run.parts)
+    cursors = [wedge.result.cursor for wedge in run.committed if wedge.result]
+    assert cursors == list(range(packed_count + 1, len(run.completed) + 1)), "each result has the next cursor"
+    for index, wedge in run.wedges.items():
+        assert (wedge.lease is not None) == (index in run.leased), "a leased wedge has a stored lease"
+        assert (wedge.result is not None) == (index in run.completed), "a completed wedge has a stored result"
+        if wedge.lease:
+            assert machine.scheduler.leases[wedge.lease.token].wedge is wedge, "a stored lease is open"
+            assert wedge.lease.token < machine.state.next_id, "later tokens are higher"
+        if wedge.result:
+            pointer = wedge.result.pointer
+            assert pointer.row[0] in machine.state.locations.required[pointer.series], "each result is required"
+
+
+def describe_durable_state(machine: StateMachine) -> dict[str, Any]:
+    """Return a value that is equal for a machine whose batches are all confirmed and for its successor."""
+    state = machine.state
+    return {
+        "membership": state.membership,
+        "tombstones": state.tombstones,
+        "required": state.locations.required,
+        "sessions": machine.sessions.records,
+        "frame_sets": {
+            frame_set_id: (
+                frame_set.record,
+                frame_set.rows.get_rows(frame_set.rows.numbers).tobytes(),
+                frame_set.parts,
+                frame_set.saved_bytes,
+                frame_set.exported,
+                frame_set.classify_gaps(),
+            )
+            for frame_set_id, frame_set in state.frame_sets.items()
+        },
+        "runs": {
+            run_id: (run.record, run.wedges, run.parts, run.full, run.completed, run.failing, run.watermark)
+            for run_id, run in state.runs.items()
+        },
+    }

@@ -1,0 +1,177 @@
+"""Which records must have two copies, and which receivers hold them.
+
+Rules:
+- `required` follows from durable state. Inventories are soft state, which receivers rebuild after a takeover.
+- A record is reported to the registry before its receivers mention it. It is therefore *unsettled*, and is not
+  judged, until every live receiver has sent a complete inventory that was built after the record became required.
+- Copies are counted by failure domain, and only for the records whose copies may have changed.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from pyroaring import BitMap
+
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
+from wedgeline.protocol.records import ObjectPointer, RecordSet, Series
+from wedgeline.protocol.status import ReceiverHealth
+from wedgeline.registry import bitmaps
+from wedgeline.registry.clock import RateMeter
+
+Inventory = dict[Series, BitMap]
+
+
+@dataclass(eq=False)
+class Receiver:
+    info: ReceiverInfo
+    disk_ids: list[str] | None = None  # None if it has never synced, and so has never accepted a write.
+    inventory: Inventory = field(default_factory=dict)
+    has_inventory: bool = False  # A stream has been completed in this epoch.
+    collection_ids: set[int] = field(default_factory=set)  # Of `inventory`.
+    stream_key: str = ""
+    next_sequence: int = 0
+    staged_inventory: Inventory | None = None  # A stream that is not complete yet.
+    applied_position: Position = field(default_factory=Position)  # Of its last complete message.
+    connection_id: int | None = None
+    is_up: bool = False  # It is in contact, and `inventory` is current.
+    is_awaited: bool = False  # It may be up, but has not sent its first inventory since the takeover.
+    is_in_repair_delay: bool = False  # It is down, but its copies are not made again yet.
+    deadline: float = 0.0  # The service time at which the one of those three states that it is in ends.
+    drain_position: Position = field(default_factory=Position)
+    health: ReceiverHealth | None = None
+    write_rate: RateMeter = field(default_factory=RateMeter)
+
+    @property
+    def is_retired(self) -> bool:
+        return self.info.state == ReceiverState.RETIRED
+
+    @property
+    def is_readable(self) -> bool:
+        return self.is_up and not self.is_retired
+
+    @property
+    def is_staying(self) -> bool:
+        return self.info.state == ReceiverState.ACTIVE and (self.is_up or self.is_in_repair_delay)
+
+
+def find_copies(series: Series, numbers: BitMap, receivers: Iterable[Receiver]) -> tuple[BitMap, BitMap]:
+    """Return the `numbers` that `receivers` hold in at least one failure domain, and those in at least two."""
+    by_domain: dict[str, BitMap] = {}
+    for receiver in receivers:
+        if series in receiver.inventory:
+            bitmaps.add_numbers(by_domain, receiver.info.failure_domain, numbers & receiver.inventory[series])
+    once, twice = BitMap(), BitMap()
+    for held in by_domain.values():
+        twice |= once & held
+        once |= held
+    return once, twice
+
+
+class Locations:
+    def __init__(self) -> None:
+        self.receivers: dict[str, Receiver] = {}
+        self.required: Inventory = {}
+        self._byte_counts: dict[int, dict[Series, int]] = {}  # Of the required records, by collection id.
+        self.unsettled: Inventory = {}
+        self._unsettled_by_position: deque[tuple[Position, Inventory]] = deque()
+        self._dirty: Inventory = {}
+        # The results of `assess_series`.
+        self.under_replicated: Inventory = {}  # One readable copy.
+        self.lost: Inventory = {}  # No readable copy.
+        self.repairable: Inventory = {}  # Fewer than two copies on receivers that stay, and a source that is up.
+
+    def require_records(self, series: Series, numbers: BitMap, byte_count: int, position: Position) -> None:
+        byte_counts = self._byte_counts.setdefault(series.collection_id, {})
+        byte_counts[series] = byte_counts.get(series, 0) + byte_count
+        if not self._unsettled_by_position or self._unsettled_by_position[-1][0] != position:
+            self._unsettled_by_position.append((position, {}))
+        for inventory in (self.required, self.unsettled, self._unsettled_by_position[-1][1]):
+            bitmaps.add_numbers(inventory, series, numbers)
+
+    def require_object(self, pointer: ObjectPointer, position: Position) -> None:
+        numbers = BitMap([pointer.row[0]])
+        if not numbers <= self.required.get(pointer.series, BitMap()):
+            self.require_records(pointer.series, numbers, pointer.size, position)
+
+    def release_frames(self, frame_set_id: int, numbers: BitMap) -> None:
+        """Stop requiring these frames at their present addresses."""
+        for series in self.list_series(frame_set_id):
+            if series.holds_frames and (released := numbers & self.required[series]):
+                self._byte_counts[frame_set_id][series] -= len(released) * self.get_mean_size(series)
+                for inventory in (self.required, self.under_replicated, self.lost, self.repairable):
+                    bitmaps.remove_numbers(inventory, series, released)
+
+    def release_collection(self, collection_id: int) -> None:
+        for series in self._byte_counts.pop(collection_id, {}):
+            for inventory in (self.required, self.under_replicated, self.lost, self.repairable):
+                inventory.pop(series, None)
+
+    def list_series(self, collection_id: int) -> list[Series]:
+        return [series for series in self._byte_counts.get(collection_id, {}) if series in self.required]
+
+    def list_required(self, collection_id: int) -> list[tuple[RecordSet, int]]:
+        """Return each series of the collection with its byte count."""
+        return [
+            (RecordSet(series, bitmaps.serialize_bitmap(self.required[series])), byte_count)
+            for series, byte_count in self._byte_counts.get(collection_id, {}).items()
+            if series in self.required
+        ]
+
+    def get_mean_size(self, series: Series) -> int:
+        """Return 0 if `series` has no required record."""
+        if series not in self.required:
+            return 0
+        return self._byte_counts[series.collection_id][series] // len(self.required[series])
+
+    def mark_dirty(self, series: Series, numbers: BitMap) -> None:
+        if series in self.required:
+            bitmaps.add_numbers(self._dirty, series, numbers)
+
+    def mark_receiver_dirty(self, receiver: Receiver) -> None:
+        for series, numbers in receiver.inventory.items():
+            self.mark_dirty(series, numbers)
+
+    def settle_records(self) -> None:
+        live_receivers = [
+            receiver
+            for receiver in self.receivers.values()
+            if (receiver.is_up or receiver.is_awaited) and not receiver.is_retired
+        ]
+        position = min((receiver.applied_position for receiver in live_receivers), default=None)
+        while self._unsettled_by_position and (position is None or self._unsettled_by_position[0][0] <= position):
+            for series, numbers in self._unsettled_by_position.popleft()[1].items():
+                bitmaps.remove_numbers(self.unsettled, series, numbers)
+                self.mark_dirty(series, numbers)
+
+    def assess_dirty_series(self, limit: int | None = None) -> None:
+        for series in list(self._dirty)[:limit]:
+            self.assess_series(series)
+
+    def assess_series(self, series: Series) -> None:
+        numbers = self._dirty.pop(series, None)
+        if numbers is None or series not in self.required:
+            return
+        numbers &= self.required[series]
+        numbers -= self.unsettled.get(series, BitMap())
+        holders = [receiver for receiver in self.receivers.values() if series in receiver.inventory]
+        readable = [receiver for receiver in holders if receiver.is_readable]
+        staying = [receiver for receiver in holders if receiver.is_staying]
+        once, twice = find_copies(series, numbers, readable)
+        deficient = numbers - (twice if staying == readable else find_copies(series, numbers, staying)[1])
+        if deficient:
+            deficient = find_copies(series, deficient, [receiver for receiver in holders if receiver.is_up])[0]
+        for inventory, members in (
+            (self.under_replicated, once - twice),
+            (self.lost, numbers - once),
+            (self.repairable, deficient),
+        ):
+            bitmaps.remove_numbers(inventory, series, numbers)
+            bitmaps.add_numbers(inventory, series, members)
+
+    def find_lost_frames(self, frame_set_id: int) -> BitMap:
+        frame_series = [series for series in self.list_series(frame_set_id) if series.holds_frames]
+        for series in frame_series:
+            self.assess_series(series)
+        return bitmaps.compute_union(self.lost[series] for series in frame_series if series in self.lost)

@@ -1,0 +1,274 @@
+"""The registry's state machine. It does no I/O, reads no clock and draws no random number.
+
+In: stored records (at a takeover), calls, connection events, archive transfers and ticks, each at the time in `Clock`.
+Out: writes and answers in the `BatchQueue`, and archive requests in `state.archive.requests`.
+
+A handler validates its request before it changes anything, so a refusal leaves no trace. Its changes take effect in
+memory at once. That is safe because no answer leaves before the writes that precede it are confirmed, and because
+the whole machine is discarded when a transaction is refused.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+from typing import Any
+
+from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
+from wedgeline.protocol import control
+from wedgeline.protocol.codec import PREFIX_SIZE, encode_message
+from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
+from wedgeline.protocol.messages import Failure, Position
+from wedgeline.protocol.placement import Membership
+from wedgeline.protocol.records import ObjectPointer, decode_bitmap
+from wedgeline.registry import schema
+from wedgeline.registry.archive import ArchiveMissError
+from wedgeline.registry.catalog import Catalog
+from wedgeline.registry.frames import FrameSet, parse_rows, sort_unique_rows
+from wedgeline.registry.locations import Receiver
+from wedgeline.registry.overview import Overview
+from wedgeline.registry.packing import Packer
+from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.queries import RunQueries
+from wedgeline.registry.receivers import Receivers
+from wedgeline.registry.repair import RepairPlanner
+from wedgeline.registry.scheduler import Scheduler
+from wedgeline.registry.sealing import Sealer
+from wedgeline.registry.sessions import Sessions
+from wedgeline.registry.state import State, StoreStatus
+
+RECONNECT_GRACE = 0.5
+OUTAGE_RECONNECT_GRACE = 5.0  # After an outage, clients are still looking for the active coordinator.
+ASSESSED_SERIES_PER_TICK = 100
+MAX_PARKED_CALL_COUNT = 4096  # For one client.
+MAX_HELD_ANSWER_SIZE = 64 << 20  # Bytes of unconfirmed answers for one connection.
+
+Handler = Callable[[PendingCall, Any], control.Reply | Topic]
+
+
+class StateMachine:
+    def __init__(self, state: State, store_status: StoreStatus) -> None:
+        self.state = state
+        self.scheduler = scheduler = Scheduler(state)
+        self.sessions = sessions = Sessions(state)
+        self.planner = RepairPlanner(state)
+        self._sealer = Sealer(state, sessions)
+        self._receivers = Receivers(state, sessions, self._sealer, self.planner, scheduler)
+        self._packer = Packer(state)
+        self._epochs: dict[int, schema.EpochRecord] = {}
+        self._client_ids: dict[int, str] = {}  # By connection id.
+        self._grace_deadlines: dict[str, float] = {}  # Of disconnected clients.
+        self._outage_grace_deadline = 0.0
+        self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
+        catalog, queries = Catalog(state, sessions, scheduler), RunQueries(state)
+        overview = Overview(
+            state, store_status, queries, scheduler, sessions, self._sealer, self._receivers, self.planner
+        )
+        self._handlers: dict[type, Handler] = {
+            control.GetMembership: lambda _call, _request: control.MembershipReply(state.membership),
+            control.ReserveRun: catalog.reserve_run,
+            control.CreateRun: catalog.create_run,
+            control.GetRun: catalog.get_run,
+            control.ListRuns: catalog.list_runs,
+            control.SetPriority: catalog.set_priority,
+            control.RecordExport: catalog.record_export,
+            control.DeleteRun: catalog.delete_run,
+            control.FinishRun: sessions.finish_run,
+            control.OpenSession: sessions.open_session,
+            control.ReportFrames: sessions.report_frames,
+            control.ClaimWedge: scheduler.claim_wedge,
+            control.CancelClaim: scheduler.cancel_claim,
+            control.RenewLease: scheduler.renew_lease,
+            control.ReleaseLease: scheduler.release_lease,
+            control.CommitResult: scheduler.commit_result,
+            control.GetFrameTable: queries.get_frame_table,
+            control.GetRunStatus: queries.get_run_status,
+            control.GetGaps: queries.get_gaps,
+            control.GetResult: queries.get_result,
+            control.ListResults: queries.list_results,
+            control.GetWedgeHistory: queries.get_wedge_history,
+            control.GetWedgeMap: queries.get_wedge_map,
+            control.GetRequiredRecords: queries.get_required_records,
+            control.GetClusterStatus: overview.get_cluster_status,
+            control.DrainReceiver: self._receivers.drain_receiver,
+            control.SyncReceiver: self._receivers.sync_receiver,
+        }
+
+    # Loading
+
+    def restore_record(self, record: schema.Record) -> None:
+        """Records arrive in `schema.LOAD_ORDER`, and in key order within a type. `finish_restore` follows them."""
+        state = self.state
+        match record:
+            case schema.WedgeRecord():
+                self.scheduler.restore_wedge(record)
+            case schema.EpochRecord():
+                self._epochs[record.epoch] = record
+            case schema.MembershipRecord():
+                state.membership = Membership(record.version, [info for info, _ in record.receivers])
+                for info, disk_ids in record.receivers:
+                    state.locations.receivers[info.name] = Receiver(
+                        info, disk_ids, is_awaited=disk_ids is not None, drain_position=state.head.position
+                    )
+            case schema.TombstoneRecord():
+                state.tombstones.add(record.collection_id)
+            case schema.FrameSetRecord():
+                state.frame_sets[record.frame_set_id] = FrameSet(record, state.archive)
+                state.change_times[record.frame_set_id] = state.clock.service
+            case schema.ExportRecord():
+                state.frame_sets[record.frame_set_id].exported = decode_bitmap(record.frames)
+            case schema.FrameSummaryRecord():
+                self._packer.restore_frame_set(record)
+            case schema.FrameLogRecord():
+                frame_set = state.frame_sets[record.frame_set_id]
+                frame_set.log.next_sequence = record.sequence + 1
+                frame_set.add_failures(record.failures)
+                for session_id, table in record.tables.items():
+                    state.apply_rows(frame_set, session_id, sort_unique_rows(parse_rows(table)))
+            case schema.SessionRecord():
+                self.sessions.add_session(record)
+            case schema.RunRecord():
+                state.add_run(record)
+            case schema.RunSummaryRecord():
+                self._packer.restore_run(record)
+
+    def finish_restore(self) -> None:
+        state = self.state
+        for run in state.runs.values():
+            run.committed.sort(key=lambda wedge: wedge.result.cursor if wedge.result else 0)
+        if not state.membership.version:
+            state.locations.receivers.update({info.name: Receiver(info) for info in state.settings.receivers})
+            state.save_membership()
+        self.restart_timers()
+
+    def has_position(self, position: Position) -> bool:
+        """Whether `position` is in this registry's history, or in an epoch that a recovery has written off."""
+        head = self.state.head
+        if position.epoch < max(head.recovery_epoch, 1):
+            return True
+        if position.epoch == head.position.epoch:
+            return head.first_batch <= position.batch < self.state.batches.position.batch
+        epoch = self._epochs.get(position.epoch)
+        return epoch is not None and epoch.first_batch <= position.batch <= epoch.last_batch
+
+    # Events
+
+    def open_connection(self, connection_id: int, client_id: str) -> None:
+        self._client_ids[connection_id] = client_id
+        self.state.connection_counts[client_id] += 1
+        self._grace_deadlines.pop(client_id, None)
+
+    def close_connection(self, connection_id: int) -> None:
+        state = self.state
+        client_id = self._client_ids.pop(connection_id)
+        for call in list(state.parked.by_client.get(client_id, ())):
+            if call.connection_id == connection_id:
+                state.parked.remove_call(call)
+        self._receivers.close_connection(connection_id)
+        state.connection_counts[client_id] -= 1
+        if not state.connection_counts[client_id]:
+            del state.connection_counts[client_id]
+            self._grace_deadlines[client_id] = max(state.clock.service + RECONNECT_GRACE, self._outage_grace_deadline)
+
+    def receive_request(self, connection_id: int, call_id: int, request: control.Request) -> None:
+        deadline = self.state.clock.monotonic + getattr(request, "wait_seconds", math.inf)
+        call = PendingCall(connection_id, call_id, self._client_ids[connection_id], request, deadline)
+        if isinstance(request, control.ClaimWedge | control.CancelClaim):
+            self._withdraw_claim(call.client_id, request.request_key)
+        self._run_handler(call)
+        self._run_notified_calls()
+
+    def refuse_call(self, connection_id: int, call_id: int, error: WedgelineError) -> None:
+        self._send_answer(connection_id, call_id, Failure.create(error))
+
+    def finish_archive_read(self, pointer: ObjectPointer, outcome: bytes | WedgelineError) -> None:
+        if isinstance(outcome, WedgelineError):
+            self.state.archive.record_failure(pointer, str(outcome))
+        else:
+            self.state.archive.store_payload(pointer, outcome)
+        self.state.parked.notify_kinds(TopicKind.ARCHIVE, TopicKind.CLAIM)
+        self._run_notified_calls()
+
+    def finish_archive_write(self, pointer: ObjectPointer, is_stored: bool) -> None:
+        self._packer.finish_write(pointer, is_stored)
+
+    def restart_timers(self) -> None:
+        """Give every lease, session and receiver a full term, because the registry could not be reached."""
+        self._outage_grace_deadline = self.state.clock.service + OUTAGE_RECONNECT_GRACE
+        self._grace_deadlines = dict.fromkeys(self._grace_deadlines, self._outage_grace_deadline)
+        self.scheduler.restart_timers()
+        self.sessions.restart_timers()
+        self._receivers.restart_timers()
+
+    def run_timers(self) -> None:
+        state = self.state
+        for client_id, deadline in list(self._grace_deadlines.items()):
+            if deadline <= state.clock.service:
+                del self._grace_deadlines[client_id]
+                self.scheduler.revoke_client_leases(client_id)
+                self.sessions.seal_client_sessions(client_id)
+        self.scheduler.expire_leases()
+        self.sessions.seal_silent_sessions()
+        self._receivers.expire_receivers()
+        state.locations.settle_records()
+        state.locations.assess_dirty_series(ASSESSED_SERIES_PER_TICK)
+        self._sealer.advance_sealing()
+        self._receivers.advance_draining()
+        self._packer.start_jobs()
+        # Backoffs end and partition holders reconnect without a notification.
+        state.parked.notify_kinds(TopicKind.CLAIM, TopicKind.SESSION)
+        self._run_notified_calls()
+        now = state.clock.monotonic
+        for call in [call for calls in state.parked.by_topic.values() for call in calls if call.deadline <= now]:
+            self._run_handler(call)
+
+    # Calls
+
+    def _withdraw_claim(self, client_id: str, request_key: str) -> None:
+        for call in list(self.state.parked.by_client.get(client_id, ())):
+            if isinstance(call.request, control.ClaimWedge) and call.request.request_key == request_key:
+                self.state.parked.remove_call(call)
+                self._send_answer(call.connection_id, call.call_id, self.scheduler.describe_no_work(call.request))
+
+    def _run_notified_calls(self) -> None:
+        parked = self.state.parked
+        while parked.notified_topics:
+            topics, parked.notified_topics = sorted(parked.notified_topics), set()
+            for topic in topics:
+                for call in list(parked.by_topic.get(topic, ())):
+                    self._run_handler(call)
+                    if topic.kind == TopicKind.CLAIM and call.topic == topic:
+                        break  # The claims behind it would find no wedge either.
+
+    def _run_handler(self, call: PendingCall) -> None:
+        parked = self.state.parked
+        try:
+            if self.held_answer_sizes[call.connection_id] > MAX_HELD_ANSWER_SIZE:
+                raise UnavailableError(f"this connection has over {MAX_HELD_ANSWER_SIZE} bytes of pending answers")
+            outcome = self._handlers[type(call.request)](call, call.request)
+        except ArchiveMissError:
+            outcome = Topic(TopicKind.ARCHIVE)
+        except WedgelineError as error:
+            outcome = Failure.create(error)
+        if isinstance(outcome, Topic):
+            if call.topic or len(parked.by_client.get(call.client_id, ())) < MAX_PARKED_CALL_COUNT:
+                parked.park_call(call, outcome)
+                return
+            outcome = Failure.create(InvalidRequestError(f"this client has {MAX_PARKED_CALL_COUNT} waiting calls"))
+        parked.remove_call(call)
+        self._send_answer(call.connection_id, call.call_id, outcome)
+
+    def _send_answer(self, connection_id: int, call_id: int, reply: control.Reply) -> None:
+        state = self.state
+        answer = control.Answer(
+            call_id, reply, state.head.registry_id, state.batches.position, state.membership.version
+        )
+        data = encode_message(answer)
+        if len(data) - PREFIX_SIZE > MAX_CONTROL_MESSAGE_SIZE:
+            error = InvalidRequestError(
+                f"the reply has {len(data)} bytes, over the limit of {MAX_CONTROL_MESSAGE_SIZE}"
+            )
+            self.refuse_call(connection_id, call_id, error)
+            return
+        self.held_answer_sizes[connection_id] += len(data)
+        state.batches.add_answer(connection_id, data)
+        state.batches.end_group()

@@ -1,0 +1,80 @@
+"""Calls that wait for a condition.
+
+A handler that cannot answer yet returns a `Topic`. It runs again when that topic is notified, and at the call's
+deadline. A handler therefore holds no state between its runs.
+"""
+
+import enum
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from wedgeline.protocol.control import Request
+
+
+class TopicKind(enum.IntEnum):
+    FINISH = 0  # `key` is a frame set id.
+    SESSION = 1  # `key` is a frame set id.
+    RESULT = 2  # `key` is a run id.
+    DRAINED = 3  # `key` is a run id.
+    ARCHIVE = 4
+    CLAIM = 5  # `key` is a processor. The calls of one topic are served first in, first out.
+
+
+class Topic(NamedTuple):
+    kind: TopicKind
+    key: int | str = 0
+    is_suspect: bool = False
+    fingerprint: str = ""
+
+
+@dataclass(eq=False, slots=True)
+class PendingCall:
+    connection_id: int
+    call_id: int
+    client_id: str
+    request: Request
+    deadline: float  # Monotonic. Infinite for a request without `wait_seconds`.
+    topic: Topic | None = None
+
+
+class ParkedCalls:
+    """Dictionaries with None values are ordered sets, which keep the state machine deterministic."""
+
+    def __init__(self) -> None:
+        self.by_topic: dict[Topic, dict[PendingCall, None]] = {}
+        self.by_client: dict[str, dict[PendingCall, None]] = {}
+        self.notified_topics: set[Topic] = set()
+
+    def park_call(self, call: PendingCall, topic: Topic) -> None:
+        if topic != call.topic:
+            self.remove_call(call)
+            call.topic = topic
+            self.by_topic.setdefault(topic, {})[call] = None
+            self.by_client.setdefault(call.client_id, {})[call] = None
+
+    def remove_call(self, call: PendingCall) -> None:
+        if call.topic is None:
+            return
+        del self.by_topic[call.topic][call], self.by_client[call.client_id][call]
+        if not self.by_topic[call.topic]:
+            del self.by_topic[call.topic]
+        if not self.by_client[call.client_id]:
+            del self.by_client[call.client_id]
+        call.topic = None
+
+    def notify_topic(self, kind: TopicKind, key: int | str) -> None:
+        if kind == TopicKind.CLAIM:
+            self.notified_topics.update(topic for topic in self.by_topic if topic.key == key)
+        elif (topic := Topic(kind, key)) in self.by_topic:
+            self.notified_topics.add(topic)
+
+    def notify_kinds(self, *kinds: TopicKind) -> None:
+        self.notified_topics.update(topic for topic in self.by_topic if topic.kind in kinds)
+
+    def count_claims(self, processor: str | None) -> int:
+        """Count the parked claims for `processor`, or for all processors if it is None."""
+        return sum(
+            len(calls)
+            for topic, calls in self.by_topic.items()
+            if topic.kind == TopicKind.CLAIM and processor in (None, topic.key)
+        )

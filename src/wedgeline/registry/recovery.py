@@ -1,0 +1,43 @@
+"""The registry's part of `wedgeline registry recover`."""
+
+import asyncio
+import secrets
+
+import msgspec
+
+from wedgeline.config import ClusterConfig
+from wedgeline.errors import UnavailableError
+from wedgeline.registry.election import create_first_head, create_takeover, decode_head
+from wedgeline.registry.etcd import REQUEST_TIMEOUT, EtcdStore
+from wedgeline.registry.store import Transaction
+
+RECOVERY_TIMEOUT = 30.0
+
+
+def create_recovery(head_value: bytes | None, minimum_epoch: int, writer_id: str) -> tuple[Transaction, int]:
+    """Return the transaction that starts an epoch without a coordinator or a halt, and that epoch."""
+    previous = decode_head(head_value)
+    epoch = max(minimum_epoch, previous.position.epoch + 1 if previous else 1)
+    head = msgspec.structs.replace(create_first_head(previous, epoch, writer_id, None), recovery_epoch=epoch)
+    return create_takeover(head_value, head), epoch
+
+
+async def raise_epoch(config: ClusterConfig, minimum_epoch: int) -> int:
+    """Clear a halt, accept the loss of any writes so far, and return the new epoch, which is at least `minimum_epoch`.
+
+    `minimum_epoch` must exceed every epoch that was ever used, so that no id or token is issued twice.
+    """
+    store = EtcdStore(config)
+    deadline = asyncio.get_running_loop().time() + RECOVERY_TIMEOUT
+    try:
+        while True:
+            try:
+                head = await store.read_head(REQUEST_TIMEOUT)
+                transaction, epoch = create_recovery(head.value, minimum_epoch, secrets.token_hex(16))
+                if (await store.commit_transaction(transaction)).value == transaction.new_head:
+                    return epoch
+            except UnavailableError:
+                if asyncio.get_running_loop().time() >= deadline:
+                    raise
+    finally:
+        await store.close()

@@ -1,0 +1,138 @@
+"""Plans the copies that restore two failure domains.
+
+A target is given tasks when it syncs and has fewer than `MAX_TASK_COUNT`, so faster receivers take more. Each task goes
+to the least busy source. After a failed task, that pair of source and target backs off, and others take the records.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from wedgeline.protocol.control import RepairTask
+from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
+from wedgeline.protocol.placement import ReceiverState
+from wedgeline.protocol.records import RecordSet, Series
+from wedgeline.registry import bitmaps
+from wedgeline.registry.clock import RateMeter
+from wedgeline.registry.locations import Inventory, Receiver
+from wedgeline.registry.state import State
+
+TASK_SIZE = 48_000_000
+MAX_TASK_COUNT = 16  # For one target: 3.8 GB/s at five syncs a second.
+UNKNOWN_RECORD_SIZE = 4_000_000
+SERIES_SCAN_COUNT = 64  # Series that one sync examines.
+INITIAL_BACKOFF = 0.5
+MAX_BACKOFF = 15.0
+
+
+@dataclass(frozen=True, slots=True)
+class Task:
+    source: Receiver
+    series: Series
+    numbers: BitMap
+    byte_count: int
+
+
+class RepairPlanner:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self._next_task_id = state.next_id
+        self.tasks: dict[str, dict[int, Task]] = {}  # By target name, then by task id.
+        self._assigned: Inventory = {}
+        self._source_loads: Counter[str] = Counter()
+        self._backoffs: dict[tuple[str, str], tuple[float, float]] = {}  # End time and length, by source and target.
+        self._scan_offsets: Counter[str] = Counter()
+        self.byte_rate = RateMeter()
+
+    def collect_ended_tasks(self, target: Receiver, running_task_ids: list[int]) -> None:
+        clock = self._state.clock
+        for task_id in sorted(self.tasks.get(target.info.name, {}).keys() - running_task_ids):
+            task = self._remove_task(target.info.name, task_id)
+            pair = (task.source.info.name, target.info.name)
+            end_time, backoff = self._backoffs.get(pair, (0.0, INITIAL_BACKOFF / 2))
+            if task.numbers <= target.inventory.get(task.series, BitMap()):
+                self.byte_rate.add_amount(clock.monotonic, task.byte_count)
+                self._backoffs.pop(pair, None)
+            elif end_time <= clock.service:
+                backoff = min(2 * backoff, MAX_BACKOFF)
+                self._backoffs[pair] = (clock.service + backoff, backoff)
+
+    def cancel_tasks(self, receiver: Receiver) -> None:
+        """Forget the tasks from and to `receiver`, so that their records are planned again."""
+        for target_name, tasks in self.tasks.items():
+            for task_id, task in list(tasks.items()):
+                if target_name == receiver.info.name or task.source is receiver:
+                    self._remove_task(target_name, task_id)
+
+    def _remove_task(self, target_name: str, task_id: int) -> Task:
+        task = self.tasks[target_name].pop(task_id)
+        self._source_loads[task.source.info.name] -= 1
+        bitmaps.remove_numbers(self._assigned, task.series, task.numbers)
+        return task
+
+    def plan_tasks(self, target: Receiver, unreported_frames: list[Inventory]) -> list[RepairTask]:
+        """`unreported_frames` are not required yet, but need another copy. They go first."""
+        if not target.is_up or target.info.state != ReceiverState.ACTIVE:
+            return []
+        tasks = self.tasks.setdefault(target.info.name, {})
+        planned: list[RepairTask] = []
+        for series, numbers in self._iter_work(target, unreported_frames):
+            if len(tasks) >= MAX_TASK_COUNT:
+                break
+            planned += self._plan_series(target, series, numbers - self._assigned.get(series, BitMap()))
+        return planned
+
+    def _iter_work(self, target: Receiver, unreported_frames: list[Inventory]) -> Iterator[tuple[Series, BitMap]]:
+        for inventory in unreported_frames:
+            yield from inventory.items()
+        locations = self._state.locations
+        if any(receiver.is_in_repair_delay and not receiver.has_inventory for receiver in locations.receivers.values()):
+            return  # What that receiver holds is unknown since the takeover, and it may be about to return.
+        series_list = list(locations.repairable)
+        if self._scan_offsets[target.info.name] >= len(series_list):
+            self._scan_offsets[target.info.name] = 0
+        offset = self._scan_offsets[target.info.name]
+        for series in sorted(series_list[offset : offset + SERIES_SCAN_COUNT], key=lambda series: series.holds_frames):
+            locations.assess_series(series)
+            yield series, locations.repairable.get(series, BitMap())
+        self._scan_offsets[target.info.name] += SERIES_SCAN_COUNT
+
+    def _plan_series(self, target: Receiver, series: Series, numbers: BitMap) -> list[RepairTask]:
+        state, tasks = self._state, self.tasks[target.info.name]
+        holders = [receiver for receiver in state.locations.receivers.values() if series in receiver.inventory]
+        for holder in holders:
+            if holder.is_staying and holder.info.failure_domain == target.info.failure_domain:
+                numbers -= holder.inventory[series]
+        sources = [
+            holder
+            for holder in holders
+            if holder.is_up
+            and self._backoffs.get((holder.info.name, target.info.name), (0.0, 0.0))[0] <= state.clock.service
+        ]
+        record_size = max(state.locations.get_mean_size(series), 1) if series in state.locations.required else None
+        planned = []
+        while numbers and sources and len(tasks) < MAX_TASK_COUNT:
+            free_bytes = self._get_free_bytes(target)
+            if free_bytes < (record_size or 1):
+                break
+            record_count = min(TASK_SIZE, free_bytes) // (record_size or UNKNOWN_RECORD_SIZE)
+            source = min(sources, key=lambda source: self._source_loads[source.info.name])
+            selected = bitmaps.take_lowest(
+                numbers & source.inventory[series], max(1, min(record_count, MAX_BATCH_RECORD_COUNT))
+            )
+            if not selected:
+                sources.remove(source)
+                continue
+            numbers -= selected
+            bitmaps.add_numbers(self._assigned, series, selected)
+            self._source_loads[source.info.name] += 1
+            self._next_task_id += 1
+            tasks[self._next_task_id] = Task(source, series, selected, len(selected) * (record_size or 1))
+            planned.append(RepairTask(self._next_task_id, source.info.name, RecordSet.create(series, selected)))
+        return planned
+
+    def _get_free_bytes(self, target: Receiver) -> int:
+        planned_bytes = sum(task.byte_count for task in self.tasks[target.info.name].values())
+        return target.health.free_bytes - planned_bytes if target.health else 0

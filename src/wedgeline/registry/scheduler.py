@@ -1,0 +1,276 @@
+"""Claims, leases and commits.
+
+Rules:
+- A token is valid only while it is the open lease of its wedge. Checking it and accepting a result are one step.
+- Grants, revocations and commits are persisted. Renewals are not.
+- Each unfinished run gets grants in proportion to its priority. All finished runs together compete as one.
+- A worker is *suspect* while its last attempt is a failure. It waits out the full backoff of a failing wedge, and its
+  failures do not lengthen the backoff for other workers.
+"""
+
+from dataclasses import dataclass
+
+from wedgeline.errors import InvalidRequestError, StaleTokenError, UnavailableError
+from wedgeline.protocol import control, limits
+from wedgeline.registry.archive import ArchiveMissError
+from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.schema import StoredLease, StoredResult, WedgeRecord
+from wedgeline.registry.state import State
+from wedgeline.registry.wedges import COUNTER_LIMIT, Run
+
+INITIAL_BACKOFF = 0.5
+MAX_BACKOFF = 30.0
+MAX_SUSPECT_COUNT = 20_000
+FIRST_EVENT_COUNT = 4
+MAX_EVENT_COUNT = 24
+MAX_EVENT_DETAIL_LENGTH = 1000
+FINISHED_RUNS = 0  # The key under which the finished runs compete.
+
+
+@dataclass(eq=False, slots=True)
+class Lease:
+    run: Run
+    wedge: WedgeRecord
+    terms: StoredLease
+    deadline: float
+
+
+def compute_backoff(failure_count: int) -> float:
+    return min(INITIAL_BACKOFF * 2.0 ** (min(failure_count, 32) - 1), MAX_BACKOFF)
+
+
+def select_weighted(weights: dict[int, int], credits: dict[int, int]) -> int:
+    """Smooth weighted round robin: over time, each key is selected in proportion to its weight."""
+    for key, weight in weights.items():
+        credits[key] = credits.get(key, 0) + weight
+    selected_key = max(weights, key=credits.__getitem__)
+    credits[selected_key] -= sum(weights.values())
+    return selected_key
+
+
+class Scheduler:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self.leases: dict[int, Lease] = {}  # By token.
+        self._leases_by_client: dict[str, dict[str, Lease]] = {}  # Then by request key.
+        self._suspect_worker_ids: dict[str, None] = {}  # Oldest first.
+        self._credits: dict[str, dict[int, int]] = {}  # By processor, then by run id.
+
+    def claim_wedge(self, call: PendingCall, request: control.ClaimWedge) -> control.Reply | Topic:
+        limits.validate_range(
+            "lease_duration", request.lease_duration, limits.MIN_LEASE_DURATION, limits.MAX_LEASE_DURATION
+        )
+        if lease := self._leases_by_client.get(call.client_id, {}).get(request.request_key):
+            lease.deadline = self._state.clock.service + lease.terms.duration
+            return self._describe_grant(lease, lease.run.get_wedge_table(lease.wedge.wedge_index))
+        is_suspect = request.worker_id in self._suspect_worker_ids
+        if selection := self._select_wedge(request, is_suspect):
+            return self._grant_wedge(call.client_id, request, *selection)
+        if self._state.clock.monotonic >= call.deadline:
+            return self.describe_no_work(request)
+        return Topic(TopicKind.CLAIM, request.processor, is_suspect, request.fingerprint)
+
+    def _select_wedge(self, request: control.ClaimWedge, is_suspect: bool) -> tuple[Run, int, bytes] | None:
+        runs = self._state.runs
+        wedge_indexes = {
+            run.run_id: wedge_index
+            for run in self._state.list_undrained_runs(request.processor)
+            if run.record.fingerprint in (None, request.fingerprint)
+            and (wedge_index := run.find_next_wedge(self._state.clock.service, is_suspect)) is not None
+        }
+        while wedge_indexes:
+            run = self._select_run(request.processor, [runs[run_id] for run_id in wedge_indexes])
+            wedge_index = wedge_indexes.pop(run.run_id)
+            try:
+                return run, wedge_index, run.get_wedge_table(wedge_index)
+            except (ArchiveMissError, UnavailableError):
+                continue  # The frame table of this run is packed and not in the cache yet.
+        return None
+
+    def _select_run(self, processor: str, runs: list[Run]) -> Run:
+        if len(runs) == 1:
+            return runs[0]
+        unfinished: dict[int, int] = {}
+        finished: dict[int, int] = {}
+        for run in runs:
+            (unfinished if run.frame_set.record.frame_count is None else finished)[run.run_id] = run.record.priority
+        credits = self._credits.setdefault(processor, {})
+        if len(credits) > 2 * len(runs) + 1000:
+            credits.clear()
+        run_id = select_weighted(unfinished | ({FINISHED_RUNS: max(finished.values())} if finished else {}), credits)
+        return self._state.runs[select_weighted(finished, credits) if run_id == FINISHED_RUNS else run_id]
+
+    def _grant_wedge(
+        self, client_id: str, request: control.ClaimWedge, run: Run, wedge_index: int, table: bytes
+    ) -> control.Grant:
+        if run.record.fingerprint is None:
+            run.record.fingerprint = request.fingerprint
+            self._state.batches.put_record(run.record)
+        wedge = run.wedges.setdefault(wedge_index, WedgeRecord(run.run_id, wedge_index))
+        token = self._state.allocate_id()
+        wedge.lease = StoredLease(token, client_id, request.request_key, request.worker_id, request.lease_duration)
+        lease = self._open_lease(run, wedge, wedge.lease)
+        self._save_event(lease, "granted")
+        return self._describe_grant(lease, table)
+
+    @staticmethod
+    def _describe_grant(lease: Lease, table: bytes) -> control.Grant:
+        wedge = lease.wedge
+        return control.Grant(wedge.run_id, wedge.wedge_index, lease.terms.token, wedge.failure_count, table)
+
+    def describe_no_work(self, request: control.ClaimWedge) -> control.NoWork:
+        wedge_count = open_run_count = 0
+        reason = None
+        for run in self._state.list_undrained_runs(request.processor):
+            if run.record.fingerprint in (None, request.fingerprint):
+                wedge_count += run.backlog_wedge_count
+                open_run_count += not run.frame_set.is_closed
+            elif run.backlog_wedge_count:
+                reason = (
+                    f"run {run.info.name} is pinned to the fingerprint {run.record.fingerprint!r}, and this worker has "
+                    f"{request.fingerprint!r}; start the same program, or use `wedgeline run reprocess`"
+                )
+        return control.NoWork(wedge_count, open_run_count, reason)
+
+    def cancel_claim(self, call: PendingCall, request: control.CancelClaim) -> control.Reply:
+        if lease := self._leases_by_client.get(call.client_id, {}).get(request.request_key):
+            self._revoke_lease(lease, "released", None)
+        return control.Done()
+
+    def renew_lease(self, _: PendingCall, request: control.RenewLease) -> control.Reply:
+        if lease := self._find_lease(request.run_id, request.wedge_index, request.token):
+            lease.deadline = self._state.clock.service + lease.terms.duration
+        else:
+            self._get_winning_result(request.run_id, request.wedge_index, request.token)
+        return control.Done()
+
+    def release_lease(self, _: PendingCall, request: control.ReleaseLease) -> control.Reply:
+        if lease := self._find_lease(request.run_id, request.wedge_index, request.token):
+            self._revoke_lease(lease, "released" if request.error is None else "failed", request.error)
+        return control.Done()
+
+    def commit_result(self, _: PendingCall, request: control.CommitResult) -> control.Reply:
+        pointer = request.result
+        lease = self._find_lease(pointer.collection_id, request.wedge_index, pointer.object_id)
+        if lease is None:
+            if (
+                self._get_winning_result(pointer.collection_id, request.wedge_index, pointer.object_id).pointer
+                != pointer
+            ):
+                raise InvalidRequestError(f"token {pointer.object_id} has already committed a different result")
+            return control.Done()
+        limits.validate_range("result size", pointer.size, 0, limits.MAX_OBJECT_SIZE)
+        limits.validate_range("counter count", len(request.counters), 0, limits.MAX_COUNTER_COUNT)
+        for name, value in request.counters.items():
+            limits.validate_name("counter name", name)
+            limits.validate_range(f"counter {name}", value, -COUNTER_LIMIT, COUNTER_LIMIT)
+        run, wedge = lease.run, lease.wedge
+        self._close_lease(lease)
+        self._suspect_worker_ids.pop(lease.terms.worker_id, None)
+        wedge.result = StoredResult(len(run.completed) + 1, lease.terms.worker_id, pointer, request.counters)
+        wedge.failure_reason = ""
+        self._save_event(lease, "committed")
+        self._add_result(run, wedge, wedge.result)
+        run.completion_rate.add_amount(self._state.clock.monotonic, 1)
+        self._state.announce_run(run)
+        return control.Done()
+
+    def _find_lease(self, run_id: int, wedge_index: int, token: int) -> Lease | None:
+        lease = self.leases.get(token)
+        return lease if lease and (lease.run.run_id, lease.wedge.wedge_index) == (run_id, wedge_index) else None
+
+    def _get_winning_result(self, run_id: int, wedge_index: int, token: int) -> StoredResult:
+        """Return the result that `token` committed, or raise `StaleTokenError`."""
+        run = self._state.runs.get(run_id)
+        if run is None:
+            raise StaleTokenError(f"token {token} of wedge {wedge_index} is stale: the run was deleted")
+        wedge = run.get_wedge(wedge_index)
+        if wedge and wedge.result and wedge.result.pointer.object_id == token:
+            return wedge.result
+        kinds = [kind for kind, _, event_token, *_ in (wedge.events if wedge else []) if event_token == token]
+        cause = f"its lease ended ({kinds[-1]})" if kinds and kinds[-1] != "granted" else "it has no open lease"
+        raise StaleTokenError(f"token {token} of wedge {wedge_index} in run {run.info.name} is stale: {cause}")
+
+    def _add_result(self, run: Run, wedge: WedgeRecord, result: StoredResult) -> None:
+        run.add_result(wedge, result)
+        self._state.locations.require_object(result.pointer, self._state.batches.position)
+
+    def _open_lease(self, run: Run, wedge: WedgeRecord, terms: StoredLease) -> Lease:
+        lease = self.leases[terms.token] = Lease(run, wedge, terms, self._state.clock.service + terms.duration)
+        self._leases_by_client.setdefault(terms.client_id, {})[terms.request_key] = lease
+        run.mark_leased(wedge.wedge_index)
+        return lease
+
+    def _close_lease(self, lease: Lease) -> None:
+        client_leases = self._leases_by_client[lease.terms.client_id]
+        del self.leases[lease.terms.token], client_leases[lease.terms.request_key]
+        if not client_leases:
+            del self._leases_by_client[lease.terms.client_id]
+        lease.run.leased.remove(lease.wedge.wedge_index)
+        lease.wedge.lease = None
+
+    def _revoke_lease(self, lease: Lease, kind: str, failure_reason: str | None) -> None:
+        wedge, worker_id = lease.wedge, lease.terms.worker_id
+        self._close_lease(lease)
+        if failure_reason is not None:
+            wedge.failure_count += 1
+            wedge.healthy_failure_count += worker_id not in self._suspect_worker_ids
+            wedge.failure_reason = failure_reason
+            self._suspect_worker_ids[worker_id] = None
+            if len(self._suspect_worker_ids) > MAX_SUSPECT_COUNT:
+                del self._suspect_worker_ids[next(iter(self._suspect_worker_ids))]
+        self._save_event(lease, kind, failure_reason or "")
+        self._state.batches.end_group()
+        self._queue_wedge(lease.run, wedge)
+        self._state.announce_run(lease.run)
+
+    def _queue_wedge(self, run: Run, wedge: WedgeRecord) -> None:
+        last_kind = wedge.events[-1][0]
+        now = self._state.clock.service
+        if not wedge.failure_count:
+            run.ready.add(wedge.wedge_index)
+        elif last_kind == "released" or (wedge.failure_count == 1 and last_kind != "failed"):
+            run.schedule_retry(wedge, 0.0, 0.0)  # One lost worker says nothing about the wedge.
+        else:
+            healthy_time = now + compute_backoff(max(wedge.healthy_failure_count, 1))
+            run.schedule_retry(wedge, healthy_time, now + compute_backoff(wedge.failure_count))
+
+    def _save_event(self, lease: Lease, kind: str, detail: str = "") -> None:
+        wedge, terms = lease.wedge, lease.terms
+        wedge.events.append(
+            (kind, self._state.clock.wall, terms.token, terms.worker_id, detail[:MAX_EVENT_DETAIL_LENGTH])
+        )
+        if len(wedge.events) > MAX_EVENT_COUNT:
+            del wedge.events[FIRST_EVENT_COUNT]
+            wedge.omitted_event_count += 1
+        self._state.batches.put_record(wedge)
+
+    def restore_wedge(self, wedge: WedgeRecord) -> None:
+        run = self._state.runs[wedge.run_id]
+        run.wedges[wedge.wedge_index] = wedge
+        run.is_packed = False
+        if wedge.result:
+            self._add_result(run, wedge, wedge.result)
+        elif wedge.lease:
+            self._open_lease(run, wedge, wedge.lease)
+            if wedge.failure_count:
+                run.failing.add(wedge.wedge_index)
+        else:
+            self._queue_wedge(run, wedge)
+
+    def expire_leases(self) -> None:
+        now = self._state.clock.service
+        for lease in [lease for lease in self.leases.values() if lease.deadline <= now]:
+            self._revoke_lease(lease, "expired", f"the lease was not renewed for {lease.terms.duration:g} s")
+
+    def restart_timers(self) -> None:
+        for lease in self.leases.values():
+            lease.deadline = self._state.clock.service + lease.terms.duration
+
+    def revoke_client_leases(self, client_id: str) -> None:
+        for lease in list(self._leases_by_client.get(client_id, {}).values()):
+            self._revoke_lease(lease, "disconnected", "the worker disconnected")
+
+    def forget_run(self, run: Run) -> None:
+        for lease in [lease for lease in self.leases.values() if lease.run is run]:
+            self._close_lease(lease)

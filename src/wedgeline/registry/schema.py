@@ -1,0 +1,216 @@
+"""What the registry stores in etcd and in archive objects. docs/registry-format.md describes it.
+
+Every value is one byte of format version, then MessagePack. Fields are positional: add new ones last, with a default.
+"""
+
+import enum
+from typing import Any, ClassVar, TypeVar
+
+import msgspec
+
+from wedgeline.errors import RegistryMismatchError
+from wedgeline.protocol.control import FailedFrames, RunInfo
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.placement import Partition, ReceiverInfo
+from wedgeline.protocol.records import ObjectPointer, RecordSet
+
+FORMAT_VERSION = 1
+HEAD_KEY = b"wedgeline/head"
+
+_Value = TypeVar("_Value")
+
+
+def encode_stored(value: object) -> bytes:
+    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(value)
+
+
+def decode_stored(data: bytes, value_type: type[_Value]) -> _Value:
+    if data[0] != FORMAT_VERSION:
+        raise RegistryMismatchError(
+            f"the registry holds format version {data[0]}, expected {FORMAT_VERSION}; upgrade wedgeline on this node"
+        )
+    return msgspec.msgpack.decode(memoryview(data)[1:], type=value_type)
+
+
+class Head(msgspec.Struct, frozen=True, array_like=True):
+    """The value that every transaction compares and replaces."""
+
+    registry_id: str
+    position: Position
+    first_batch: int  # Of this epoch. It is random, so that an epoch that is reused after a rollback is detected.
+    writer_id: str
+    node_name: str | None  # None after a recovery: any coordinator may take over at once.
+    recovery_epoch: int = 0  # Earlier epochs may have lost writes, and an operator has accepted that.
+    halt_reason: str | None = None
+
+
+class Record(msgspec.Struct, array_like=True, gc=False):
+    """A value whose key is its `KIND` and its first `KEY_FIELD_COUNT` fields."""
+
+    KIND: ClassVar[str]
+    KEY_FIELD_COUNT: ClassVar[int] = 1
+    PAGE_SIZE: ClassVar[int] = 1000  # Keys in one read.
+
+    @classmethod
+    def format_key(cls, *identifiers: int) -> bytes:
+        """With fewer than `KEY_FIELD_COUNT` identifiers, the result is a key prefix."""
+        return "".join([f"wedgeline/{cls.KIND}/", *[f"{identifier:016x}/" for identifier in identifiers]]).encode()
+
+    @property
+    def key(self) -> bytes:
+        values: tuple[Any, ...] = msgspec.structs.astuple(self)
+        return self.format_key(*values[: self.KEY_FIELD_COUNT])
+
+
+class EpochRecord(Record):
+    KIND = "epoch"
+    PAGE_SIZE = 10_000
+    epoch: int
+    first_batch: int
+    last_batch: int
+
+
+class MembershipRecord(Record):
+    KIND = "membership"
+    KEY_FIELD_COUNT = 0
+    version: int
+    receivers: list[tuple[ReceiverInfo, list[str] | None]]  # With its disk ids, or None if it has never synced.
+
+
+class TombstoneRecord(Record):
+    KIND = "tombstone"
+    PAGE_SIZE = 10_000
+    collection_id: int
+
+
+class FrameSetRecord(Record):
+    KIND = "frame-set"
+    frame_set_id: int
+    primaries: list[str]
+    frame_count: int | None = None
+    finish_reason: str | None = None
+
+
+class ExportRecord(Record):
+    KIND = "export"
+    frame_set_id: int
+    frames: bytes
+
+
+class ArchivePart(msgspec.Struct, frozen=True, array_like=True):
+    """An object that holds `entry_count` frame rows or wedge records, numbered from `first` to `last` inclusive."""
+
+    pointer: ObjectPointer
+    first: int
+    last: int
+    entry_count: int
+
+
+class FrameSummaryRecord(Record):
+    """Replaces the frame log of a packed frame set."""
+
+    KIND = "frame-summary"
+    frame_set_id: int
+    parts: list[ArchivePart]
+    required: list[tuple[RecordSet, int]]  # With the byte count of the records.
+    saved_bytes: int
+    failures: list[FailedFrames]
+
+
+class FrameLogRecord(Record):
+    KIND = "frame-log"
+    KEY_FIELD_COUNT = 2
+    PAGE_SIZE = 64
+    frame_set_id: int
+    sequence: int
+    tables: dict[int, bytes]  # By session id, oldest first.
+    failures: list[FailedFrames]
+
+
+class SessionState(enum.IntEnum):
+    OPEN = 0
+    SEALING = 1  # It can report nothing more. Its partition stays held until its frames are adopted.
+    SEALED = 2
+    ENDED = 3  # By a final report.
+
+
+class SessionRecord(Record):
+    KIND = "session"
+    KEY_FIELD_COUNT = 2
+    PAGE_SIZE = 10_000
+    frame_set_id: int
+    session_id: int
+    client_id: str
+    request_key: str
+    partition: Partition
+    state: SessionState = SessionState.OPEN
+    disk_loss_domains: list[str] = []  # Failure domains that may have lost frames which it has not reported.
+
+
+class RunRecord(Record):
+    KIND = "run"
+    run_id: int
+    info: RunInfo
+    creation_time: float
+    priority: int = 1
+    fingerprint: str | None = None
+
+
+class RunSummaryRecord(Record):
+    """Replaces the wedge records of a packed run."""
+
+    KIND = "run-summary"
+    run_id: int
+    parts: list[ArchivePart]
+    required: list[tuple[RecordSet, int]]
+    completed_wedges: bytes
+    counters: dict[str, int]
+    mean_wedge_seconds: float | None
+
+
+class StoredLease(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    token: int
+    client_id: str
+    request_key: str
+    worker_id: str
+    duration: float
+
+
+class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    cursor: int
+    worker_id: str
+    pointer: ObjectPointer
+    counters: dict[str, int]
+
+
+class WedgeRecord(Record):
+    """Exists from the first grant of a wedge, and never changes once it has a result."""
+
+    KIND = "wedge"
+    KEY_FIELD_COUNT = 2
+    PAGE_SIZE = 10_000
+    run_id: int
+    wedge_index: int
+    lease: StoredLease | None = None
+    result: StoredResult | None = None
+    failure_count: int = 0
+    healthy_failure_count: int = 0  # Failures by workers whose previous attempt had not failed.
+    failure_reason: str = ""
+    events: list[tuple[str, float, int, str, str]] = []  # The fields of `WedgeEvent`.
+    omitted_event_count: int = 0
+
+
+# A record depends only on records of earlier types.
+LOAD_ORDER: tuple[type[Record], ...] = (
+    EpochRecord,
+    MembershipRecord,
+    TombstoneRecord,
+    FrameSetRecord,
+    ExportRecord,
+    FrameSummaryRecord,
+    FrameLogRecord,
+    SessionRecord,
+    RunRecord,
+    RunSummaryRecord,
+    WedgeRecord,
+)

@@ -1,0 +1,232 @@
+"""Sender sessions: opening them, their reports, the start of sealing, and the finish of a run.
+
+    OPEN ──final report──▶ ENDED
+      └──disconnect, silence, finish or reopen──▶ SEALING ──sealing.py──▶ SEALED
+
+An open or sealing session holds its partition, so each frame number has one writer.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from pyroaring import BitMap
+
+from wedgeline.errors import FrameConflictError, InvalidRequestError, PartitionHeldError, SessionSealedError
+from wedgeline.protocol import control, limits
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.records import Series, decode_bitmap
+from wedgeline.registry import bitmaps
+from wedgeline.registry.frames import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.schema import SessionRecord, SessionState
+from wedgeline.registry.state import State
+
+SILENCE_TIMEOUT = 10.0
+MAX_REPORT_ROW_COUNT = 65_536
+MAX_REPORT_FAILURE_SIZE = 2 << 20
+# After this many reports over SILENCE_TIMEOUT seconds, a sender has reported each acknowledgment from before them.
+CATCH_UP_REPORT_COUNT = 10
+
+
+@dataclass(eq=False, slots=True)
+class ActiveSession:
+    record: SessionRecord
+    frame_set: FrameSet
+    contact_time: float  # Of its last report, or of the start of sealing.
+    disk_loss_time: float
+    seal_position: Position  # Every directive that is confirmed after this position excludes a sealing session.
+    report_count: int = 0  # Since `disk_loss_time`.
+
+    @property
+    def series(self) -> Series:
+        return Series(self.record.frame_set_id, self.record.session_id)
+
+
+class Sessions:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self.records: dict[int, SessionRecord] = {}
+        self.active: dict[int, ActiveSession] = {}
+        self.adoption_series: dict[Series, None] = {}  # Series that may have frames to adopt.
+
+    def add_session(self, record: SessionRecord) -> None:
+        frame_set = self._state.frame_sets[record.frame_set_id]
+        self.records[record.session_id] = frame_set.sessions[record.session_id] = record
+        if record.state in (SessionState.OPEN, SessionState.SEALING):
+            now = self._state.clock.service
+            frame_set.active_sessions[record.session_id] = record
+            self.active[record.session_id] = ActiveSession(record, frame_set, now, now, self._state.head.position)
+
+    def open_session(self, call: PendingCall, request: control.OpenSession) -> control.Reply | Topic:
+        state = self._state
+        run = state.get_run(request.run_id)
+        frame_set = run.frame_set
+        for record in frame_set.sessions.values():
+            if record.request_key == request.request_key:
+                return self._describe_session(frame_set, record)
+        if request.previous_session_id in frame_set.active_sessions:
+            self.start_sealing(self.active[request.previous_session_id])
+        holders = [
+            record for record in frame_set.active_sessions.values() if record.partition.overlaps(request.partition)
+        ]
+        for holder in holders:
+            if holder.state == SessionState.OPEN and state.connection_counts[holder.client_id]:
+                raise PartitionHeldError(
+                    f"another sender holds partition {holder.partition.index}/{holder.partition.count} of run "
+                    f"{run.info.name}; close that sender, or choose a partition that does not overlap it"
+                )
+        if holders or Topic(TopicKind.FINISH, frame_set.frame_set_id) in state.parked.by_topic:
+            return Topic(TopicKind.SESSION, frame_set.frame_set_id)
+        record = SessionRecord(
+            frame_set.frame_set_id, state.allocate_id(), call.client_id, request.request_key, request.partition
+        )
+        self.add_session(record)
+        state.batches.put_record(record)
+        state.announce_frame_set(frame_set)
+        return self._describe_session(frame_set, record)
+
+    def _describe_session(self, frame_set: FrameSet, record: SessionRecord) -> control.SessionOpened:
+        lost_frames = self._state.locations.find_lost_frames(frame_set.frame_set_id)
+        return control.SessionOpened(
+            record.session_id,
+            frame_set.record.frame_count,
+            bitmaps.serialize_bitmap(frame_set.saved),
+            bitmaps.serialize_bitmap(lost_frames),
+        )
+
+    def report_frames(self, _: PendingCall, request: control.ReportFrames) -> control.Reply:
+        record = self.records.get(request.session_id)
+        if record and record.state == SessionState.ENDED and request.is_final:
+            return control.Done()
+        if record is None or record.state != SessionState.OPEN:
+            raise SessionSealedError(f"sender session {request.session_id} has ended; open a new one")
+        session = self.active[request.session_id]
+        rows = self._select_new_rows(session, parse_rows(request.table))
+        failures = self._normalize_failures(request.failures)
+        if len(rows) or failures:
+            self._state.save_frames(session.frame_set, record.session_id, rows, failures)
+        session.contact_time = self._state.clock.service
+        session.report_count += len(rows) < MAX_REPORT_ROW_COUNT
+        if request.is_final:
+            self.end_session(session, SessionState.ENDED)
+        elif (
+            record.disk_loss_domains
+            and session.report_count >= CATCH_UP_REPORT_COUNT
+            and session.contact_time - session.disk_loss_time >= SILENCE_TIMEOUT
+        ):
+            record.disk_loss_domains = []
+            self._state.batches.put_record(record)
+        return control.Done()
+
+    def _select_new_rows(self, session: ActiveSession, reported_rows: Rows) -> Rows:
+        """Validate a report, and return its rows that this session has not saved yet, sorted."""
+        if not len(reported_rows):
+            return reported_rows
+        frame_set, partition = session.frame_set, session.record.partition
+        limits.validate_range("the row count of a report", len(reported_rows), 0, MAX_REPORT_ROW_COUNT)
+        limits.validate_range("frame size", int(reported_rows["size"].max()), 0, limits.MAX_FRAME_SIZE)
+        rows = sort_unique_rows(reported_rows)
+        frame_limit = limits.MAX_FRAME_COUNT if frame_set.record.frame_count is None else frame_set.record.frame_count
+        limits.validate_range("frame number", int(rows["number"][-1]), 0, frame_limit - 1)
+        if np.any(rows["number"] // partition.block_size % partition.count != partition.index):
+            raise InvalidRequestError(f"the report has frames outside partition {partition.index}/{partition.count}")
+        if len(rows) < len(reported_rows) and len(np.unique(reported_rows)) != len(rows):
+            raise FrameConflictError("the report has one frame number with two checksums")
+        numbers = bitmaps.convert_to_bitmap(rows["number"])
+        if saved_numbers := numbers & frame_set.saved:
+            saved_rows = frame_set.get_rows(saved_numbers)
+            if len(conflicts := saved_rows[saved_rows != select_rows(rows, saved_numbers)]):
+                raise FrameConflictError(f"frame {conflicts['number'][0]} is already saved with different bytes")
+        return select_rows(rows, numbers - self._state.locations.required.get(session.series, BitMap()))
+
+    @staticmethod
+    def _normalize_failures(failures: list[control.FailedFrames]) -> list[control.FailedFrames]:
+        normalized = []
+        for failure in failures:
+            if frames := decode_bitmap(failure.frames) & bitmaps.create_range(0, limits.MAX_FRAME_COUNT):
+                normalized.append(control.FailedFrames(bitmaps.serialize_bitmap(frames), failure.reason))
+        size = sum(len(failure.frames) + len(failure.reason.encode()) for failure in normalized)
+        limits.validate_range("the size of the failures in a report", size, 0, MAX_REPORT_FAILURE_SIZE)
+        return normalized
+
+    def finish_run(self, _: PendingCall, request: control.FinishRun) -> control.Reply | Topic:
+        run = self._state.get_run(request.run_id)
+        frame_set, record = run.frame_set, run.frame_set.record
+        if record.frame_count is not None:
+            if request.frame_count not in (None, record.frame_count):
+                raise InvalidRequestError(
+                    f"frame_count is {request.frame_count}, but run {run.info.name} was finished with "
+                    f"{record.frame_count} frames"
+                )
+            return control.Done()
+        if request.frame_count is not None:
+            limits.validate_range("frame_count", request.frame_count, 0, limits.MAX_FRAME_COUNT)
+            if frame_set.saved and frame_set.saved.max() >= request.frame_count:
+                raise InvalidRequestError(
+                    f"frame_count is {request.frame_count}, but frame {frame_set.saved.max()} of run {run.info.name} "
+                    f"is saved; pass at least {frame_set.saved.max() + 1}"
+                )
+        if frame_set.active_sessions:
+            for session_id in frame_set.active_sessions:
+                self.start_sealing(self.active[session_id])
+            return Topic(TopicKind.FINISH, frame_set.frame_set_id)
+        record.frame_count = frame_set.extent if request.frame_count is None else request.frame_count
+        record.finish_reason = request.reason
+        self._state.batches.put_record(record)
+        if record.frame_count:
+            self._state.release_wedges(frame_set, record.frame_count - 1, record.frame_count - 1)
+        self._state.announce_frame_set(frame_set)
+        return control.Done()
+
+    def start_sealing(self, session: ActiveSession) -> None:
+        if session.record.state == SessionState.OPEN:
+            session.record.state = SessionState.SEALING
+            session.contact_time = self._state.clock.service
+            session.seal_position = self._state.batches.position
+            self._state.batches.put_record(session.record)
+            self._state.batches.end_group()
+
+    def end_session(self, session: ActiveSession, final_state: SessionState) -> None:
+        record, frame_set = session.record, session.frame_set
+        record.state = final_state
+        del self.active[record.session_id], frame_set.active_sessions[record.session_id]
+        self._state.batches.put_record(record)
+        self._state.batches.end_group()
+        self._state.announce_frame_set(frame_set)
+        # The partition is free now, so frames of earlier sessions in it can be adopted.
+        for receiver in self._state.locations.receivers.values():
+            if frame_set.frame_set_id in receiver.collection_ids:
+                self.adoption_series.update(
+                    (series, None) for series in receiver.inventory if series.collection_id == frame_set.frame_set_id
+                )
+
+    def record_disk_loss(self, failure_domain: str) -> None:
+        for session in self.active.values():
+            session.disk_loss_time, session.report_count = self._state.clock.service, 0
+            if failure_domain not in session.record.disk_loss_domains:
+                session.record.disk_loss_domains.append(failure_domain)
+                self._state.batches.put_record(session.record)
+                self._state.batches.end_group()
+
+    def list_open_session_ids(self) -> list[int]:
+        return [session_id for session_id, session in self.active.items() if session.record.state == SessionState.OPEN]
+
+    def seal_silent_sessions(self) -> None:
+        for session in self.active.values():
+            if self._state.clock.service - session.contact_time >= SILENCE_TIMEOUT:
+                self.start_sealing(session)
+
+    def seal_client_sessions(self, client_id: str) -> None:
+        for session in self.active.values():
+            if session.record.client_id == client_id:
+                self.start_sealing(session)
+
+    def restart_timers(self) -> None:
+        for session in self.active.values():
+            if session.record.state == SessionState.OPEN:
+                session.contact_time = self._state.clock.service
+
+    def forget_frame_set(self, frame_set: FrameSet) -> None:
+        for session_id in frame_set.sessions:
+            del self.records[session_id]
+            self.active.pop(session_id, None)

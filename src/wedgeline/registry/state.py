@@ -1,0 +1,141 @@
+"""The state that the parts of the state machine share, and the changes that more than one of them makes."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from wedgeline.errors import RunNotFoundError
+from wedgeline.protocol.control import FailedFrames
+from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
+from wedgeline.protocol.records import ID_COUNTER_BITS, Series
+from wedgeline.registry import bitmaps
+from wedgeline.registry.archive import ArchiveCache
+from wedgeline.registry.batches import BatchQueue
+from wedgeline.registry.clock import Clock
+from wedgeline.registry.frames import FrameSet, Rows
+from wedgeline.registry.locations import Locations
+from wedgeline.registry.parking import ParkedCalls, TopicKind
+from wedgeline.registry.schema import Head, MembershipRecord, RunRecord
+from wedgeline.registry.wedges import Run
+
+
+@dataclass(frozen=True)
+class Settings:
+    receivers: list[ReceiverInfo]  # The membership of a new registry.
+    repair_delay: float
+    pack_delay: float
+
+
+@dataclass
+class StoreStatus:
+    """What the coordinator last saw of etcd. It is only displayed."""
+
+    members: dict[str, bool] = field(default_factory=dict)
+    size_bytes: int = 0
+
+
+class State:
+    def __init__(self, head: Head, settings: Settings, clock: Clock, batches: BatchQueue) -> None:
+        self.head = head  # As written by the takeover.
+        self.settings, self.clock, self.batches = settings, clock, batches
+        # Each takeover starts a new epoch, so the counter needs no persistence.
+        self.next_id = head.position.epoch << ID_COUNTER_BITS
+        self.runs: dict[int, Run] = {}
+        self.runs_by_name: dict[str, Run] = {}
+        self._undrained_runs: dict[str, dict[int, Run]] = {}  # By processor. May still hold drained ones.
+        self.frame_sets: dict[int, FrameSet] = {}
+        self.tombstones: set[int] = set()
+        self.membership = Membership(0, [])
+        self.locations = Locations()
+        self.archive = ArchiveCache(clock)
+        self.parked = ParkedCalls()
+        self.connection_counts: Counter[str] = Counter()  # By client id.
+        self.change_times: dict[int, float] = {}  # Of the runs and frame sets that are not packed, by collection id.
+
+    def allocate_id(self) -> int:
+        self.next_id += 1
+        return self.next_id - 1
+
+    def get_run(self, key: int | str) -> Run:
+        run = self.runs_by_name.get(key) if isinstance(key, str) else self.runs.get(key)
+        if run is not None:
+            return run
+        if isinstance(key, str):
+            raise RunNotFoundError(f"no run is named {key!r:.200}; `wedgeline run list` shows the names")
+        raise RunNotFoundError(f"run {key} was deleted, or was never created")
+
+    def add_run(self, record: RunRecord) -> Run:
+        frame_set = self.frame_sets[record.info.frame_set_id]
+        run = self.runs[record.run_id] = self.runs_by_name[record.info.name] = Run(record, frame_set, self.archive)
+        frame_set.run_ids.append(run.run_id)
+        for pointer in run.info.attachments.values():
+            self.locations.require_object(pointer, self.batches.position)
+        if frame_set.saved:
+            run.discover_wedges(0, frame_set.saved.max())
+        self.announce_run(run)
+        return run
+
+    def remove_run(self, run: Run) -> None:
+        del self.runs[run.run_id], self.runs_by_name[run.info.name]
+        self._undrained_runs.get(run.info.processor, {}).pop(run.run_id, None)
+        run.frame_set.run_ids.remove(run.run_id)
+
+    def list_undrained_runs(self, processor: str) -> list[Run]:
+        runs = {run_id: run for run_id, run in self._undrained_runs.pop(processor, {}).items() if not run.is_drained}
+        if runs:
+            self._undrained_runs[processor] = runs
+        return list(runs.values())
+
+    def announce_run(self, run: Run) -> None:
+        """Wake the calls that a change to `run` may let through, and postpone its packing."""
+        self._undrained_runs.setdefault(run.info.processor, {})[run.run_id] = run
+        self.change_times[run.run_id] = self.clock.service
+        self.parked.notify_topic(TopicKind.RESULT, run.run_id)
+        if run.ready or run.waiting:
+            self.parked.notify_topic(TopicKind.CLAIM, run.info.processor)
+        if run.is_drained:
+            self.parked.notify_topic(TopicKind.DRAINED, run.run_id)
+
+    def announce_frame_set(self, frame_set: FrameSet) -> None:
+        """Call after a change to the sessions or the frame count of `frame_set`."""
+        frame_set.version += 1
+        self.change_times[frame_set.frame_set_id] = self.clock.service
+        self.parked.notify_topic(TopicKind.FINISH, frame_set.frame_set_id)
+        self.parked.notify_topic(TopicKind.SESSION, frame_set.frame_set_id)
+        for run_id in frame_set.run_ids:
+            self.announce_run(self.runs[run_id])
+
+    def apply_rows(self, frame_set: FrameSet, session_id: int, rows: Rows) -> None:
+        """Add sorted, unique rows in memory. A frame that was saved before moves to the address in this session."""
+        numbers = bitmaps.convert_to_bitmap(rows["number"])
+        if numbers.intersect(frame_set.saved):
+            self.locations.release_frames(frame_set.frame_set_id, numbers)
+        series = Series(frame_set.frame_set_id, session_id)
+        self.locations.require_records(series, numbers, int(rows["size"].sum(dtype=int)), self.batches.position)
+        frame_set.add_rows(rows, numbers)
+
+    def save_frames(self, frame_set: FrameSet, session_id: int, rows: Rows, failures: list[FailedFrames]) -> None:
+        """Make sorted, unique rows durable, and release the wedges that they fill."""
+        frame_set.log.append_report(self.batches, session_id, rows.tobytes(), failures)
+        frame_set.add_failures(failures)
+        self.change_times[frame_set.frame_set_id] = self.clock.service
+        if len(rows):
+            self.apply_rows(frame_set, session_id, rows)
+            frame_set.frame_rate.add_amount(self.clock.monotonic, len(rows))
+            frame_set.byte_rate.add_amount(self.clock.monotonic, int(rows["size"].sum(dtype=int)))
+            self.release_wedges(frame_set, int(rows["number"][0]), int(rows["number"][-1]))
+
+    def release_wedges(self, frame_set: FrameSet, first_frame: int, last_frame: int) -> None:
+        for run_id in frame_set.run_ids:
+            run = self.runs[run_id]
+            if wedge_count := run.discover_wedges(first_frame, last_frame):
+                run.full_rate.add_amount(self.clock.monotonic, wedge_count)
+                self.announce_run(run)
+
+    def list_active_receivers(self) -> list[str]:
+        return [receiver.name for receiver in self.membership.receivers if receiver.state == ReceiverState.ACTIVE]
+
+    def save_membership(self) -> None:
+        receivers = self.locations.receivers.values()
+        self.membership = Membership(self.membership.version + 1, [receiver.info for receiver in receivers])
+        entries = [(receiver.info, receiver.disk_ids) for receiver in receivers]
+        self.batches.put_record(MembershipRecord(self.membership.version, entries))

@@ -1,0 +1,149 @@
+"""One run: its wedges, their leases and their results.
+
+A wedge whose frames are all saved is in exactly one of `ready`, `waiting` (for a retry), `leased` and `completed`.
+Its record is in `wedges` until the run is packed, and in an archive part after that.
+"""
+
+import heapq
+from typing import NamedTuple
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.registry import bitmaps
+from wedgeline.registry.archive import ArchiveCache
+from wedgeline.registry.clock import RateMeter
+from wedgeline.registry.frames import FrameSet
+from wedgeline.registry.schema import ArchivePart, RunRecord, StoredResult, WedgeRecord, decode_stored
+
+RESULT_PAGE_SIZE = 1000
+MAX_SUMMED_COUNTER_COUNT = 1024
+COUNTER_LIMIT = 2**63 - 1
+
+
+class Retry(NamedTuple):
+    retry_time: float
+    wedge_index: int
+    failure_count: int
+
+
+class PackedWedges(msgspec.Struct, array_like=True):
+    """An archive part of a run, in commit order. Records are encoded singly, so that a read decodes only its own."""
+
+    wedge_indexes: list[int]
+    records: list[msgspec.Raw]
+
+
+class Run:
+    def __init__(self, record: RunRecord, frame_set: FrameSet, archive: ArchiveCache) -> None:
+        self.record, self.info, self.run_id = record, record.info, record.run_id
+        self.frame_set = frame_set
+        self._archive = archive
+        self.full = BitMap()  # Wedges whose frames are all saved.
+        self.ready, self.leased, self.completed = BitMap(), BitMap(), BitMap()
+        self.waiting: dict[int, Retry] = {}  # With the retry time for a healthy worker.
+        self._retry_heaps: dict[bool, list[Retry]] = {False: [], True: []}  # By whether the worker is suspect.
+        self._was_last_grant_retry = False
+        self.failing = BitMap()  # Wedges that have failed and have no result.
+        self.wedges: dict[int, WedgeRecord] = {}
+        self.committed: list[WedgeRecord] = []  # Those in `wedges` that have a result, in commit order.
+        self.parts: list[ArchivePart] = []
+        self.is_packed = False
+        self.watermark = 0
+        self.counters: dict[str, int] = {}
+        self.mean_wedge_seconds: float | None = None
+        self.full_rate, self.completion_rate = RateMeter(), RateMeter()
+
+    @property
+    def wedge_count(self) -> int:
+        return -(-self.frame_set.extent // self.info.wedge_size)
+
+    @property
+    def backlog_wedge_count(self) -> int:
+        return len(self.full) - len(self.completed)
+
+    @property
+    def is_drained(self) -> bool:
+        return self.frame_set.is_closed and not self.backlog_wedge_count
+
+    def discover_wedges(self, first_frame: int, last_frame: int) -> int:
+        """Make ready the wedges that a change to this inclusive range of frames has filled, and return their count."""
+        wedges = self.frame_set.find_full_wedges(self.info.wedge_size, first_frame, last_frame) - self.full
+        self.full |= wedges
+        self.ready |= wedges
+        return len(wedges)
+
+    def get_wedge_table(self, wedge_index: int) -> bytes:
+        first_frame = wedge_index * self.info.wedge_size
+        return self.frame_set.get_rows(bitmaps.create_range(first_frame, first_frame + self.info.wedge_size)).tobytes()
+
+    def find_next_wedge(self, now: float, is_suspect: bool) -> int | None:
+        """The oldest ready wedge, or one whose backoff is over.
+
+        Wedges that failed more than once get only every second grant, so that they block no other wedge.
+        """
+        heap = self._retry_heaps[is_suspect]
+        while heap and self._is_obsolete(heap[0]):
+            heapq.heappop(heap)
+        is_due = heap and heap[0].retry_time <= now
+        if is_due and (not self.ready or heap[0].failure_count == 1 or not self._was_last_grant_retry):
+            return heap[0].wedge_index
+        return self.ready.min() if self.ready else None
+
+    def _is_obsolete(self, retry: Retry) -> bool:
+        current = self.waiting.get(retry.wedge_index)
+        return current is None or current.failure_count != retry.failure_count
+
+    def mark_leased(self, wedge_index: int) -> None:
+        self._was_last_grant_retry = self.waiting.pop(wedge_index, None) is not None
+        self.ready.discard(wedge_index)
+        self.leased.add(wedge_index)
+        self.is_packed = False
+
+    def schedule_retry(self, wedge: WedgeRecord, healthy_time: float, suspect_time: float) -> None:
+        self.ready.discard(wedge.wedge_index)
+        self.failing.add(wedge.wedge_index)
+        self.waiting[wedge.wedge_index] = Retry(healthy_time, wedge.wedge_index, wedge.failure_count)
+        for is_suspect, heap in self._retry_heaps.items():
+            if len(heap) > 2 * len(self.waiting) + 16:
+                heap[:] = sorted(retry for retry in heap if not self._is_obsolete(retry))
+            retry_time = suspect_time if is_suspect else healthy_time
+            heapq.heappush(heap, Retry(retry_time, wedge.wedge_index, wedge.failure_count))
+
+    def add_result(self, wedge: WedgeRecord, result: StoredResult) -> None:
+        self.ready.discard(wedge.wedge_index)
+        self.failing.discard(wedge.wedge_index)
+        self.completed.add(wedge.wedge_index)
+        self.committed.append(wedge)
+        while self.watermark in self.completed:
+            self.watermark += 1
+        for name, value in result.counters.items():
+            if name in self.counters or len(self.counters) < MAX_SUMMED_COUNTER_COUNT:
+                self.counters[name] = max(-COUNTER_LIMIT, min(self.counters.get(name, 0) + value, COUNTER_LIMIT))
+        seconds = max(wedge.events[-1][1] - wedge.events[-2][1], 0.0)  # From the grant to the commit.
+        mean = self.mean_wedge_seconds or 0.0
+        self.mean_wedge_seconds = mean + (seconds - mean) / min(len(self.completed), 200)
+
+    def get_wedge(self, wedge_index: int) -> WedgeRecord | None:
+        """May raise `ArchiveMissError`, as may `list_committed`."""
+        if wedge_index in self.wedges or wedge_index >= self.wedge_count or wedge_index not in self.completed:
+            return self.wedges.get(wedge_index)
+        for part in self.parts:
+            if part.first <= wedge_index <= part.last:
+                packed = self._read_part(part)
+                if wedge_index in packed.wedge_indexes:
+                    record = packed.records[packed.wedge_indexes.index(wedge_index)]
+                    return msgspec.msgpack.decode(record, type=WedgeRecord)
+        raise AssertionError(f"completed wedge {wedge_index} of run {self.run_id} has no record")
+
+    def list_committed(self, after: int) -> list[WedgeRecord]:
+        """Return one page of the wedges whose cursor is above `after`."""
+        for part in self.parts:
+            if after < part.entry_count:
+                records = self._read_part(part).records[after : after + RESULT_PAGE_SIZE]
+                return [msgspec.msgpack.decode(record, type=WedgeRecord) for record in records]
+            after -= part.entry_count
+        return self.committed[after : after + RESULT_PAGE_SIZE]
+
+    def _read_part(self, part: ArchivePart) -> PackedWedges:
+        return decode_stored(self._archive.get_payloads([part], self.info.primaries)[0], PackedWedges)

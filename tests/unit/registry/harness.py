@@ -1,0 +1,355 @@
+"""Runs real coordinator cores against an in-memory store and model receivers, on a virtual clock."""
+
+import bisect
+import itertools
+from dataclasses import dataclass
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.config import Role
+from wedgeline.errors import UnavailableError
+from wedgeline.protocol import control
+from wedgeline.protocol.messages import Failure, Position
+from wedgeline.protocol.placement import Partition, ReceiverInfo
+from wedgeline.protocol.records import ObjectPointer, RecordSet, RecordTable, Series, pack_rows
+from wedgeline.protocol.status import ReceiverHealth
+from wedgeline.registry.archive import ReadArchive, WriteArchive
+from wedgeline.registry.core import CloseConnection, CoordinatorCore, SendAnswer
+from wedgeline.registry.invariants import check_invariants, describe_durable_state
+from wedgeline.registry.schema import HEAD_KEY
+from wedgeline.registry.state import Settings
+from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage
+
+STEP = 0.05
+REPAIR_DELAY = 4.0
+PACK_DELAY = 60.0
+
+
+def create_rows(numbers, salt=0):
+    return [(number, 1000, number * 7919 + salt) for number in numbers]
+
+
+class MemoryStore:
+    """Enforces the limits of etcd on a transaction."""
+
+    def __init__(self):
+        self.values, self.revision = {}, 0
+
+    def execute(self, request):
+        if isinstance(request, ReadPage):
+            keys = sorted(key for key in self.values if key.startswith(request.prefix))
+            keys = keys[bisect.bisect_left(keys, request.start_key) :]
+            next_key = keys[request.limit] if len(keys) > request.limit else None
+            return Page([self.values[key] for key in keys[: request.limit]], next_key)
+        if not isinstance(request, ReadHead) and self.values.get(HEAD_KEY) == request.expected_head:
+            assert len(request.writes) + len(request.deleted_prefixes) < 4096
+            assert sum(len(value or b"") for value in request.writes.values()) < 8 << 20
+            for prefix in request.deleted_prefixes:
+                assert not any(key.startswith(prefix) for key in request.writes)
+                self.values = {key: value for key, value in self.values.items() if not key.startswith(prefix)}
+            for key, value in (*request.writes.items(), (HEAD_KEY, request.new_head)):
+                self.values[key] = value
+                if value is None:
+                    del self.values[key]
+            self.revision += 1
+        return HeadValue(self.values.get(HEAD_KEY), self.revision)
+
+
+class Node:
+    def __init__(self, name, core):
+        self.name, self.core = name, core
+        self.is_paused = False
+        self.is_store_reachable = True
+        self.store_requests = []  # Held while the store is unreachable.
+
+
+@dataclass
+class Outcome:
+    reply: object = None
+
+    def get_reply(self):
+        assert self.reply is not None, "the call has no answer"
+        if isinstance(self.reply, Failure):
+            raise self.reply.to_error()
+        return self.reply
+
+
+class ModelClient:
+    def __init__(self, harness, client_id, role=Role.ADMIN):
+        self.harness, self.client_id, self.role = harness, client_id, role
+        self.registry_id, self.seen_position = None, Position()
+        self.node = self.connection_id = None
+        self._outcomes = {}
+
+    def connect(self, node=None):
+        self.disconnect()
+        self.node, self.connection_id = node or self.harness.active_node, next(self.harness.identifiers)
+        self.harness.clients[self.connection_id] = self
+        return self.call(control.Hello(self.client_id))
+
+    def disconnect(self):
+        if self.connection_id is not None:
+            self.node.core.close_connection(self.connection_id)
+            del self.harness.clients[self.connection_id]
+        self.node = self.connection_id = None
+
+    def send(self, request):
+        """Connect if necessary, and return the `Outcome` that the answer will fill."""
+        if self.node is None or self.node not in self.harness.nodes:
+            self.connect()
+        call_id = next(self.harness.identifiers)
+        outcome = self._outcomes[call_id] = Outcome()
+        encoded = msgspec.Raw(msgspec.msgpack.encode(request))
+        call = control.Call(call_id, self.registry_id, self.seen_position, encoded)
+        self.node.core.receive_call(self.connection_id, self.role, call)
+        self.harness.exchange_messages()
+        return outcome
+
+    def call(self, request):
+        return self.send(request).get_reply()
+
+    def wait_for_reply(self, request, timeout=30):
+        outcome = self.send(request)
+        self.harness.wait_until(lambda: outcome.reply is not None, timeout)
+        return outcome.get_reply()
+
+    def receive_answer(self, answer):
+        if answer.registry_id is not None and self.registry_id in (None, answer.registry_id):
+            self.registry_id, self.seen_position = answer.registry_id, max(self.seen_position, answer.position)
+        self._outcomes.pop(answer.call_id).reply = answer.reply
+
+    def create_run(self, name="run", wedge_size=10, source=None, processor="processor"):
+        run_id = self.call(control.ReserveRun(name, 0)).run_id
+        source_run_id = source and source.run_id
+        return self.call(control.CreateRun(run_id, name, processor, wedge_size, b"{}", {}, None, source_run_id))
+
+    def format_open(self, run, partition=None, previous_session_id=None):
+        request_key = f"key-{next(self.harness.identifiers)}"
+        return control.OpenSession(request_key, run.run_id, partition or Partition(), previous_session_id)
+
+    def open_session(self, run, partition=None):
+        return self.wait_for_reply(self.format_open(run, partition)).session_id
+
+    def report_frames(self, session_id, numbers=(), salt=0, **fields):
+        return self.wait_for_reply(control.ReportFrames(session_id, pack_rows(create_rows(numbers, salt)), **fields))
+
+    def save_frames(self, run, numbers, holders=(0, 1)):
+        session_id = self.open_session(run)
+        self.harness.store_frames(run, session_id, numbers, holders)
+        self.report_frames(session_id, numbers, is_final=True)
+        return session_id
+
+    def finish_run(self, run, frame_count=None):
+        return self.wait_for_reply(control.FinishRun(run.run_id, frame_count))
+
+    def get_status(self, run):
+        return self.call(control.GetRunStatus(run.run_id, 100)).status
+
+    def get_cluster_status(self):
+        return self.call(control.GetClusterStatus()).status
+
+    def format_claim(self, wait_seconds=0, duration=10, fingerprint="v1", request_key=None):
+        request_key = request_key or f"key-{next(self.harness.identifiers)}"
+        return control.ClaimWedge(request_key, self.client_id, "processor", fingerprint, duration, wait_seconds)
+
+    def claim_wedge(self, **fields):
+        return self.wait_for_reply(self.format_claim(**fields), timeout=100)
+
+    def format_commit(self, grant, payload=b"result", counters=None):
+        pointer = ObjectPointer.create(grant.run_id, grant.token, payload)
+        self.harness.store_object(pointer)
+        return control.CommitResult(grant.wedge_index, pointer, counters or {})
+
+    def commit_result(self, grant, **fields):
+        return self.wait_for_reply(self.format_commit(grant, **fields))
+
+    def release_lease(self, grant, error=None):
+        return self.call(control.ReleaseLease(grant.run_id, grant.wedge_index, grant.token, error))
+
+    def renew_lease(self, grant):
+        return self.call(control.RenewLease(grant.run_id, grant.wedge_index, grant.token))
+
+    def complete_wedges(self):
+        while isinstance(grant := self.claim_wedge(wait_seconds=0.1), control.Grant):
+            self.commit_result(grant, counters={"hits": 1})
+
+
+class ModelReceiver:
+    def __init__(self, harness, info):
+        self.harness, self.info = harness, info
+        self.client = ModelClient(harness, info.name)
+        self.rows = {}  # By series, then by number.
+        self.disk_id, self.free_bytes = f"disk-{info.name}", 1 << 40
+        self.is_running, self.accepts_repair = True, True
+        self.directive = None
+        self._start_stream()
+
+    def _start_stream(self):
+        self._stream_key, self._sequence, self._reported = f"stream-{next(self.harness.identifiers)}", 0, {}
+        self._applied_position, self._descriptions = Position(), []
+
+    def stop(self):
+        self.is_running = False
+        self.client.disconnect()
+
+    def start(self, is_wiped=False):
+        self.is_running = True
+        self._start_stream()
+        if is_wiped:
+            self.rows, self.disk_id = {}, f"disk-{next(self.harness.identifiers)}"
+
+    def store_rows(self, series, rows):
+        self.rows.setdefault(series, {}).update({row[0]: row for row in rows})
+
+    def sync(self):
+        current = {series: BitMap(rows) for series, rows in self.rows.items()}
+        health = ReceiverHealth(
+            disk_ids=[self.disk_id],
+            used_bytes=0,
+            free_bytes=self.free_bytes,
+            written_bytes=0,
+            read_bytes=0,
+            repaired_bytes=0,
+            corrupt_record_count=0,
+            connection_count=0,
+            problem=None,
+        )
+        added, removed = subtract_inventories(current, self._reported), subtract_inventories(self._reported, current)
+        fields = (self._stream_key, self._sequence, added, removed, True, self._applied_position, health)
+        directive = self.client.send(control.SyncReceiver(self.info, *fields, self._descriptions)).reply
+        if not isinstance(directive, control.ReceiverDirective):
+            self.client.disconnect()
+            self._start_stream()
+            return
+        self._sequence, self._reported = self._sequence + 1, current
+        if directive.needs_full_inventory:
+            self._start_stream()
+        self._apply_directive(directive)
+
+    def _apply_directive(self, directive):
+        self.directive, self._applied_position = directive, self.client.seen_position
+        deleted_ids = directive.deleted_collection_ids
+        self.rows = {series: rows for series, rows in self.rows.items() if series.collection_id not in deleted_ids}
+        self._descriptions = [RecordTable(item.series, pack_rows(self.get_rows(item))) for item in directive.describe]
+        for task in directive.repair_tasks:
+            source = next(receiver for receiver in self.harness.receivers if receiver.info.name == task.source)
+            if source.is_running and self.accepts_repair:
+                self.store_rows(task.records.series, source.get_rows(task.records))
+
+    def get_rows(self, records):
+        rows = self.rows.get(records.series, {})
+        return [rows[number] for number in records.decode_numbers() if number in rows]
+
+
+def subtract_inventories(first, second):
+    differences = {series: numbers - second.get(series, BitMap()) for series, numbers in first.items()}
+    return [RecordSet.create(series, numbers) for series, numbers in differences.items() if numbers]
+
+
+class Harness:
+    def __init__(self, domains="abc", node_count=1, operation_limit=2000):
+        self.now = 1000.0
+        self.identifiers = itertools.count(1)
+        self.store = MemoryStore()
+        self.clients = {}
+        self.archive_objects, self.is_archive_reachable, self.archive_requests = {}, True, None
+        infos = [ReceiverInfo(f"receiver-{index}", "host", 1 + index, domain) for index, domain in enumerate(domains)]
+        self._settings, self._operation_limit = Settings(infos, REPAIR_DELAY, PACK_DELAY), operation_limit
+        self.receivers = [ModelReceiver(self, info) for info in infos]
+        self.nodes = []
+        for index in range(node_count):
+            self.start_node(f"coordinator-{index}")
+        self.advance_time(0.5)
+
+    @property
+    def active_node(self):
+        active_nodes = [node for node in self.nodes if node.core.is_active and not node.is_paused]
+        return max(active_nodes, key=lambda node: node.core.head.position, default=None)
+
+    def create_client(self, client_id=None, role=Role.ADMIN):
+        return ModelClient(self, client_id or f"client-{next(self.identifiers)}", role)
+
+    def start_node(self, name):
+        core = CoordinatorCore(name, self._settings, f"seed-{next(self.identifiers)}", self._operation_limit)
+        core.advance_time(self.now, self.now)
+        self.nodes.append(Node(name, core))
+        self.exchange_messages()
+        return self.nodes[-1]
+
+    def restart_coordinator(self):
+        """Replace the active coordinator, and check that its successor loads the same durable state."""
+        node = self.active_node
+        self.nodes.remove(node)
+        successor = self.start_node(node.name)
+        assert describe_durable_state(successor.core.machine) == describe_durable_state(node.core.machine)
+
+    def store_frames(self, run, session_id, numbers, holders=(0, 1), salt=0):
+        for index in holders:
+            self.receivers[index].store_rows(Series(run.frame_set_id, session_id), create_rows(numbers, salt))
+
+    def store_object(self, pointer):
+        for receiver in [receiver for receiver in self.receivers if receiver.is_running][:2]:
+            receiver.store_rows(pointer.series, [pointer.row])
+
+    def list_holders(self, series, number):
+        return [index for index, receiver in enumerate(self.receivers) if number in receiver.rows.get(series, {})]
+
+    def advance_time(self, seconds):
+        for _ in range(round(seconds / STEP)):
+            self.now += STEP
+            for node in self.nodes:
+                if not node.is_paused:
+                    node.core.advance_time(self.now, self.now)
+            self.exchange_messages()
+            if round(self.now / STEP) % 4 == 0 and (node := self.active_node):
+                for receiver in self.receivers:
+                    if receiver.is_running and node.is_store_reachable and node.core.is_active:
+                        if receiver.client.node is not node:
+                            receiver.client.connect(node)
+                        receiver.sync()
+                if node.core.is_active:
+                    check_invariants(node.core.machine)
+
+    def wait_until(self, condition, timeout=30):
+        """Return the virtual time that it took."""
+        start_time = self.now
+        while not condition():
+            assert self.now - start_time < timeout, "the condition did not become true"
+            self.advance_time(STEP)
+        return self.now - start_time
+
+    def exchange_messages(self):
+        for node in self.nodes:
+            while not node.is_paused:
+                outputs = node.core.take_outputs()
+                if node.is_store_reachable:
+                    outputs, node.store_requests = node.store_requests + outputs, []
+                if not outputs:
+                    break
+                for output in outputs:
+                    self._execute_output(node, output)
+
+    def _execute_output(self, node, output):
+        if isinstance(output, SendAnswer):
+            self.clients[output.connection_id].receive_answer(control.answer_decoder.decode(output.data[4:]))
+        elif isinstance(output, CloseConnection):
+            self.clients[output.connection_id].disconnect()
+        elif isinstance(output, ReadArchive | WriteArchive):
+            if self.archive_requests is None:
+                self.transfer_archive(node, output)
+            else:
+                self.archive_requests.append(output)
+        elif node.is_store_reachable:
+            node.core.finish_store_request(output, self.store.execute(output))
+        else:
+            node.store_requests.append(output)
+
+    def transfer_archive(self, node, request):
+        if not self.is_archive_reachable:
+            node.core.finish_archive_request(request, UnavailableError("no receiver answered"))
+            return
+        if isinstance(request, WriteArchive):
+            self.archive_objects[request.pointer] = request.payload
+            self.store_object(request.pointer)
+        node.core.finish_archive_request(request, self.archive_objects[request.pointer])
