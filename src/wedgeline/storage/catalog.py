@@ -238,8 +238,11 @@ class Catalog:
                 self._report_change(series, numbers, False)
 
     def _report_change(self, series: Series, numbers: BitMap, is_added: bool) -> None:
-        if numbers:
-            self._on_change(series, numbers, is_added)
+        try:
+            if numbers:
+                self._on_change(series, numbers, is_added)
+        except Exception:  # The change has happened, and the calling lane must still complete its appends.
+            logger.exception("on_change raised")
 
 
 def describe_failure(directory: DataDirectory, error: OSError) -> str:

@@ -6,6 +6,7 @@ import os
 import secrets
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -94,8 +95,9 @@ class DataDirectory:
     def get_file_system_free_bytes(self, may_use_reserve: bool = False) -> int:
         now = time.monotonic()
         if now >= self._statvfs_expiry:
-            status = os.fstatvfs(self._descriptor)
-            self._file_system_free_bytes = status.f_bavail * status.f_frsize
+            with suppress(OSError):  # The estimate stands, and the next write reports the failure.
+                status = os.fstatvfs(self._descriptor)
+                self._file_system_free_bytes = status.f_bavail * status.f_frsize
             self._statvfs_expiry = now + _STATVFS_CACHE_SECONDS
         return self._subtract_commitments(self._file_system_free_bytes, may_use_reserve)
 

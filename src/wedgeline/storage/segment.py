@@ -61,8 +61,8 @@ class Segment:
         return data[: len(data) - len(data) % _DROPPED_RECORD.size]
 
     def delete_files(self) -> None:
+        self.dropped_path.unlink(missing_ok=True)  # First, so that a crash leaves no list without its segment.
         self.path.unlink(missing_ok=True)
-        self.dropped_path.unlink(missing_ok=True)
 
 
 def parse_segment_name(name: str) -> tuple[int, int] | None:

@@ -58,9 +58,8 @@ class Store:
                 resources.callback(self._directories[-1].close)
             self._load_metadata()
             self._sequences = itertools.count(self._catalog.load_segments(self._recover_segments()) + 1)
-            if self.registry_id is not None and any(
-                d.metadata.registry_id is None for d in self._get_healthy_directories()
-            ):
+            registry_ids = {directory.metadata.registry_id for directory in self._get_healthy_directories()}
+            if self.registry_id is not None and None in registry_ids:  # A directory was added.
                 self.save_registry_state(self.registry_id, self.seen_position)
             self._writers = [DirectoryWriter(directory, self._catalog) for directory in self._get_healthy_directories()]
             for writer in self._writers:

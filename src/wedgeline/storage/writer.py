@@ -5,11 +5,12 @@ them with one call, syncs, indexes them, and only then completes them. So what a
 contiguous, synced prefix. Lanes that share a queue overlap one group's write with another's fdatasync.
 """
 
+import errno
 import logging
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -98,6 +99,7 @@ class _Lane:
             was_closed = self._queue.is_closed
             if group := self._queue.take_group(_MAINTENANCE_SECONDS if self._writers else None):
                 self._commit_group(*group)
+                del group  # The buffers must not stay referenced while the lane waits.
             elif was_closed:
                 break
             if (now := time.monotonic()) >= maintenance_time:
@@ -109,11 +111,12 @@ class _Lane:
     def _commit_group(self, collection: Collection, group: list[Append]) -> None:
         entries = [append.entry for append in group]
         size = sum(entry.used_bytes for entry in entries)
-        outcomes: Sequence[EntryLocation | StorageError]
+        outcomes: list[EntryLocation | StorageError]
         try:
-            outcomes = self._write_entries(collection, entries, size)
+            outcomes = [*self._write_entries(collection, entries, size)]
         except Exception as error:
-            outcomes = [self._handle_error(error)] * len(group)
+            failure = self._handle_error(error)
+            outcomes = [failure for _ in group]
             self._close_segment(collection)  # The file may hold part of the group, so nothing may follow it.
         self._directory.release_space(size)
         for append, outcome in zip(group, outcomes, strict=True):
@@ -148,9 +151,13 @@ class _Lane:
         return StorageError(f"cannot write to data directory {self._directory.path}: {error!r}")
 
     def _close_idle_segments(self, now: float) -> None:
-        for collection, writer in list(self._writers.items()):
-            if collection.is_deleted or self._directory.problem or now - writer.last_write_time >= IDLE_SEAL_SECONDS:
+        for collection in list(self._writers):
+            if collection.is_deleted or self._directory.problem:
                 self._close_segment(collection)
+        # A seal costs an fdatasync, so one per round bounds the delay of the next append.
+        oldest = next(iter(self._writers), None)
+        if oldest is not None and now - self._writers[oldest].last_write_time >= IDLE_SEAL_SECONDS:
+            self._close_segment(oldest)
 
     def _close_segment(self, collection: Collection) -> None:
         writer = self._writers.pop(collection, None)
@@ -169,13 +176,13 @@ class _Lane:
 
 
 def handle_write_error(catalog: Catalog, directory: DataDirectory, error: OSError) -> StorageError:
-    """Fail `directory` unless the error is a lack of space or resources. Returns the error for the caller."""
+    """Fail `directory` if the error is the disk's fault. Returns the error for the caller."""
     if not isinstance(error, files.SyncError):
         if error.errno in files.NO_SPACE_ERRNOS:
             return DiskFullError(
                 f"data directory {directory.path} is full ({error.strerror}): delete a run or add space"
             )
-        if error.errno in files.RESOURCE_ERRNOS:
+        if error.errno in files.RESOURCE_ERRNOS or error.errno == errno.EINVAL:  # EINVAL: a misaligned buffer.
             return StorageError(f"cannot write to data directory {directory.path}: {error.strerror}")
     catalog.fail_directory(directory, error)
     return StorageError(directory.problem)
