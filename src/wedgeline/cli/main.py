@@ -37,6 +37,7 @@ def create_app() -> App:
         help="A replicated frame pipeline for serial crystallography.",
         default_parameter=Parameter(negative=()),
         result_action="return_value",
+        suppress_keyboard_interrupt=False,
     )
     for name, (target, description) in COMMANDS.items():
         app.command(f"wedgeline.cli.{target}", name=name, help=description)
@@ -50,7 +51,7 @@ def _exit_with_error(message: object, exit_status: int) -> NoReturn:
 
 def main() -> None:
     try:
-        sys.exit(create_app()(print_error=False, exit_on_error=False, suppress_keyboard_interrupt=False))
+        sys.exit(create_app()(print_error=False, exit_on_error=False))
     except (CycloptsError, InvalidRequestError) as error:
         _exit_with_error(error, EXIT_USAGE)
     except BrokenPipeError:

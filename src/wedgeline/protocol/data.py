@@ -63,6 +63,10 @@ class ReadRecords(Message, frozen=True):
     is_repair: bool = False
 
 
+class Queued(Message, frozen=True):
+    """Sent a few times a second before `Records`, so that a reader can tell a busy receiver from a hung one."""
+
+
 class Records(Message, frozen=True):
     """Followed by the payload of `table`, which holds the requested rows that the receiver has, in their order."""
 
@@ -101,7 +105,7 @@ class ReceiverReport(Message, frozen=True):
 
 
 DataRequest = OpenWriteStream | WriteObject | ReadRecords | DescribeRecords | VerifyCollection | GetReceiverReport
-DataReply = Failure | Credit | CopyOutcome | Records | VerifyProgress | ReceiverReport
+DataReply = Failure | Credit | CopyOutcome | Queued | Records | VerifyProgress | ReceiverReport
 
 data_request_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(DataRequest)
 data_reply_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(DataReply)

@@ -55,12 +55,12 @@ class Partition(msgspec.Struct, frozen=True):
         return distance < self.block_size or modulus - distance < other.block_size
 
 
-def get_stripe_size(frame_size: int) -> int:
-    """Return how many consecutive frames of this size share their receivers, so that they can travel as one batch."""
+def get_stripe(number: int, size: int) -> tuple[int, int]:
+    """Return (stripe_size, stripe_index). The records of one stripe share their receivers, and travel as one batch."""
     for size_limit, stripe_size in STRIPE_SIZES:
-        if frame_size < size_limit:
-            return stripe_size
-    return 1
+        if size < size_limit:
+            return stripe_size, number // stripe_size
+    return 1, number
 
 
 class Placement:

@@ -56,6 +56,7 @@ class Connection:
 
     def __init__(self, tcp_socket: socket.socket) -> None:
         self.socket = tcp_socket
+        self._unparsed = bytearray()
 
     @classmethod
     def open(cls, endpoint: Endpoint, credential: Credential, timeout: float = CONNECT_TIMEOUT) -> "Connection":
@@ -94,6 +95,21 @@ class Connection:
     ) -> _Message:
         length = decode_length(self.receive_bytes(PREFIX_SIZE), size_limit)
         return decode_message(decoder, self.receive_bytes(length))
+
+    def receive_available_messages(self, decoder: "msgspec.msgpack.Decoder[_Message]") -> list[_Message]:
+        """Make one system call, and return the messages that it completes. For streams without payloads."""
+        chunk = self.socket.recv(1 << 16)
+        if not chunk:
+            raise ConnectionResetError("connection closed by the peer")
+        self._unparsed += chunk
+        messages = []
+        while len(self._unparsed) >= PREFIX_SIZE:
+            end = PREFIX_SIZE + decode_length(self._unparsed[:PREFIX_SIZE], MAX_CONTROL_MESSAGE_SIZE)
+            if len(self._unparsed) < end:
+                break
+            messages.append(decode_message(decoder, self._unparsed[PREFIX_SIZE:end]))
+            del self._unparsed[:end]
+        return messages
 
     def receive_bytes(self, size: int) -> bytes:
         chunks = []

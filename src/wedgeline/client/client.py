@@ -1,0 +1,147 @@
+"""The entry point of the library."""
+
+import functools
+import math
+import os
+import secrets
+import socket
+import time
+from collections.abc import Mapping
+from typing import Any, Self
+
+from wedgeline.client.lease import Lease
+from wedgeline.client.records import RecordClient
+from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryConnection
+from wedgeline.client.run import Run, create_run
+from wedgeline.config import ClusterConfig, load_config
+from wedgeline.errors import RunNotFoundError
+from wedgeline.protocol import control
+from wedgeline.protocol.limits import validate_name
+from wedgeline.protocol.records import Payload
+from wedgeline.protocol.status import ClusterStatus
+
+DEFAULT_LEASE_DURATION = 10.0
+DEFAULT_WEDGE_SIZE = 100
+
+
+def connect(cluster_file: str | os.PathLike[str] | None = None, timeout: float = DEFAULT_TIMEOUT) -> "Client":
+    """Connect to the cluster that `cluster_file`, or `$WEDGELINE_CLUSTER`, describes."""
+    client = Client(load_config(cluster_file))
+    try:
+        client.registry.get_membership(timeout)
+    except BaseException:
+        client.close()
+        raise
+    return client
+
+
+class Client:
+    """Thread-safe. Leases and senders end when the client is closed. Do not use a client across `fork`."""
+
+    def __init__(self, config: ClusterConfig) -> None:
+        self.config = config
+        credential = config.load_credential()
+        self.registry = RegistryConnection(config.registry_nodes, credential)
+        self.records = RecordClient(credential, self.registry.get_membership)
+        self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
+        self._get_run_info = functools.lru_cache(256)(self._fetch_run_info)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self.registry.close()
+        self.records.close()
+
+    def create_run(
+        self,
+        name: str,
+        processor: str,
+        wedge_size: int = DEFAULT_WEDGE_SIZE,
+        metadata: Mapping[str, Any] | None = None,
+        attachments: Mapping[str, Payload] | None = None,
+        expected_frame_count: int | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> Run:
+        """Create an open run. `metadata` is JSON data; larger or binary data belongs in `attachments`."""
+        return create_run(
+            self.registry,
+            self.records,
+            name,
+            processor,
+            wedge_size,
+            metadata or {},
+            attachments or {},
+            expected_frame_count,
+            source_run_id=None,
+            timeout=timeout,
+        )
+
+    def get_run(self, name: str, timeout: float = DEFAULT_TIMEOUT) -> Run:
+        validate_name("run name", name)
+        return Run(self.registry, self.records, self._fetch_run_info(name, timeout))
+
+    def list_runs(self, timeout: float = DEFAULT_TIMEOUT) -> list[Run]:
+        """Return every run, oldest first."""
+        runs: list[Run] = []
+        while page := self.registry.call(
+            control.ListRuns(runs[-1].info.run_id if runs else 0), control.RunList, timeout
+        ).runs:
+            runs += [Run(self.registry, self.records, info) for info in page]
+        return runs
+
+    def claim_wedge(
+        self,
+        processor: str,
+        timeout: float | None = 5.0,
+        lease_duration: float = DEFAULT_LEASE_DURATION,
+        worker_id: str | None = None,
+        fingerprint: str | None = None,
+        request_key: str | None = None,
+    ) -> Lease | None:
+        """Wait for a wedge of a run that names `processor`. Return None if there is none within `timeout`.
+
+        The first grant of a run pins `fingerprint` (default: `processor`), and other fingerprints get nothing from it.
+        A caller that supplies a unique `request_key` can end the wait from another thread with `cancel_claim`.
+        """
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        while True:
+            remaining_seconds = max(deadline - time.monotonic(), 0)
+            request = control.ClaimWedge(
+                request_key or secrets.token_hex(16),
+                worker_id or f"{socket.gethostname()}:{os.getpid()}",
+                processor,
+                processor if fingerprint is None else fingerprint,
+                lease_duration,
+                min(remaining_seconds, MAX_WAIT_SECONDS),
+            )
+            try:
+                reply = self.registry.call_any(request)
+                if isinstance(reply, control.Grant):
+                    return Lease(self.registry, self.records, self._get_run_info(reply.run_id), reply)
+            except RunNotFoundError:
+                continue  # The run was deleted between the grant and the lookup.
+            except BaseException:
+                self.cancel_claim(request.request_key)
+                raise
+            assert isinstance(reply, control.NoWork)
+            if remaining_seconds <= MAX_WAIT_SECONDS or request_key:
+                self.last_refusal = reply
+                return None
+
+    def cancel_claim(self, request_key: str) -> None:
+        """Withdraw a claim in the background. If it was granted already, the lease is released."""
+        self.registry.send_without_waiting(control.CancelClaim(request_key))
+
+    def get_status(self, timeout: float = DEFAULT_TIMEOUT) -> ClusterStatus:
+        return self.registry.call(control.GetClusterStatus(), control.ClusterStatusReply, timeout).status
+
+    def drain_receiver(self, name: str, is_dead: bool = False, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Start moving the copies of a receiver away. `get_status` shows it as retired when that is done."""
+        self.registry.call(control.DrainReceiver(name, is_dead), control.Done, timeout)
+
+    def _fetch_run_info(self, key: str | int, timeout: float = DEFAULT_TIMEOUT) -> control.RunInfo:
+        return self.registry.call(control.GetRun(key), control.RunInfo, timeout)

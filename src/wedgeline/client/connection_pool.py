@@ -1,0 +1,82 @@
+"""Reusable request connections to receivers."""
+
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from typing import TypeVar
+
+from wedgeline.config import Credential
+from wedgeline.errors import ProtocolError, UnavailableError
+from wedgeline.protocol import data
+from wedgeline.protocol.messages import Failure
+from wedgeline.transport.connection import Connection, Endpoint
+
+MAX_IDLE_CONNECTION_COUNT = 4  # For each receiver.
+
+_Value = TypeVar("_Value")
+
+
+def receive_reply(connection: Connection, reply_type: type[_Value], queue_timeout: float = float("inf")) -> _Value:
+    """Return the next reply, or raise the error that it carries. The receiver may queue it for `queue_timeout`."""
+    deadline = time.monotonic() + queue_timeout
+    while isinstance(reply := connection.receive_message(data.data_reply_decoder), data.Queued):
+        if time.monotonic() > deadline:
+            raise UnavailableError(f"the request was queued for more than {queue_timeout:g} s")
+    if isinstance(reply, Failure):
+        raise reply.to_error()
+    if not isinstance(reply, reply_type):
+        raise ProtocolError(f"the reply is {type(reply).__name__}, expected {reply_type.__name__}")
+    return reply
+
+
+class ConnectionPool:
+    def __init__(self, credential: Credential) -> None:
+        self._credential = credential
+        self._lock = threading.Lock()
+        self._idle: defaultdict[str, list[Connection]] = defaultdict(list)
+        self._busy: set[Connection] = set()
+        self.is_closed = False
+
+    def run_exchange(self, receiver: Endpoint, timeout: float, exchange: Callable[[Connection], _Value]) -> _Value:
+        """Call `exchange`, which must be safe to repeat. It fails after `timeout` seconds of silence."""
+        with self._lock:
+            idle = self._idle[receiver.name]
+            connection = idle.pop() if idle else None
+        if connection is not None:
+            try:
+                return self._use_connection(receiver, connection, timeout, exchange)
+            except ConnectionError:
+                pass  # The receiver may have restarted since this connection was last used.
+        return self._use_connection(receiver, Connection.open(receiver, self._credential, timeout), timeout, exchange)
+
+    def _use_connection(
+        self, receiver: Endpoint, connection: Connection, timeout: float, exchange: Callable[[Connection], _Value]
+    ) -> _Value:
+        is_reusable = False
+        try:
+            with self._lock:
+                if self.is_closed:
+                    raise UnavailableError("the client is closed")
+                self._busy.add(connection)
+            connection.set_timeouts(timeout, timeout)
+            value = exchange(connection)
+            is_reusable = True
+            return value
+        finally:
+            with self._lock:
+                self._busy.discard(connection)
+                idle = self._idle[receiver.name]
+                if is_reusable and not self.is_closed and len(idle) < MAX_IDLE_CONNECTION_COUNT:
+                    idle.append(connection)
+                else:
+                    connection.close()
+
+    def close(self) -> None:
+        with self._lock:
+            self.is_closed = True
+            for connection in self._busy:
+                connection.shutdown()
+            for idle in self._idle.values():
+                while idle:
+                    idle.pop().close()

@@ -1,0 +1,115 @@
+"""A claim on one wedge."""
+
+import threading
+from collections.abc import Iterator, Mapping
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from wedgeline.client.records import RecordClient, get_byte_view
+from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, RegistryConnection
+from wedgeline.errors import InvalidRequestError, RunNotFoundError, StaleTokenError
+from wedgeline.protocol import control
+from wedgeline.protocol.limits import MAX_COUNTER_COUNT, MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_name, validate_range
+from wedgeline.protocol.records import ROW, ObjectPointer, Payload, unpack_rows
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+
+class Frame(msgspec.Struct, frozen=True, gc=False):
+    number: int
+    payload: bytes
+
+    def to_array(self, channel: str | None = None) -> "NDArray[Any]":
+        """Decode a Stream V2 image: the named channel, or the first one."""
+        from wedgeline.formats.stream_v2 import decode_image  # Needs the optional dependencies.
+
+        return decode_image(self.payload, channel)
+
+
+def iter_table_frames(
+    records: RecordClient, run: control.RunInfo, table: bytes, priority: int, timeout: float
+) -> Iterator[Frame]:
+    """Yield the frames of a record table. Receivers serve a lower `priority` first."""
+    for number, payload in records.iter_records(
+        run.frame_set_id, None, unpack_rows(table), run.primaries, priority, timeout
+    ):
+        yield Frame(number, payload)
+
+
+def get_frame_numbers(grant: control.Grant) -> range:
+    first_frame = ROW.unpack_from(grant.table)[0]
+    return range(first_frame, first_frame + len(grant.table) // ROW.size)
+
+
+def validate_counters(counters: Mapping[str, int]) -> dict[str, int]:
+    validate_range("the number of counters", len(counters), 0, MAX_COUNTER_COUNT)
+    for name, value in counters.items():
+        validate_name("counter name", name)
+        if not hasattr(value, "__index__"):
+            raise InvalidRequestError(f"counter {name} is {type(value).__name__}, expected an integer")
+        validate_range(f"counter {name}", value, -(2**62), 2**62)
+    return {name: int(value) for name, value in counters.items()}
+
+
+class Lease:
+    """Does not renew itself. After `StaleTokenError`, abandon the wedge: another worker has it or will get it."""
+
+    def __init__(
+        self, registry: RegistryConnection, records: RecordClient, run_info: control.RunInfo, grant: control.Grant
+    ) -> None:
+        self._registry, self._records = registry, records
+        self.run_info, self.grant = run_info, grant
+        self.run_name = run_info.name
+        self.wedge_index = grant.wedge_index
+        self.token = grant.token
+        self.frame_numbers = get_frame_numbers(grant)
+        self._commit_lock = threading.Lock()
+        self._pointer: ObjectPointer | None = None
+        self._is_stored = False
+
+    def __repr__(self) -> str:
+        return f"Lease(run_name={self.run_name!r}, wedge_index={self.wedge_index}, token={self.token})"
+
+    def iter_frames(self, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
+        """Yield the frames in order. `timeout` applies to each frame."""
+        return iter_table_frames(self._records, self.run_info, self.grant.table, self.token, timeout)
+
+    def renew(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        request = control.RenewLease(self.grant.run_id, self.wedge_index, self.token)
+        self._call_with_token(request, timeout)
+
+    def release(self, error: str | None = None, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Give the wedge back. With `error`, the attempt counts as failed, and status shows the text."""
+        text = error and error[-MAX_TEXT_LENGTH:].encode(errors="replace").decode()
+        request = control.ReleaseLease(self.grant.run_id, self.wedge_index, self.token, text)
+        self._registry.call(request, control.Done, timeout)
+
+    def commit(
+        self, result: Payload, counters: Mapping[str, int] | None = None, timeout: float = DEFAULT_TIMEOUT
+    ) -> None:
+        """Store `result` on two receivers, then ask the registry to accept it. Safe to repeat with the same bytes."""
+        view = get_byte_view("result", result)
+        validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
+        valid_counters = validate_counters(counters or {})
+        pointer = ObjectPointer.create(self.grant.run_id, self.token, view)
+        with self._commit_lock:
+            # The token is the address of the result, and one address must never get two contents.
+            if self._pointer not in (None, pointer):
+                self.renew(timeout)
+                raise InvalidRequestError(f"token {self.token} was already committed with different bytes")
+            self._pointer = pointer
+            if not self._is_stored:
+                try:
+                    self._records.write_object(self.grant.run_id, self.token, view, self.run_info.primaries, timeout)
+                except RunNotFoundError as error:
+                    raise StaleTokenError(f"token {self.token} is stale: {error}") from None
+                self._is_stored = True
+        self._call_with_token(control.CommitResult(self.wedge_index, pointer, valid_counters), timeout)
+
+    def _call_with_token(self, request: control.Request, timeout: float) -> None:
+        try:
+            self._registry.call(request, control.Done, timeout)
+        except RunNotFoundError as error:
+            raise StaleTokenError(f"token {self.token} is stale: {error}") from None

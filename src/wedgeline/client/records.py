@@ -1,0 +1,233 @@
+"""Reads records from receivers, and writes single objects to two of them."""
+
+import itertools
+import time
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from functools import partial
+
+from pyroaring import BitMap
+
+from wedgeline.client.connection_pool import ConnectionPool, receive_reply
+from wedgeline.client.registry_connection import DEFAULT_TIMEOUT
+from wedgeline.config import Credential
+from wedgeline.errors import AuthenticationError, InvalidRequestError, RunNotFoundError, UnavailableError
+from wedgeline.protocol import data
+from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_range
+from wedgeline.protocol.placement import Membership, Placement, ReceiverInfo, ReceiverState, get_stripe
+from wedgeline.protocol.records import (
+    ObjectPointer,
+    Payload,
+    Row,
+    compute_checksum,
+    format_ranges,
+    iter_ranges,
+    pack_rows,
+    unpack_rows,
+)
+from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
+
+PREFETCH_BYTES = 48 << 20
+PREFETCH_REQUEST_COUNT = 6
+SILENCE_TIMEOUT = 1.0  # This and the next double with each pass over the preference list.
+QUEUE_TIMEOUT = 5.0
+OBJECT_HEDGE_DELAY = 0.25
+AVOIDANCE_SECONDS = 5.0  # A receiver that failed is tried last for this long.
+RETRY_DELAY = 0.1
+
+
+def get_byte_view(parameter: str, payload: object) -> memoryview:
+    try:
+        view = memoryview(payload)  # type: ignore[arg-type]
+        return view.cast("B") if view.nbytes else memoryview(b"")
+    except TypeError:
+        raise InvalidRequestError(f"{parameter} is {type(payload).__name__}, expected a C-contiguous buffer") from None
+
+
+class RecordClient:
+    """Thread-safe. `primaries` is always `RunInfo.primaries`."""
+
+    def __init__(self, credential: Credential, get_membership: Callable[[], Membership]) -> None:
+        self.connections = ConnectionPool(credential)
+        self._get_membership = get_membership
+        self._executor = ThreadPoolExecutor(64, "wedgeline-records")
+        self._failure_times: dict[str, float] = {}
+
+    def iter_records(
+        self,
+        collection_id: int,
+        origin: int | None,
+        rows: Iterable[Row],
+        primaries: Sequence[str],
+        priority: int = 0,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Iterator[tuple[int, bytes]]:
+        """Yield (number, payload) for each row in order, verified, with bounded prefetch."""
+        placement = Placement(collection_id, primaries, self._get_membership())
+        window: deque[tuple[int, Future[list[tuple[int, bytes]]]]] = deque()
+        try:
+            for (_, stripe_index), group in itertools.groupby(rows, lambda row: get_stripe(row[0], row[1])):
+                stripe_rows = list(group)
+                size = sum(row[1] for row in stripe_rows)
+                while window and (
+                    len(window) >= PREFETCH_REQUEST_COUNT or sum(entry[0] for entry in window) + size > PREFETCH_BYTES
+                ):
+                    yield from window.popleft()[1].result()
+                receivers = placement.get_preference_list(stripe_index)
+                arguments = (collection_id, origin, stripe_rows, receivers, priority, timeout)
+                window.append((size, self._executor.submit(self._fetch_stripe, *arguments)))
+            while window:
+                yield from window.popleft()[1].result()
+        finally:
+            for _, future in window:
+                future.cancel()
+
+    def iter_objects(
+        self, pointers: Iterable[ObjectPointer], primaries: Sequence[str], timeout: float = DEFAULT_TIMEOUT
+    ) -> Iterator[bytes]:
+        for series, group in itertools.groupby(pointers, lambda pointer: pointer.series):
+            rows = (pointer.row for pointer in group)
+            for _, payload in self.iter_records(*series, rows, primaries, timeout=timeout):
+                yield payload
+
+    def read_object(self, pointer: ObjectPointer, primaries: Sequence[str], timeout: float = DEFAULT_TIMEOUT) -> bytes:
+        (payload,) = self.iter_objects([pointer], primaries, timeout)
+        return payload
+
+    def write_object(
+        self,
+        collection_id: int,
+        object_id: int,
+        payload: Payload,
+        primaries: Sequence[str],
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> ObjectPointer:
+        """Return once `payload` is synced in two failure domains. One `object_id` must never get two payloads."""
+        validate_range("the size of a result or attachment", len(payload), 0, MAX_OBJECT_SIZE)
+        pointer = ObjectPointer.create(collection_id, object_id, payload)
+        deadline = time.monotonic() + timeout
+        problems: dict[str, str] = {}
+        while not self._write_two_copies(pointer, payload, primaries, deadline, problems):
+            if time.monotonic() + RETRY_DELAY > deadline or self.connections.is_closed:
+                raise UnavailableError(
+                    f"could not store {pointer.size} bytes in two failure domains within {timeout:g} s "
+                    f"({_format_problems(problems)})"
+                )
+            time.sleep(RETRY_DELAY)
+        return pointer
+
+    def close(self) -> None:
+        self.connections.close()
+        self._executor.shutdown(wait=False)
+
+    def _sort_by_health(self, receivers: Iterable[ReceiverInfo]) -> list[ReceiverInfo]:
+        threshold = time.monotonic() - AVOIDANCE_SECONDS
+        return sorted(receivers, key=lambda receiver: self._failure_times.get(receiver.name, threshold) > threshold)
+
+    def _fetch_stripe(
+        self,
+        collection_id: int,
+        origin: int | None,
+        rows: list[Row],
+        receivers: Sequence[ReceiverInfo],
+        priority: int,
+        timeout: float,
+    ) -> list[tuple[int, bytes]]:
+        deadline = time.monotonic() + timeout
+        payloads: dict[int, bytes] = {}
+        problems: dict[str, str] = {}
+        missing_rows, scale = rows, 1
+        while True:
+            for receiver in self._sort_by_health(receivers):
+                request = data.ReadRecords(collection_id, origin, pack_rows(missing_rows), priority)
+                exchange = partial(_read_records, request, QUEUE_TIMEOUT * scale)
+                try:
+                    payloads |= self.connections.run_exchange(receiver, SILENCE_TIMEOUT * scale, exchange)
+                    problems.pop(receiver.name, None)
+                except CONNECTION_ERRORS as error:
+                    self._failure_times[receiver.name] = time.monotonic()
+                    problems[receiver.name] = describe_error(error)
+                missing_rows = [row for row in missing_rows if row[0] not in payloads]
+                if not missing_rows:
+                    return [(row[0], payloads[row[0]]) for row in rows]
+            if time.monotonic() + RETRY_DELAY * scale > deadline or self.connections.is_closed:
+                numbers = format_ranges(iter_ranges(BitMap(row[0] for row in missing_rows)))
+                raise UnavailableError(
+                    f"no receiver returned a valid copy of {'frame' if origin is None else 'object'} {numbers} "
+                    f"within {timeout:g} s ({_format_problems(problems)})"
+                )
+            time.sleep(RETRY_DELAY * scale)
+            scale = min(scale * 2, 8)
+            # A receiver that joined since the read began may hold a repaired copy.
+            known = {receiver.name for receiver in receivers}
+            current = Placement(collection_id, (), self._get_membership()).get_preference_list(0)
+            receivers = [*receivers, *(receiver for receiver in current if receiver.name not in known)]
+
+    def _write_two_copies(
+        self,
+        pointer: ObjectPointer,
+        payload: Payload,
+        primaries: Sequence[str],
+        deadline: float,
+        problems: dict[str, str],
+    ) -> bool:
+        """Make one pass over the preference list, adding a receiver whenever one fails or is late."""
+        placement = Placement(pointer.collection_id, primaries, self._get_membership())
+        preferred = placement.get_preference_list(get_stripe(*pointer.row[:2])[1])
+        candidates = self._sort_by_health(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
+        exchange = partial(_write_object, pointer, payload)
+        hedge_delay = OBJECT_HEDGE_DELAY + pointer.size / 100e6
+        running: dict[Future[None], ReceiverInfo] = {}
+        late: set[Future[None]] = set()
+        stored_domains: set[str] = set()
+        while len(stored_domains) < 2:
+            domains = stored_domains | {running[future].failure_domain for future in running.keys() - late}
+            for receiver in list(candidates):
+                if len(domains) < 2 and receiver.failure_domain not in domains:
+                    domains.add(receiver.failure_domain)
+                    candidates.remove(receiver)
+                    timeout = max(deadline - time.monotonic(), RETRY_DELAY)
+                    running[self._executor.submit(self.connections.run_exchange, receiver, timeout, exchange)] = (
+                        receiver
+                    )
+            if not running or time.monotonic() > deadline:
+                return False
+            done, _ = wait(running, hedge_delay, FIRST_COMPLETED)
+            for future in done or running.keys() - late:
+                receiver = running.pop(future) if done else running[future]
+                error = future.exception() if done else TimeoutError()
+                if error is None:
+                    stored_domains.add(receiver.failure_domain)
+                    problems.pop(receiver.name, None)
+                elif isinstance(error, RunNotFoundError | InvalidRequestError | AuthenticationError):
+                    raise error
+                else:
+                    late.add(future)
+                    problems[receiver.name] = describe_error(error)
+                    self._failure_times[receiver.name] = time.monotonic()
+        return True
+
+
+def _format_problems(problems: dict[str, str]) -> str:
+    return "; ".join(f"{name}: {text}" for name, text in sorted(problems.items())) or "every receiver answered"
+
+
+def _read_records(request: data.ReadRecords, queue_timeout: float, connection: Connection) -> dict[int, bytes]:
+    connection.send_message(request)
+    rows = unpack_rows(receive_reply(connection, data.Records, queue_timeout).table)
+    body = connection.receive_bytes(sum(row[1] for row in rows))
+    requested_rows = set(unpack_rows(request.table))
+    payloads, offset = {}, 0
+    for number, size, _ in rows:
+        payload = body[offset : offset + size]  # Does not copy a body that is a single record.
+        offset += size
+        if (number, size, compute_checksum(payload)) in requested_rows:
+            payloads[number] = payload
+    return payloads
+
+
+def _write_object(pointer: ObjectPointer, payload: Payload, connection: Connection) -> None:
+    connection.send_message(data.WriteObject(pointer), [payload])
+    if failure := receive_reply(connection, data.CopyOutcome).failure:
+        raise failure.to_error()

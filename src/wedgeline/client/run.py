@@ -1,0 +1,258 @@
+"""One run: its senders, status, frames and results."""
+
+import functools
+import math
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.client.lease import Frame, iter_table_frames
+from wedgeline.client.records import RecordClient, get_byte_view
+from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryConnection
+from wedgeline.client.sender import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
+from wedgeline.errors import IncompleteRunError, InvalidRequestError, UnavailableError
+from wedgeline.protocol import control, limits
+from wedgeline.protocol.limits import validate_name, validate_range
+from wedgeline.protocol.placement import Partition
+from wedgeline.protocol.records import Payload, format_ranges
+from wedgeline.protocol.status import Gap, RunStatus
+
+PAGE_SIZE = 50_000
+BULK_READ_PRIORITY = 2**63 - 1  # After every worker, whose priority is its token.
+
+
+class Result(msgspec.Struct, frozen=True):
+    wedge_index: int
+    token: int
+    worker_id: str
+    payload: bytes
+    cursor: int  # Commit order within the run, from 1.
+    counters: dict[str, int]
+
+
+def create_run(
+    registry: RegistryConnection,
+    records: RecordClient,
+    name: str,
+    processor: str,
+    wedge_size: int,
+    metadata: Mapping[str, Any],
+    attachments: Mapping[str, Payload],
+    expected_frame_count: int | None,
+    source_run_id: int | None,
+    timeout: float | None,
+) -> "Run":
+    """Reserve ids, store the attachments under them, and only then make the run visible."""
+    validate_name("run name", name)
+    validate_range("wedge_size", wedge_size, 1, limits.MAX_WEDGE_SIZE)
+    validate_range("the number of attachments", len(attachments), 0, limits.MAX_ATTACHMENT_COUNT)
+    try:
+        metadata_json = msgspec.json.encode(dict(metadata))
+    except (TypeError, ValueError) as error:
+        raise InvalidRequestError(f"metadata is not JSON data: {error}") from None
+    validate_range("the size of metadata", len(metadata_json), 0, limits.MAX_METADATA_SIZE)
+    views = {key: get_byte_view(f"attachment {key!r}", payload) for key, payload in attachments.items()}
+    for key, view in views.items():
+        validate_name("attachment name", key)
+        validate_range(f"the size of attachment {key}", len(view), 0, limits.MAX_OBJECT_SIZE)
+    reservation = registry.call(control.ReserveRun(name, len(views)), control.RunReservation, timeout)
+    run_id = reservation.run_id
+    pointers = {
+        key: records.write_object(run_id, object_id, view, reservation.primaries, timeout or DEFAULT_TIMEOUT)
+        for (key, view), object_id in zip(views.items(), reservation.object_ids, strict=True)
+    }
+    request = control.CreateRun(
+        run_id, name, processor, wedge_size, metadata_json, pointers, expected_frame_count, source_run_id
+    )
+    return Run(registry, records, registry.call(request, control.RunInfo, timeout))
+
+
+class Attachments(Mapping[str, bytes]):
+    """The attachments of a run. Each is fetched on first use."""
+
+    def __init__(self, records: RecordClient, info: control.RunInfo) -> None:
+        self._names = info.attachments.keys()
+        self._read = functools.cache(lambda name: records.read_object(info.attachments[name], info.primaries))
+
+    def __getitem__(self, name: str) -> bytes:
+        return self._read(name)
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._names
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._names)
+
+    def __len__(self) -> int:
+        return len(self._names)
+
+
+class Run:
+    def __init__(self, registry: RegistryConnection, records: RecordClient, info: control.RunInfo) -> None:
+        self._registry, self._records = registry, records
+        self.info = info
+        self.name = info.name
+        self.processor = info.processor
+        self.wedge_size = info.wedge_size
+        self.metadata: dict[str, Any] = msgspec.json.decode(info.metadata_json)
+        self.attachments = Attachments(records, info)
+
+    def __repr__(self) -> str:
+        return f"Run(name={self.name!r})"
+
+    def open_sender(
+        self,
+        buffer_bytes: int = DEFAULT_BUFFER_BYTES,
+        on_overflow: OverflowPolicy = "block",
+        partition: Partition | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Sender:
+        """Become the only writer of `partition` (default: every frame).
+
+        A frame fails with `UnavailableError` once nothing could be acknowledged for `timeout` seconds.
+        """
+        return Sender(self._registry, self.info, partition or Partition(), buffer_bytes, on_overflow, timeout)
+
+    def finish(
+        self, frame_count: int | None = None, reason: str | None = None, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> None:
+        """Close the run. The default `frame_count` is one more than the highest frame that was saved or that failed."""
+        if frame_count is not None:
+            validate_range("frame_count", frame_count, 0, limits.MAX_FRAME_COUNT)
+        self._registry.call(control.FinishRun(self.info.run_id, frame_count, reason), control.Done, timeout)
+
+    def get_status(self, gap_limit: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> RunStatus:
+        """Return the status with every gap and lost frame, or with the first `gap_limit` ranges of each."""
+        page_size = PAGE_SIZE if gap_limit is None else min(gap_limit, PAGE_SIZE)
+        request = control.GetRunStatus(self.info.run_id, page_size)
+        status = self._registry.call(request, control.RunStatusReply, timeout).status
+        for gaps, is_lost in ((status.gaps, False), (status.lost_frames, True)):
+            last_page_size = len(gaps)
+            while last_page_size == PAGE_SIZE and (gap_limit is None or len(gaps) < gap_limit):
+                page_request = control.GetGaps(self.info.run_id, gaps[-1].last_frame + 1, PAGE_SIZE, is_lost)
+                page = self._registry.call(page_request, control.GapList, timeout).gaps
+                gaps += page
+                last_page_size = len(page)
+            del gaps[len(gaps) if gap_limit is None else gap_limit :]
+        return status
+
+    def wait_until_complete(self, timeout: float | None = None, allow_gaps: bool = False) -> RunStatus:
+        """Wait until the run is finished and every wedge that can have a result has one."""
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        while True:
+            wait_seconds = min(max(deadline - time.monotonic(), 0), MAX_WAIT_SECONDS)
+            request = control.GetRunStatus(self.info.run_id, 11, wait_seconds)
+            grace_seconds = None if timeout is None else max(deadline - time.monotonic() - wait_seconds, 2)
+            status = self._registry.call(request, control.RunStatusReply, grace_seconds).status
+            if status.is_drained:
+                break
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    f"run {self.name} is not complete after {timeout:g} s: {status.completed_wedge_count} of "
+                    f"{status.wedge_count} wedges are done, {status.failing_wedge_count} are failing, "
+                    f"{status.worker_count} workers serve it, and it is {'' if status.is_finished else 'not '}finished"
+                )
+        if status.gaps and not allow_gaps:
+            raise IncompleteRunError(f"run {self.name} lacks frames {format_gaps(status.gaps)}; send them again")
+        return self.get_status() if status.gap_count > len(status.gaps) else status
+
+    def get_result(self, wedge_index: int, timeout: float = DEFAULT_TIMEOUT) -> Result | None:
+        validate_range("wedge_index", wedge_index, 0, limits.MAX_FRAME_COUNT)
+        reply = self._registry.call(control.GetResult(self.info.run_id, wedge_index), control.ResultList, timeout)
+        return next(self.read_results(reply.results, timeout), None)
+
+    def iter_results(
+        self, after: int | None = None, follow: bool = False, timeout: float = DEFAULT_TIMEOUT
+    ) -> Iterator[Result]:
+        """Yield the results after the cursor `after`, in commit order. With `follow`, until the run is drained."""
+        for page in self._iter_result_pages(after or 0, follow, timeout):
+            yield from self.read_results(page, timeout)
+
+    def list_accepted_results(self, timeout: float = DEFAULT_TIMEOUT) -> list[control.AcceptedResult]:
+        """Return the results so far in commit order, without their payloads. `read_results` fetches those."""
+        return [entry for page in self._iter_result_pages(0, False, timeout) for entry in page]
+
+    def read_results(self, entries: list[control.AcceptedResult], timeout: float = DEFAULT_TIMEOUT) -> Iterator[Result]:
+        payloads = self._records.iter_objects([entry.pointer for entry in entries], self.info.primaries, timeout)
+        for entry, payload in zip(entries, payloads, strict=True):
+            token = entry.pointer.object_id
+            yield Result(entry.wedge_index, token, entry.worker_id, payload, entry.cursor, entry.counters)
+
+    def read_frame(self, frame_number: int, timeout: float = DEFAULT_TIMEOUT) -> bytes | None:
+        """Return None if the frame is not saved. A saved frame without a readable copy is an `UnavailableError`."""
+        frame = next(self.iter_frames(range(frame_number, frame_number + 1), timeout), None)
+        return frame and frame.payload
+
+    def iter_frames(self, frame_numbers: range, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
+        """Yield the saved frames among the consecutive `frame_numbers`, in order."""
+        validate_range("frame number", frame_numbers.start, 0, limits.MAX_FRAME_COUNT)
+        validate_range("the step of frame_numbers", frame_numbers.step, 1, 1)
+        for first_frame in frame_numbers[::PAGE_SIZE]:
+            request = control.GetFrameTable(
+                self.info.run_id, first_frame, min(frame_numbers.stop - first_frame, PAGE_SIZE)
+            )
+            table = self._registry.call(request, control.FrameTable, timeout).table
+            yield from iter_table_frames(self._records, self.info, table, BULK_READ_PRIORITY, timeout)
+
+    def get_wedge_history(self, wedge_index: int, timeout: float = DEFAULT_TIMEOUT) -> control.WedgeHistory:
+        request = control.GetWedgeHistory(self.info.run_id, wedge_index)
+        return self._registry.call(request, control.WedgeHistory, timeout)
+
+    def get_wedge_map(self, timeout: float = DEFAULT_TIMEOUT) -> bytes:
+        """Return one `WedgeState` byte for each wedge."""
+        return self._registry.call(control.GetWedgeMap(self.info.run_id), control.WedgeMap, timeout).states
+
+    def reprocess(
+        self,
+        name: str,
+        processor: str | None = None,
+        wedge_size: int | None = None,
+        metadata: Mapping[str, Any] | None = None,
+        attachments: Mapping[str, Payload] | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> "Run":
+        """Create a run over the same frames. `metadata` and `attachments` add to and override those of this run."""
+        inherited = {key: self.attachments[key] for key in self.attachments if key not in (attachments or {})}
+        return create_run(
+            self._registry,
+            self._records,
+            name,
+            processor or self.processor,
+            self.wedge_size if wedge_size is None else wedge_size,
+            {**self.metadata, **(metadata or {})},
+            {**inherited, **(attachments or {})},
+            self.info.expected_frame_count,
+            self.info.run_id,
+            timeout,
+        )
+
+    def set_priority(self, priority: int, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Set the weight of this run in the share of grants, from 1 to 1000."""
+        self._registry.call(control.SetPriority(self.info.run_id, priority), control.Done, timeout)
+
+    def record_export(self, frame_numbers: Iterable[int], timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Record that these frames have a verified copy outside the cluster, so that `delete` may remove them."""
+        frames = BitMap(frame_numbers)
+        frames.run_optimize()
+        self._registry.call(control.RecordExport(self.info.run_id, frames.serialize()), control.Done, timeout)
+
+    def delete(self, force: bool = False, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Delete the results, and the frames unless another run shares them. Frames without an export need `force`."""
+        self._registry.call(control.DeleteRun(self.info.run_id, force), control.Done, timeout)
+
+    def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[list[control.AcceptedResult]]:
+        while True:
+            request = control.ListResults(self.info.run_id, after, MAX_WAIT_SECONDS if follow else 0)
+            page = self._registry.call(request, control.ResultList, timeout)
+            if page.results:
+                yield page.results
+                after = page.results[-1].cursor
+            elif page.is_drained or not follow:
+                return
+
+
+def format_gaps(gaps: Iterable[Gap]) -> str:
+    return format_ranges(range(gap.first_frame, gap.last_frame + 1) for gap in gaps)

@@ -1,0 +1,378 @@
+"""The frame writer: a bounded buffer in which each frame stays until it is acknowledged or has failed."""
+
+import operator
+import threading
+import time
+from collections.abc import Iterable
+from concurrent.futures import Future
+from typing import Literal, Self
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.client.batch import FrameBatch, FrameFuture
+from wedgeline.client.records import get_byte_view
+from wedgeline.client.registry_connection import RegistryConnection
+from wedgeline.client.replicator import Outcome, Replicator
+from wedgeline.client.session import SenderSession
+from wedgeline.errors import (
+    FrameConflictError,
+    FrameRefusedError,
+    InvalidRequestError,
+    UnavailableError,
+    UnsavedFramesError,
+    WedgelineError,
+)
+from wedgeline.protocol import control
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_FRAME_SIZE, validate_range
+from wedgeline.protocol.placement import Membership, Partition, get_stripe
+from wedgeline.protocol.records import Payload, Row, compute_checksum, format_ranges, iter_ranges
+
+# At 9.9 GB/s, every frame waits out a 0.25 s failover (2.5 GB) on top of 0.1 s of acknowledgment latency.
+DEFAULT_BUFFER_BYTES = 4 << 30
+MAX_BUFFERED_FRAME_COUNT = 1 << 17
+MAX_UNREPORTED_FRAME_COUNT = 1 << 22  # Bounds memory during a registry outage: an hour at 1,100 frames/s.
+BATCH_DELAY = 0.004  # How long a batch of small frames waits for the rest of its stripe while others are in flight.
+
+OverflowPolicy = Literal["block", "refuse"]
+_Resolution = tuple[FrameFuture, WedgelineError | None]
+
+
+class SenderStatus(msgspec.Struct, frozen=True):
+    buffered_bytes: int
+    buffered_frame_count: int
+    acknowledged_frame_count: int
+    failed_frame_count: int
+    resent_bytes: int
+    problem: str | None  # Why the buffered frames are waiting.
+
+
+class Sender:
+    """Thread-safe. The callbacks of a future run on a network thread, and must not block."""
+
+    def __init__(
+        self,
+        registry: RegistryConnection,
+        run: control.RunInfo,
+        partition: Partition,
+        buffer_bytes: int,
+        on_overflow: OverflowPolicy,
+        timeout: float,
+    ) -> None:
+        if on_overflow not in ("block", "refuse"):
+            raise InvalidRequestError(f"on_overflow is {on_overflow!r}, expected 'block' or 'refuse'")
+        validate_range("buffer_bytes", buffer_bytes, 1, 1 << 50)
+        validate_range("timeout", timeout, 0.1, 1e9)
+        self._run_name, self._partition = run.name, partition
+        self._buffer_bytes, self._is_blocking = buffer_bytes, on_overflow == "block"
+        self._lock = threading.Condition()
+        self._unresolved: dict[FrameBatch, None] = {}  # Every batch that has an unresolved future, oldest first.
+        self._pending: dict[int, FrameBatch] = {}  # By frame number.
+        self._filling: dict[tuple[int, int], tuple[FrameBatch, float]] = {}  # By stripe, with the creation time.
+        self._has_filling_batch = threading.Event()
+        self._suspended: list[FrameBatch] = []  # Waiting for a session.
+        self._buffered_bytes = self._buffered_frame_count = self._acknowledged_frame_count = 0
+        self._failed_frames, self._conflicting_frames = BitMap(), BitMap()
+        self._first_error: WedgelineError | None = None
+        self._is_closed = False
+        membership = registry.get_membership(timeout)
+        self._session = SenderSession(registry, run, partition, timeout, self._lock)
+        self._replicator = Replicator(run, membership, registry.credential, timeout, self._settle, self._mark_sealed)
+        self._session.start(self)
+        threading.Thread(target=self._submit_late_batches, name="wedgeline-batches", daemon=True).start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, _: object, exception: BaseException | None, __: object) -> None:
+        try:
+            self.close()
+        except WedgelineError as error:
+            if exception is None:
+                raise
+            exception.add_note(f"While closing the sender: {error}")
+
+    def send_frame(self, frame_number: int, payload: Payload, copy: bool = True) -> Future[None]:
+        """Queue one frame. The future is resolved when two receivers have synced it, or holds the error.
+
+        A mutable `payload` is copied. With `copy=False` it is not, and must stay unchanged until the future is done.
+        """
+        number, payload = self._validate_frame(frame_number, payload, copy)
+        future, size = FrameFuture(), len(payload)
+        pinned_row = None
+        while True:
+            resolutions: list[_Resolution] = []
+            with self._lock:
+                if self._is_blocking and not self._has_space(size):
+                    self._lock.wait_for(lambda: self._has_space(size) or self._is_closed or self._session.fatal_error)
+                if self._is_closed:
+                    raise InvalidRequestError("the sender is closed")
+                if self._admit_frame(number, payload, future, pinned_row, resolutions):
+                    break
+            try:
+                pinned_row = self._session.load_page(number)
+            except WedgelineError as error:
+                with self._lock:
+                    resolutions = [(future, self._record_failure([number], error))]
+                break
+        if resolutions:
+            _resolve_futures(resolutions)
+        return future
+
+    def send_frames(self, first_frame: int, payloads: Iterable[Payload], copy: bool = True) -> list[Future[None]]:
+        return [self.send_frame(number, payload, copy) for number, payload in enumerate(payloads, first_frame)]
+
+    def flush(self) -> None:
+        """Wait until each frame sent so far is acknowledged or has failed, and the registry knows it."""
+        with self._lock:
+            self._submit_filling_batches(float("inf"))
+            futures = [future for batch in self._unresolved for future in batch.list_futures()]
+        for future in futures:
+            future.exception()
+        with self._lock:
+            self._session.wait_until_reported()
+
+    def close(self) -> None:
+        """Flush and give up the partition. Raises `UnsavedFramesError` if frames failed and were not saved later."""
+        with self._lock:
+            if self._is_closed:
+                return
+            self._is_closed = True
+            self._lock.notify_all()
+        try:
+            self.flush()
+            self._session.wait_until_ended()
+        except UnavailableError:
+            if not self._get_unsaved_frames():
+                raise
+        finally:
+            self._has_filling_batch.set()
+            self._replicator.close()
+            with self._lock:
+                self._session.stop()
+                self.suspend_frames()
+            self.fail_suspended_frames(UnavailableError("the sender was closed before the acknowledgment"))
+        if unsaved_frames := self._get_unsaved_frames():
+            ranges = list(iter_ranges(unsaved_frames))
+            raise UnsavedFramesError(
+                f"{len(unsaved_frames)} frames of run {self._run_name} failed: {format_ranges(ranges)}; "
+                f"the first error was: {self._first_error}",
+                ranges,
+            )
+
+    def get_status(self) -> SenderStatus:
+        with self._lock:
+            return SenderStatus(
+                self._buffered_bytes,
+                self._buffered_frame_count,
+                self._acknowledged_frame_count,
+                len(self._get_unsaved_frames()),
+                self._replicator.resent_bytes,
+                self._describe_problems(),
+            )
+
+    def _get_unsaved_frames(self) -> BitMap:
+        with self._lock:
+            return (self._failed_frames - self._session.saved_frames) | self._conflicting_frames
+
+    def _describe_problems(self) -> str | None:
+        if self._suspended:
+            return "the sender session was sealed, and the registry has not opened a new one yet"
+        if self._session.unreported_frame_count >= MAX_UNREPORTED_FRAME_COUNT:
+            return f"the registry has not confirmed the last {MAX_UNREPORTED_FRAME_COUNT} frames"
+        return self._replicator.describe_problems() if self._unresolved else None
+
+    def _validate_frame(self, frame_number: int, payload: Payload, copy: bool) -> tuple[int, Payload]:
+        try:
+            number = operator.index(frame_number)
+        except TypeError:
+            raise InvalidRequestError(f"frame_number is {frame_number!r}, expected an integer") from None
+        validate_range("frame_number", number, 0, MAX_FRAME_COUNT - 1)
+        if self._partition.count > 1 and number not in self._partition:
+            raise InvalidRequestError(f"frame {number} is outside this sender's {self._partition}")
+        view = payload if type(payload) is bytes else get_byte_view("payload", payload)
+        validate_range("the size of a frame", len(view), 1, MAX_FRAME_SIZE)
+        is_mutable = isinstance(view, memoryview) and type(view.obj) is not bytes
+        return number, bytes(view) if copy and is_mutable else view
+
+    def _has_space(self, size: int) -> bool:
+        return (
+            self._buffered_frame_count < MAX_BUFFERED_FRAME_COUNT
+            and (self._buffered_bytes + size <= self._buffer_bytes or not self._buffered_bytes)
+            and self._session.unreported_frame_count < MAX_UNREPORTED_FRAME_COUNT
+        )
+
+    def _admit_frame(
+        self,
+        number: int,
+        payload: Payload,
+        future: FrameFuture,
+        pinned_row: Row | None,
+        resolutions: list[_Resolution],
+        is_buffered: bool = False,
+    ) -> bool:
+        """Queue the frame, or add its outcome to `resolutions`. Return False if `pinned_row` must be fetched first."""
+        session = self._session
+        error = session.fatal_error
+        twin_batch = self._pending.get(number)
+        if twin_batch is not None:
+            pinned_row = twin_batch.get_rows()[twin_batch.numbers.index(number)]
+        elif session.session_id is not None and session.is_pinned(number):
+            pinned_row = session.find_pinned_row(number) or pinned_row
+            if pinned_row is None:
+                return False
+        if pinned_row is not None and pinned_row != (number, len(payload), compute_checksum(payload)):
+            error = FrameConflictError(f"frame {number} of run {self._run_name} was already sent with different bytes")
+        elif pinned_row is not None and number in session.saved_frames and number not in session.lost_frames:
+            resolutions.append((future, None))
+            return True
+        elif session.frame_count is not None and number >= session.frame_count:
+            error = FrameRefusedError(f"run {self._run_name} is finished with {session.frame_count} frames")
+        elif not error and not is_buffered and not self._has_space(len(payload)):
+            error = FrameRefusedError(f"the sender's buffer is full: {self._describe_problems()}")
+        if error is not None:
+            resolutions.append((future, self._record_failure([number], error)))
+        elif twin_batch is not None:
+            twin_batch.duplicates.append((twin_batch.numbers.index(number), future))
+            self._buffered_frame_count += 1
+        else:
+            self._buffer_frame(number, payload, future)
+        return True
+
+    def _buffer_frame(self, number: int, payload: Payload, future: FrameFuture) -> None:
+        stripe = stripe_size, stripe_index = get_stripe(number, len(payload))
+        was_idle = not self._pending
+        if entry := self._filling.get(stripe):
+            batch = entry[0]
+        else:
+            batch = FrameBatch(stripe_index)
+            self._unresolved[batch] = None
+        batch.add_frame(number, payload, future)
+        self._buffered_bytes += len(payload)
+        self._buffered_frame_count += 1
+        if self._session.session_id is None:
+            self._suspended.append(batch)
+            self._session.wake()
+            return
+        self._pending[number] = batch
+        if was_idle or (number + 1) % stripe_size == 0:
+            self._filling.pop(stripe, None)
+            self._replicator.submit(batch, self._session.session_id)
+        elif entry is None:
+            self._filling[stripe] = batch, time.monotonic()
+            self._has_filling_batch.set()
+
+    def _submit_filling_batches(self, created_before: float) -> None:
+        for stripe, (batch, creation_time) in list(self._filling.items()):
+            if creation_time <= created_before and self._session.session_id is not None:
+                del self._filling[stripe]
+                self._replicator.submit(batch, self._session.session_id)
+
+    def _submit_late_batches(self) -> None:
+        while self._has_filling_batch.wait() and not self._is_closed:
+            time.sleep(BATCH_DELAY / 2)
+            with self._lock:
+                self._submit_filling_batches(time.monotonic() - BATCH_DELAY)
+                if not self._filling and not self._is_closed:
+                    self._has_filling_batch.clear()
+
+    def _record_failure(self, numbers: list[int], error: WedgelineError, rows: Iterable[Row] = ()) -> WedgelineError:
+        self._first_error = self._first_error or error
+        if isinstance(error, FrameConflictError):
+            self._conflicting_frames.update(numbers)
+        else:
+            self._failed_frames.update(numbers)
+            frame_count = MAX_FRAME_COUNT if self._session.frame_count is None else self._session.frame_count
+            if gap_numbers := [number for number in numbers if number < frame_count]:
+                self._session.record_failed(gap_numbers, str(error), rows)
+        return error
+
+    def _release_batch(self, batch: FrameBatch) -> None:
+        self._buffered_bytes -= batch.size
+        self._buffered_frame_count -= len(batch.futures) + len(batch.duplicates)
+
+    def _settle(self, outcomes: list[Outcome]) -> None:
+        with self._lock:
+            outcomes = [outcome for outcome in outcomes if not outcome[0].is_settled]
+            for batch, error, was_sent in outcomes:
+                batch.is_settled = True
+                self._release_batch(batch)
+                for number in batch.numbers:
+                    del self._pending[number]
+                if error is None:
+                    self._session.record_acknowledged(batch.numbers, batch.get_rows())
+                    self._acknowledged_frame_count += len(batch.numbers)
+                else:
+                    self._record_failure(batch.numbers, error, batch.get_rows() if was_sent else ())
+            self._lock.notify_all()
+        resolutions = [(future, error) for batch, error, _ in outcomes for future in batch.list_futures()]
+        self._resolve_batches([outcome[0] for outcome in outcomes], resolutions)
+
+    def _resolve_batches(self, batches: list[FrameBatch], resolutions: list[_Resolution]) -> None:
+        _resolve_futures(resolutions)  # Outside the lock, because it runs the caller's callbacks.
+        with self._lock:
+            for batch in batches:
+                del self._unresolved[batch]
+
+    def _mark_sealed(self, session_id: int) -> None:
+        with self._lock:
+            self._session.mark_sealed(session_id)
+
+    # The rest is the `SessionOwner` interface.
+
+    def has_unresolved_frames(self) -> bool:
+        return bool(self._pending or self._suspended)
+
+    def update_membership(self, membership: Membership) -> None:
+        self._replicator.update_membership(membership)
+
+    def suspend_frames(self) -> None:
+        self._replicator.cancel_all()
+        for batch in dict.fromkeys(self._pending.values()):
+            batch.is_settled = True  # An outcome from the sealed session that is still on its way is ignored.
+            self._suspended.append(batch)
+        self._pending.clear()
+        self._filling.clear()
+
+    def fail_suspended_frames(self, error: WedgelineError) -> None:
+        with self._lock:
+            batches, self._suspended = self._suspended, []
+            for batch in batches:
+                self._release_batch(batch)
+                self._record_failure(batch.numbers, error)
+            self._lock.notify_all()
+        self._resolve_batches(batches, [(future, error) for batch in batches for future in batch.list_futures()])
+
+    def resume_frames(self, session_id: int, missing_frames: BitMap) -> None:
+        """Admit the suspended frames again: since they were sent, they may have been adopted or written by others."""
+        pinned_rows: dict[int, Row] = {}
+        resolutions: list[_Resolution] = []
+        with self._lock:
+            if missing_frames:
+                self._record_failure(list(missing_frames), UnavailableError("both copies were lost before the report"))
+        while True:
+            with self._lock:
+                numbers = BitMap(number for batch in self._suspended for number in batch.numbers)
+                unknown_numbers = (numbers & self._session.saved_frames) - BitMap(pinned_rows)
+                if not unknown_numbers:
+                    self._session.session_id = session_id
+                    batches, self._suspended = self._suspended, []
+                    for batch in batches:
+                        self._release_batch(batch)
+                        for index, future in [*enumerate(batch.futures), *batch.duplicates]:
+                            number = batch.numbers[index]
+                            pinned_row = pinned_rows.get(number)
+                            self._admit_frame(number, batch.payloads[index], future, pinned_row, resolutions, True)
+                    self._lock.notify_all()
+                    break
+            for number in unknown_numbers:
+                pinned_rows[number] = self._session.find_pinned_row(number) or self._session.load_page(number)
+        self._resolve_batches(batches, resolutions)
+
+
+def _resolve_futures(resolutions: Iterable[_Resolution]) -> None:
+    for future, error in resolutions:
+        if error is None:
+            future.set_result(None)
+        else:
+            future.set_exception(type(error)(*error.args))  # A shared instance would accumulate tracebacks.

@@ -1,0 +1,113 @@
+"""A pipelined stream of batches to one receiver, which reconnects by itself."""
+
+import logging
+import queue
+import threading
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+from wedgeline.config import Credential
+from wedgeline.errors import ProtocolError
+from wedgeline.protocol import data
+from wedgeline.protocol.messages import Failure
+from wedgeline.protocol.placement import ReceiverInfo
+from wedgeline.protocol.records import Payload
+from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
+
+logger = logging.getLogger(__name__)
+
+MINIMUM_RECONNECT_DELAY = 0.05
+MAXIMUM_RECONNECT_DELAY = 0.5
+
+
+class OutgoingBatch(Protocol):
+    def get_message(self) -> tuple[data.WriteBatch, Sequence[Payload]]:
+        """Called on the thread that sends, so that checksums are computed in parallel."""
+
+    def on_dequeued(self, is_sent: bool) -> None:
+        """Called exactly once, when the stream no longer needs the payloads."""
+
+
+class WriteStream:
+    """The callbacks run on one thread of the stream. After `on_disconnect`, no earlier batch is answered."""
+
+    def __init__(
+        self,
+        receiver: ReceiverInfo,
+        credential: Credential,
+        is_copy: bool,
+        on_replies: Callable[[list[data.Credit | data.CopyOutcome]], None],
+        on_disconnect: Callable[[str], None],
+    ) -> None:
+        self.receiver = receiver  # May be replaced: the next connection uses the new address.
+        self._credential, self._is_copy = credential, is_copy
+        self._on_replies, self._on_disconnect = on_replies, on_disconnect
+        self._queue: queue.SimpleQueue[OutgoingBatch | None] = queue.SimpleQueue()
+        self._connection: Connection | None = None
+        self._closed = threading.Event()
+        threading.Thread(target=self._maintain_connection, name=f"wedgeline-from-{receiver.name}", daemon=True).start()
+
+    def send(self, batch: OutgoingBatch) -> None:
+        """Never blocks. The caller bounds the queue, by credit."""
+        self._queue.put(batch)
+
+    def reset(self) -> None:
+        if connection := self._connection:
+            connection.shutdown()
+
+    def close(self) -> None:
+        self._closed.set()
+        self.reset()
+
+    def _maintain_connection(self) -> None:
+        delay = MINIMUM_RECONNECT_DELAY
+        while True:
+            try:
+                connection = Connection.open(self.receiver, self._credential)
+                delay = MINIMUM_RECONNECT_DELAY
+                self._use_connection(connection)
+            except CONNECTION_ERRORS as error:
+                self._on_disconnect(describe_error(error))
+            while not self._queue.empty():
+                if batch := self._queue.get():
+                    batch.on_dequeued(False)
+            if self._closed.wait(delay):
+                return
+            delay = min(delay * 2, MAXIMUM_RECONNECT_DELAY)
+
+    def _use_connection(self, connection: Connection) -> None:
+        self._connection = connection
+        connection.set_timeouts(0, 0)
+        name = f"wedgeline-to-{self.receiver.name}"
+        writer = threading.Thread(target=self._send_batches, args=(connection,), name=name, daemon=True)
+        writer.start()
+        try:
+            while not self._closed.is_set():
+                replies = []
+                for reply in connection.receive_available_messages(data.data_reply_decoder):
+                    if not isinstance(reply, data.Credit | data.CopyOutcome):
+                        raise reply.to_error() if isinstance(reply, Failure) else ProtocolError("unexpected reply")
+                    replies.append(reply)
+                self._on_replies(replies)
+        finally:
+            connection.shutdown()
+            self._queue.put(None)
+            writer.join()
+            self._connection = None
+            connection.close()
+
+    def _send_batches(self, connection: Connection) -> None:
+        try:
+            connection.send_message(data.OpenWriteStream(self._is_copy))
+            while batch := self._queue.get():
+                is_sent = False
+                try:
+                    connection.send_message(*batch.get_message())
+                    is_sent = True
+                finally:
+                    batch.on_dequeued(is_sent)
+                del batch  # Releases the payloads while the stream is idle.
+        except OSError as error:
+            logger.debug("send failed", extra={"receiver": self.receiver.name, "error": describe_error(error)})
+        finally:
+            connection.shutdown()
