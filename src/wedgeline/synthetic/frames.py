@@ -1,0 +1,77 @@
+"""Synthetic frames. A frame is a pure function of (`FrameSettings`, frame number).
+
+A frame is a read-only slice of one pseudorandom pool, at an offset that no other frame has, so it costs no copy.
+"""
+
+import hashlib
+import math
+from collections.abc import Mapping
+from typing import Any, Self
+
+import msgspec
+
+from wedgeline.errors import InvalidRequestError
+from wedgeline.protocol.limits import MAX_FRAME_SIZE, validate_range
+
+METADATA_KEY = "synthetic_frames"
+OFFSET_BITS = 25  # Each block of 2**25 frame numbers has its own pool.
+MIN_SLICE_SIZE = 16  # Shorter slices of a pseudorandom pool could be equal by chance.
+
+_OFFSET_MASK = (1 << OFFSET_BITS) - 1
+_MULTIPLIER = 0x9E3779B97F4A7C15F39CC0605CEDC835  # Odd, so that multiplication permutes the integers modulo 2**k.
+_GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
+
+
+class FrameSettings(msgspec.Struct, frozen=True, kw_only=True):
+    frame_size: int
+    max_frame_size: int | None = None  # If set, sizes are log-uniform from `frame_size` to this.
+    seed: int = 0
+
+    def __post_init__(self) -> None:
+        validate_range("frame_size", self.frame_size, 1, MAX_FRAME_SIZE)
+        if self.max_frame_size is not None:
+            validate_range("max_frame_size", self.max_frame_size, self.frame_size, MAX_FRAME_SIZE)
+        validate_range("seed", self.seed, 0, 2**63 - 1)
+
+    def to_metadata(self) -> dict[str, Any]:
+        return {METADATA_KEY: msgspec.to_builtins(self)}
+
+    @classmethod
+    def from_metadata(cls, metadata: Mapping[str, Any]) -> Self:
+        try:
+            return msgspec.convert(metadata.get(METADATA_KEY), cls)
+        except msgspec.ValidationError as error:
+            raise InvalidRequestError(f"run metadata {METADATA_KEY} is invalid: {error}") from None
+
+
+class FrameSource:
+    """Thread-safe. Holds 32 MiB plus the size of the largest frame."""
+
+    def __init__(self, settings: FrameSettings) -> None:
+        self.settings = settings
+        self._max_size = settings.max_frame_size or settings.frame_size
+        self._size_ratio = (self._max_size + 1) / settings.frame_size
+        self._salt = int.from_bytes(hashlib.shake_128(b"salt %d" % settings.seed).digest(MIN_SLICE_SIZE), "little")
+        self._size_phase = self._salt / 256**MIN_SLICE_SIZE
+        self._pools = {0: self._create_pool(0)}
+
+    def get_size(self, frame_number: int) -> int:
+        if self.settings.max_frame_size is None:
+            return self._max_size
+        quantile = (self._size_phase + frame_number * _GOLDEN_RATIO) % 1
+        return min(int(self.settings.frame_size * self._size_ratio**quantile), self._max_size)
+
+    def get_frame(self, frame_number: int) -> memoryview:
+        """Return a view of immutable `bytes`. Two frames are equal only if their numbers agree modulo 256**size."""
+        size = self.get_size(frame_number)
+        permuted = frame_number * _MULTIPLIER + self._salt
+        if size < MIN_SLICE_SIZE:
+            return memoryview((permuted % 256**size).to_bytes(size, "little"))
+        pool_index, offset = frame_number >> OFFSET_BITS, permuted & _OFFSET_MASK
+        if pool_index not in self._pools:
+            self._pools[pool_index] = self._create_pool(pool_index)
+        return self._pools[pool_index][offset : offset + size]
+
+    def _create_pool(self, pool_index: int) -> memoryview:
+        generator = hashlib.shake_128(b"pool %d %d" % (self.settings.seed, pool_index))
+        return memoryview(generator.digest(_OFFSET_MASK + self._max_size))

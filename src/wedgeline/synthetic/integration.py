@@ -1,0 +1,94 @@
+"""The fake integration behind `--processor synthetic`. It accepts any frames.
+
+Whether a frame is a hit, and what it costs, follow from its checksum. The result is therefore a pure function of the
+frames and `hit_rate`, and `compute_result` gives it without the cost.
+"""
+
+import time
+from collections.abc import Iterable, Mapping
+from typing import Any, Self
+
+import msgspec
+import xxhash
+
+from wedgeline.errors import InvalidRequestError
+from wedgeline.protocol.limits import validate_range
+from wedgeline.protocol.records import Payload, Row, compute_checksum, pack_rows
+from wedgeline.worker.wedge import Wedge
+
+METADATA_KEY = "synthetic_integration"
+PARETO_SHAPE = 1.5
+MAX_HIT_COST_FACTOR = 100
+MAX_FRAME_SECONDS = 3600
+
+
+class IntegrationSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    hit_rate: float = 0.1
+    frame_seconds: float = 0.0001  # CPU time for each frame.
+    hit_seconds: float = (
+        0.0005  # The minimum of the Pareto-distributed extra CPU time for a hit. The mean is 2.8 times.
+    )
+    sleep_seconds: float = 0.0  # Idle time for each frame, so that one host can model more workers than it has cores.
+
+    def __post_init__(self) -> None:
+        validate_range("hit_rate", self.hit_rate, 0, 1)
+        for name in ("frame_seconds", "hit_seconds", "sleep_seconds"):
+            validate_range(name, getattr(self, name), 0, MAX_FRAME_SECONDS)
+
+    def to_metadata(self) -> dict[str, Any]:
+        return {METADATA_KEY: msgspec.to_builtins(self)}
+
+    @classmethod
+    def from_metadata(cls, metadata: Mapping[str, Any]) -> Self:
+        try:
+            return msgspec.convert(metadata.get(METADATA_KEY, {}), cls)
+        except msgspec.ValidationError as error:
+            raise InvalidRequestError(f"run metadata {METADATA_KEY} is invalid: {error}") from None
+
+    def is_hit(self, checksum: int) -> bool:
+        return checksum >> 32 < self.hit_rate * 2**32
+
+    def compute_cpu_seconds(self, checksum: int) -> float:
+        if not self.is_hit(checksum):
+            return self.frame_seconds
+        survival_probability = (checksum % 2**32 + 1) / 2**32
+        factor: float = min(survival_probability ** (-1 / PARETO_SHAPE), MAX_HIT_COST_FACTOR)
+        return self.frame_seconds + self.hit_seconds * factor
+
+
+def integrate_wedge(wedge: Wedge) -> bytes:
+    settings = IntegrationSettings.from_metadata(wedge.metadata)
+    rows = []
+    for frame in wedge.iter_frames():
+        checksum = compute_checksum(frame.payload)
+        rows.append((frame.number, len(frame.payload), checksum))
+        wedge.counters["hits"] += settings.is_hit(checksum)
+        _consume_cpu_time(settings.compute_cpu_seconds(checksum))
+        if settings.sleep_seconds:
+            time.sleep(settings.sleep_seconds)
+    return encode_result(rows, settings)
+
+
+def compute_result(frames: Iterable[tuple[int, Payload]], metadata: Mapping[str, Any]) -> bytes:
+    """Return what `integrate_wedge` returns for these (number, payload) pairs in a run with `metadata`."""
+    rows = [(number, len(payload), compute_checksum(payload)) for number, payload in frames]
+    return encode_result(rows, IntegrationSettings.from_metadata(metadata))
+
+
+def encode_result(rows: list[Row], settings: IntegrationSettings) -> bytes:
+    """Return one line of JSON for the (number, size, checksum) rows of a wedge."""
+    summary = {
+        "first_frame": rows[0][0],
+        "frame_count": len(rows),
+        "byte_count": sum(size for _, size, _ in rows),
+        "hit_count": sum(settings.is_hit(checksum) for _, _, checksum in rows),
+        "digest": xxhash.xxh3_128_hexdigest(pack_rows(rows)),
+    }
+    return msgspec.json.encode(summary) + b"\n"
+
+
+def _consume_cpu_time(seconds: float) -> None:
+    if seconds:
+        end_time = time.thread_time() + seconds
+        while time.thread_time() < end_time:
+            sum(range(200))
