@@ -1,0 +1,113 @@
+"""A store with a recorded change stream, and helpers that append to it and read it back."""
+
+import os
+import random
+import shutil
+import threading
+from collections import defaultdict
+from concurrent.futures import Future
+
+from pyroaring import BitMap
+
+from wedgeline.errors import StorageError
+from wedgeline.protocol.records import Series, compute_checksum, pack_rows, unpack_rows
+from wedgeline.storage import files, layout
+from wedgeline.storage.store import Store
+
+FRAMES = Series(7, 1 << 32 | 1)
+OBJECTS = Series(7, 1)
+TIMEOUT = 60
+STALE_BYTE = b"\xa5"
+
+
+def create_records(numbers, size=5000):
+    return {number: random.Random(number).randbytes(size) for number in numbers}
+
+
+def get_rows(records):
+    return [(number, len(payload), compute_checksum(payload)) for number, payload in records.items()]
+
+
+def flip_bit(path, offset, bit=0):
+    with open(path, "r+b") as file:
+        byte = os.pread(file.fileno(), 1, offset)[0]
+        os.pwrite(file.fileno(), bytes([byte ^ 1 << bit]), offset)
+
+
+def get_segment_paths(directory):
+    return sorted(directory.glob("*.segment"))
+
+
+def create_failing_call(error_number):
+    def fail_call(*_):
+        raise OSError(error_number, os.strerror(error_number))
+
+    return fail_call
+
+
+class SyncGate:
+    """Blocks the first `call_count` calls of fdatasync until `release` is set."""
+
+    def __init__(self, monkeypatch, call_count=1):
+        self.release = threading.Event()
+        self._entered = threading.Semaphore(0)
+        remaining = threading.Semaphore(call_count)
+        fdatasync = os.fdatasync
+
+        def block_fdatasync(descriptor):
+            if remaining.acquire(blocking=False):
+                self._entered.release()
+                assert self.release.wait(TIMEOUT)
+            fdatasync(descriptor)
+
+        monkeypatch.setattr(os, "fdatasync", block_fdatasync)
+
+    def wait_for_call(self):
+        assert self._entered.acquire(timeout=TIMEOUT)
+
+
+class RecordingStore(Store):
+    """`reported` is the inventory as a subscriber of `on_change` sees it."""
+
+    def __init__(self, *directories, result_reserve=0, capacity=None):
+        super().__init__(directories, result_reserve=result_reserve, capacity=capacity, on_change=self._apply_change)
+        self.directory = directories[0]
+        self.reported = defaultdict(BitMap, self.get_inventory())
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def _apply_change(self, series, numbers, is_added):
+        self.reported[series] = self.reported[series] | numbers if is_added else self.reported[series] - numbers
+
+    def submit_records(self, series, records, **options):
+        payload = b"".join(records.values())
+        buffer = files.allocate_buffer(layout.get_entry_size(len(records), len(payload)))
+        buffer[:] = STALE_BYTE * len(buffer)
+        buffer[layout.get_payload_offset(len(records)) :][: len(payload)] = payload
+        future = Future()
+        self.append(series, pack_rows(get_rows(records)), buffer, future.set_result, **options)
+        return future
+
+    def write_records(self, series, records, **options):
+        outcome = self.submit_records(series, records, **options).result(TIMEOUT)
+        if isinstance(outcome, StorageError):
+            raise outcome
+        return outcome
+
+    def get_locations(self, series):
+        rows = unpack_rows(self.describe(series, self.get_inventory().get(series, BitMap()), 1 << 30))
+        return {row[0]: location for row, location in zip(rows, self.locate(*series, rows), strict=True)}
+
+    def read_records(self, series):
+        locations = self.get_locations(series)
+        largest_size = max((location.size for location in locations.values()), default=0)
+        buffer = files.allocate_buffer(files.get_read_buffer_size(largest_size))
+        return {number: bytes(self.read(*location[:3], buffer)) for number, location in locations.items()}
+
+    def copy_open_directory(self, destination):
+        """Return what a killed process would leave."""
+        return shutil.copytree(self.directory, destination)
