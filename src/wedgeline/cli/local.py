@@ -1,0 +1,80 @@
+"""`wedgeline local`: a cluster on this machine."""
+
+import contextlib
+import shlex
+import signal
+import sys
+from pathlib import Path
+
+import msgspec
+from cyclopts import App
+
+from wedgeline.cli.common import JsonFlag, print_json
+from wedgeline.cluster.layout import CONFIG_FILE
+from wedgeline.cluster.local import LocalCluster
+from wedgeline.config import CLUSTER_VARIABLE
+
+DEFAULT_RECEIVER_COUNT = 6
+
+app = App(name="local", help="Start, inspect and stop a cluster on this machine.")
+
+
+@app.command(name="up")
+def start_cluster(
+    directory: Path, /, *, receivers: int | None = None, workers: int | None = None, detach: bool = False
+) -> None:
+    """Start three registry nodes, receivers and synthetic workers, or restart the cluster in DIRECTORY.
+
+    Parameters
+    ----------
+    directory
+        Holds the configuration, the data and the logs.
+    receivers
+        The number of receivers. A new cluster has 6.
+    workers
+        The number of synthetic workers. A new cluster has none.
+    detach
+        Return when the cluster is ready. Without it, the cluster runs until Ctrl-C.
+    """
+    if (directory / CONFIG_FILE).exists():
+        cluster = LocalCluster(directory)
+        cluster.resize(receivers, workers)
+    else:
+        receiver_count = DEFAULT_RECEIVER_COUNT if receivers is None else receivers
+        cluster = LocalCluster.create(directory, receiver_count, workers or 0)
+    message = f"The cluster is ready: export {CLUSTER_VARIABLE}={shlex.quote(str(cluster.config_path))}"
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, signal.default_int_handler)
+    if detach:
+        cluster.start()
+        print(message)
+        return
+    with cluster, contextlib.suppress(KeyboardInterrupt):
+        print(f"{message}\nPress Ctrl-C to stop it.", flush=True)
+        cluster.wait_until_stopped()
+
+
+@app.command(name="status")
+def show_nodes(directory: Path, /, *, as_json: JsonFlag = False) -> None:
+    """List the nodes, with their pids and data directories."""
+    nodes = LocalCluster(directory).get_nodes()
+    if as_json:
+        print_json({"nodes": msgspec.to_builtins(nodes, enc_hook=str)})
+        return
+    print(f"{'NAME':16}{'ROLE':13}{'PID':9}{'LEADER':8}DATA DIRECTORY")
+    for node in nodes:
+        leader = "yes" if node.is_leader else ""
+        print(f"{node.name:16}{node.role:13}{node.pid or 'down':<9}{leader:8}{node.data_directory}")
+
+
+@app.command(name="start")
+def start_node(directory: Path, name: str, /) -> None:
+    """Restart the node NAME on whatever its data directory holds."""
+    if reason := LocalCluster(directory).start_node(name):
+        print(f"{name} is running but does not serve yet: {reason}", file=sys.stderr)
+
+
+@app.command(name="down")
+def stop_cluster(directory: Path, /) -> None:
+    """Stop every node. The data stays."""
+    LocalCluster(directory).stop()

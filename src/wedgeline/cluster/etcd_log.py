@@ -1,0 +1,171 @@
+"""Reads the Raft log in an etcd data directory, without running etcd.
+
+A WAL file is a sequence of frames: a little-endian 64-bit word, a `Record` and padding. The low 56 bits of the word are
+the record's size; if the top bit is set, the next-lower byte's low 3 bits are the padding's size. Each record carries
+the CRC-32C of all record data so far. A snapshot file holds the membership as JSON. etcd 3.4 to 3.6 share both formats.
+"""
+
+import json
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import google_crc32c
+from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
+from google.protobuf.message import DecodeError
+
+from wedgeline.cluster.launch_policy import LogSummary
+
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = range(1, 6)
+_CONFIGURATION_ENTRY = 1
+_ADD_VOTER, _REMOVE_MEMBER, _UPDATE_MEMBER, _ADD_LEARNER = range(4)
+_WORD_SIZE = 8
+
+
+def _define_message(name: str, **fields: type) -> Any:
+    """Return a protobuf class whose fields, numbered from 1, are unsigned integers or bytes."""
+    file = descriptor_pb2.FileDescriptorProto(name=name)
+    message = file.message_type.add(name=name)
+    for number, (field_name, field_type) in enumerate(fields.items(), start=1):
+        wire_type = "TYPE_UINT64" if field_type is int else "TYPE_BYTES"
+        message.field.add(name=field_name, number=number, type=wire_type, label="LABEL_OPTIONAL")
+    pool = descriptor_pool.DescriptorPool()
+    pool.Add(file)
+    return message_factory.GetMessageClass(pool.FindMessageTypeByName(name))
+
+
+_Record = _define_message("Record", type=int, crc=int, data=bytes)
+_Metadata = _define_message("Metadata", member_id=int)
+_Entry = _define_message("Entry", type=int, term=int, index=int, data=bytes)
+_HardState = _define_message("HardState", term=int, vote=int, commit=int)
+_SnapshotMark = _define_message("SnapshotMark", index=int, term=int)
+_ConfigurationChange = _define_message("ConfigurationChange", id=int, type=int, member_id=int, context=bytes)
+_SnapshotFile = _define_message("SnapshotFile", crc=int, data=bytes)
+_Snapshot = _define_message("Snapshot", data=bytes)
+
+
+class _Frame(NamedTuple):
+    record: Any
+    path: Path
+    end_offset: int
+
+
+class _Member(NamedTuple):
+    peer_url: str
+    is_voter: bool
+
+
+def _iter_frames(etcd_directory: Path) -> Iterator[_Frame]:
+    """Yield frames up to the first that is torn or corrupt."""
+    crc = 0
+    for path in sorted(etcd_directory.glob("member/wal/*.wal")):
+        with path.open("rb") as file:
+            file_size = os.fstat(file.fileno()).st_size
+            while word := int.from_bytes(file.read(_WORD_SIZE), "little"):
+                size = word & (1 << 56) - 1
+                try:
+                    record = _Record.FromString(file.read(min(size, file_size)))
+                except DecodeError:
+                    return
+                crc = record.crc if record.type == _CRC_RECORD else google_crc32c.extend(crc, record.data)
+                if crc != record.crc or not record.type:
+                    return
+                yield _Frame(record, path, file.seek(word >> 56 & 7, os.SEEK_CUR))
+
+
+def _read_snapshot_members(path: Path) -> dict[int, _Member]:
+    store = json.loads(_Snapshot.FromString(_SnapshotFile.FromString(path.read_bytes()).data).data)
+    members = {}
+    for member_id, node in store["Root"]["Children"]["0"]["Children"]["members"]["Children"].items():
+        attributes = json.loads(node["Children"]["raftAttributes"]["Value"])
+        members[int(member_id, 16)] = _Member(attributes["peerURLs"][0], not attributes.get("isLearner"))
+    return members
+
+
+def _apply_change(members: dict[int, _Member], change: Any) -> None:
+    if change.type == _REMOVE_MEMBER:
+        members.pop(change.member_id, None)
+    elif change.type in (_ADD_VOTER, _ADD_LEARNER):
+        context = json.loads(change.context)
+        if not context.get("isPromote"):
+            members[change.member_id] = _Member(context["peerURLs"][0], change.type == _ADD_VOTER)
+        elif change.member_id in members:
+            members[change.member_id] = members[change.member_id]._replace(is_voter=True)
+
+
+def _get_voters(members: dict[int, _Member]) -> dict[str, int]:
+    return {member.peer_url: member_id for member_id, member in members.items() if member.is_voter}
+
+
+def read_log_summary(etcd_directory: Path) -> LogSummary | None:
+    """Return None if the directory holds no log, or none that can be read."""
+    try:
+        return _read_log_summary(etcd_directory)
+    except (DecodeError, ValueError, KeyError):
+        return None
+
+
+def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
+    member_id = commit_index = 0
+    last_position = (0, 0)
+    snapshots: list[tuple[int, int]] = []
+    changes: list[tuple[int, Any]] = []
+    for record, _, _ in _iter_frames(etcd_directory):
+        if record.type == _ENTRY_RECORD:
+            entry = _Entry.FromString(record.data)
+            last_position = (entry.term, entry.index)
+            while changes and changes[-1][0] >= entry.index:  # An entry replaces those at and after its index.
+                changes.pop()
+            if entry.type == _CONFIGURATION_ENTRY:
+                changes.append((entry.index, _ConfigurationChange.FromString(entry.data)))
+        elif record.type == _STATE_RECORD:
+            commit_index = _HardState.FromString(record.data).commit
+        elif record.type == _METADATA_RECORD:
+            member_id = _Metadata.FromString(record.data).member_id
+        elif record.type == _SNAPSHOT_RECORD:
+            mark = _SnapshotMark.FromString(record.data)
+            snapshots.append((mark.term, mark.index))
+    if not member_id:
+        return None
+
+    # etcd starts from the newest snapshot that the WAL both names and commits.
+    members: dict[int, _Member] = {}
+    snapshot_index = 0
+    for term, index in sorted(snapshots, reverse=True):
+        path = etcd_directory / f"member/snap/{term:016x}-{index:016x}.snap"
+        if index <= commit_index and path.exists():
+            members, snapshot_index = _read_snapshot_members(path), index
+            last_position = max(last_position, (term, index))
+            break
+    configurations = [_get_voters(members)]
+    for index, change in changes:
+        if index > snapshot_index:
+            _apply_change(members, change)
+            if index <= commit_index:
+                configurations.clear()
+            configurations.append(_get_voters(members))
+    return LogSummary(member_id, last_position, [voters for voters in configurations if voters])
+
+
+def commit_whole_log(etcd_directory: Path, summary: LogSummary, term_increase: int) -> None:
+    """Append a Raft state that commits every entry and raises the term. etcd must not be running.
+
+    `--force-new-cluster` discards the entries after the stored commit index. etcd does not sync that index, so it
+    trails the acknowledged writes.
+    """
+    term = summary.position[0]
+    for frame in _iter_frames(etcd_directory):
+        if frame.record.type == _STATE_RECORD:
+            term = max(term, _HardState.FromString(frame.record.data).term)
+    data = _HardState(term=term + term_increase, vote=0, commit=summary.position[1]).SerializeToString()
+    record = _Record(type=_STATE_RECORD, crc=google_crc32c.extend(frame.record.crc, data), data=data)
+    encoded = record.SerializeToString()
+    padding_size = -len(encoded) % _WORD_SIZE
+    word = len(encoded) | ((0x80 | padding_size) << 56 if padding_size else 0)
+    with frame.path.open("r+b") as file:
+        file.truncate(frame.end_offset)
+        file.seek(frame.end_offset)
+        file.write(word.to_bytes(_WORD_SIZE, "little") + encoded + bytes(padding_size))
+        file.flush()
+        os.fsync(file.fileno())

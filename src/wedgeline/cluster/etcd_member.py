@@ -1,0 +1,128 @@
+"""The command line of an etcd member, and the calls that manage membership."""
+
+import os
+import socket
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import grpc
+from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
+
+from wedgeline.config import ClusterConfig, RegistryNodeConfig
+from wedgeline.errors import ConfigurationError, UnavailableError
+
+READ_TIMEOUT = 1.0
+CHANGE_TIMEOUT = 3.0
+
+# Each flag exists in etcd 3.4, 3.5 and 3.6.
+_FIXED_FLAGS = {
+    "heartbeat-interval": 50,
+    "election-timeout": 500,
+    "pre-vote": "true",
+    "max-txn-ops": 4096,
+    "max-request-bytes": 8 << 20,
+    "quota-backend-bytes": 8 << 30,
+    "snapshot-count": 5000,  # Bounds the entries that etcd keeps in memory.
+    "max-snapshots": 2,
+    "max-wals": 2,
+    # The strict check refuses changes until all members have been connected for 5 s. The guard removes only a member
+    # that is down and adds only learners, and neither can cost the quorum.
+    "strict-reconfig-check": "false",
+    "client-cert-auth": "true",
+    "peer-client-cert-auth": "true",
+    # A host with several interfaces connects from an address that the certificate does not name.
+    "experimental-peer-skip-client-san-verification": "true",
+    "enable-grpc-gateway": "false",
+    "logger": "zap",
+    "log-outputs": "stderr",
+    "log-level": "warn",
+}
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def get_peer_url(node: RegistryNodeConfig) -> str:
+    return f"https://{format_address(node.host, node.etcd_peer_port)}"
+
+
+def get_etcd_directory(node: RegistryNodeConfig) -> Path:
+    return node.data_directory / "etcd"
+
+
+def get_tls_directory(config: ClusterConfig) -> Path:
+    if config.etcd.tls_directory is None:
+        raise ConfigurationError("the cluster file has no etcd.tls_directory; use cluster.toml, not worker.toml")
+    return config.etcd.tls_directory
+
+
+def build_etcd_environment() -> dict[str, str]:
+    """etcd reads flags from `ETCD_*` variables, and would send peer traffic through `HTTPS_PROXY`."""
+    environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+    return environment | {"NO_PROXY": "*"}
+
+
+def build_etcd_command(
+    binary: Path, config: ClusterConfig, node: RegistryNodeConfig, names: Mapping[str, str], is_new: bool = False
+) -> list[str]:
+    """`names` gives the name of each member by peer URL. etcd ignores it, and `is_new`, if its directory has a log."""
+    tls_directory = get_tls_directory(config)
+    bind_address = str(socket.getaddrinfo(node.bind_host, None)[0][4][0])  # etcd binds to addresses only.
+    flags = _FIXED_FLAGS | {
+        "name": node.name,
+        "data-dir": get_etcd_directory(node),
+        "listen-client-urls": f"https://{format_address(bind_address, node.etcd_client_port)}",
+        "listen-peer-urls": f"https://{format_address(bind_address, node.etcd_peer_port)}",
+        "advertise-client-urls": f"https://{format_address(node.host, node.etcd_client_port)}",
+        "initial-advertise-peer-urls": get_peer_url(node),
+        "initial-cluster": ",".join(f"{name}={url}" for url, name in names.items()),
+        "initial-cluster-state": "new" if is_new else "existing",
+    }
+    for prefix in ("", "peer-"):
+        flags[f"{prefix}trusted-ca-file"] = tls_directory / "ca.pem"
+        flags[f"{prefix}cert-file"] = tls_directory / "member.pem"
+        flags[f"{prefix}key-file"] = tls_directory / "member.key"
+    return [str(binary), *(f"--{name}={value}" for name, value in flags.items())]
+
+
+class EtcdMember:
+    """A client of one member. Every failure is an `UnavailableError`."""
+
+    def __init__(self, config: ClusterConfig, node: RegistryNodeConfig) -> None:
+        self.node = node
+        files = [get_tls_directory(config) / name for name in ("ca.pem", "member.key", "member.pem")]
+        self._credentials = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
+
+    async def call(self, service: type, method: str, request: object, timeout: float = CHANGE_TIMEOUT) -> Any:
+        # A channel for each call, because a channel that has failed delays its next connection.
+        options = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
+        address = format_address(self.node.host, self.node.etcd_client_port)
+        async with grpc.aio.secure_channel(address, self._credentials, options) as channel:
+            try:
+                stub_method = getattr(service(channel), method)
+                return await stub_method(request, timeout=timeout, metadata=[("hasleader", "true")])
+            except grpc.aio.AioRpcError as error:
+                raise UnavailableError(f"{method} failed on the etcd of {self.node.name}: {error.details()}") from None
+
+    async def get_status(self, timeout: float = READ_TIMEOUT) -> Any:
+        """Fails unless the member knows a leader."""
+        return await self.call(rpc_pb2_grpc.MaintenanceStub, "Status", rpc_pb2.StatusRequest(), timeout)
+
+    async def list_members(self) -> list[Any]:
+        """Fails unless a quorum runs. The read also makes the member apply every committed membership change."""
+        await self.call(rpc_pb2_grpc.KVStub, "Range", rpc_pb2.RangeRequest(key=b"\0"), READ_TIMEOUT)
+        reply = await self.call(rpc_pb2_grpc.ClusterStub, "MemberList", rpc_pb2.MemberListRequest(), READ_TIMEOUT)
+        return list(reply.members)
+
+    async def remove_member(self, member_id: int) -> None:
+        await self.call(rpc_pb2_grpc.ClusterStub, "MemberRemove", rpc_pb2.MemberRemoveRequest(ID=member_id))
+
+    async def add_learner(self, peer_url: str) -> list[Any]:
+        """Return all members."""
+        request = rpc_pb2.MemberAddRequest(peerURLs=[peer_url], isLearner=True)
+        return list((await self.call(rpc_pb2_grpc.ClusterStub, "MemberAdd", request)).members)
+
+    async def promote_learner(self, member_id: int) -> None:
+        await self.call(rpc_pb2_grpc.ClusterStub, "MemberPromote", rpc_pb2.MemberPromoteRequest(ID=member_id))

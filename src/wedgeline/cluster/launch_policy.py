@@ -1,0 +1,118 @@
+"""Decides whether an etcd member may start while no quorum runs. No I/O.
+
+Any one disk may be empty or old, and nothing on that disk shows it. The rules:
+- A registry is created only with the bootstrap marker, with every node present, and if no log has seen an election.
+- Otherwise every voter that the most advanced log names must be present, because an absent one may hold the only
+  remaining copy of an acknowledged write.
+- Members with a less advanced log start only as far as a majority needs them. They are then too few to elect a leader
+  among themselves, so the first election includes the most advanced log.
+- Every guard ranks the members in the same order, so guards that decide at the same time choose the same members.
+"""
+
+import enum
+from collections.abc import Mapping
+
+import msgspec
+
+_BOOTSTRAP_TERM = 1  # The term of the initial membership entries. The first leader has a higher one.
+RECOVERY_HINT = "run `wedgeline registry recover` on the surviving node"
+
+
+class LogSummary(msgspec.Struct, frozen=True):
+    member_id: int
+    position: tuple[int, int]  # Term and index of the last entry. Raft compares logs in this order.
+    # Member ids by peer URL: the committed voters, then the voters after each change that may have been committed.
+    configurations: list[dict[str, int]]
+
+
+class MemberState(msgspec.Struct, frozen=True):
+    log: LogSummary | None = None
+    is_running: bool = False
+    has_bootstrap_marker: bool = False
+    failure_count: int = 0  # Consecutive launches in which etcd exited before it served.
+
+
+class Action(enum.Enum):
+    BOOTSTRAP = enum.auto()
+    START_FROM_DISK = enum.auto()
+    START_EMPTY = enum.auto()  # Keeps the member id, and receives the log from the leader.
+    WAIT_FOR_ELECTION = enum.auto()
+    WAIT_FOR_OPERATOR = enum.auto()
+
+
+class Decision(msgspec.Struct, frozen=True):
+    action: Action
+    reason: str
+    peer_urls: list[str] = []  # The voters, for `START_EMPTY`.
+
+
+def decide_launch(own_url: str, names: Mapping[str, str], states: Mapping[str, MemberState]) -> Decision:
+    """`names` has every configured node and `states` those whose guard answers, both by peer URL."""
+    logs = {url: state.log for url, state in states.items() if state.log is not None}
+    newest_log = max(logs.values(), key=lambda log: log.position, default=None)
+    if newest_log is None or newest_log.position[0] <= _BOOTSTRAP_TERM:
+        return _decide_bootstrap(names, states)
+
+    configurations = newest_log.configurations
+    voter_urls = {url for voters in configurations for url in voters}
+    if absent_urls := voter_urls - states.keys():
+        return Decision(
+            Action.WAIT_FOR_OPERATOR,
+            f"no quorum runs, and the newest writes may be on {_join_names(names, absent_urls)}; "
+            f"start every registry node, or if a quorum is lost for good, {RECOVERY_HINT}",
+        )
+    # A log under a member id that has since been removed is as useless as none.
+    positions = {
+        url: log.position
+        for url, log in logs.items()
+        if any(voters.get(url) == log.member_id for voters in configurations)
+    }
+    for voters in configurations:
+        empty_urls = {url for url in voters if positions.get(url, (0, 0)) == (0, 0)}
+        if len(empty_urls) > len(voters) // 2:
+            return Decision(
+                Action.WAIT_FOR_OPERATOR,
+                f"a majority of the voters has lost its log ({_join_names(names, empty_urls)}), so acknowledged "
+                f"writes may be lost; restore a data directory, or {RECOVERY_HINT}",
+            )
+
+    def rank_member(url: str) -> tuple[int, int, int, str]:
+        term, index = positions.get(url, (-1, -1))
+        return states[url].failure_count, -term, -index, url
+
+    ranked_urls = sorted(voter_urls, key=rank_member)
+    newest_position = max(positions.values())
+    newest_urls = [url for url in ranked_urls if positions.get(url) == newest_position]
+    electors = {newest_urls[0], *(url for url in voter_urls if states[url].is_running)}
+    for voters in reversed(configurations):
+        for url in ranked_urls:
+            if url in voters and len(electors & voters.keys()) <= len(voters) // 2:
+                electors.add(url)
+
+    if own_url not in electors and own_url not in newest_urls:
+        return Decision(Action.WAIT_FOR_ELECTION, f"waiting for {_join_names(names, electors)} to elect a leader")
+    reason = f"every voter is present, and the most advanced log is on {_join_names(names, set(newest_urls))}"
+    if own_url in positions:
+        return Decision(Action.START_FROM_DISK, reason)
+    if not states[newest_urls[0]].is_running:  # An empty member gets the membership from a running one.
+        return Decision(Action.WAIT_FOR_ELECTION, f"waiting for {names[newest_urls[0]]} to start")
+    return Decision(Action.START_EMPTY, reason, sorted(voter_urls))
+
+
+def _decide_bootstrap(names: Mapping[str, str], states: Mapping[str, MemberState]) -> Decision:
+    if absent_urls := names.keys() - states.keys():
+        return Decision(
+            Action.WAIT_FOR_OPERATOR,
+            f"no registry node that answers has a log; start {_join_names(names, absent_urls)}",
+        )
+    if not any(state.has_bootstrap_marker for state in states.values()):
+        return Decision(
+            Action.WAIT_FOR_OPERATOR,
+            "no registry node has a log, and this cluster was bootstrapped before; restore a data directory, "
+            "or create a new cluster with `wedgeline cluster init`",
+        )
+    return Decision(Action.BOOTSTRAP, "every registry node is present and empty, and the bootstrap marker exists")
+
+
+def _join_names(names: Mapping[str, str], urls: set[str]) -> str:
+    return ", ".join(sorted(names.get(url, url) for url in urls))

@@ -1,0 +1,113 @@
+"""Writes the configuration of a cluster on this machine."""
+
+import contextlib
+import os
+import random
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from wedgeline.cluster.files import get_cache_directory, lock_file, write_file
+from wedgeline.cluster.layout import (
+    RECEIVER_PORT_KEYS,
+    REGISTRY_PORT_KEYS,
+    Table,
+    append_receiver,
+    assign_ports,
+    create_cluster_files,
+)
+from wedgeline.errors import ConfigurationError, InvalidRequestError
+
+HOST = "127.0.0.1"
+REGISTRY_NODE_COUNT = 3
+MAX_RECEIVER_COUNT = 256
+MAX_WORKER_COUNT = 2000
+SETTINGS_FILE = "local.json"
+# Below Linux's ephemeral range, so that no outgoing connection takes the port of a node that is down.
+_PORTS = range(16384, 32768)
+_MIB = 1 << 20
+
+
+class LocalSettings(msgspec.Struct, frozen=True):
+    worker_count: int
+    receiver_settings: Table  # Applied to receivers that are added later, too.
+
+
+def check_node_counts(receiver_count: int, worker_count: int) -> None:
+    for kind, count, limit in (
+        ("receiver", receiver_count, MAX_RECEIVER_COUNT),
+        ("worker", worker_count, MAX_WORKER_COUNT),
+    ):
+        if not 0 <= count <= limit:
+            raise InvalidRequestError(f"the {kind} count is {count}, expected 0 to {limit}")
+
+
+def create_local_files(directory: Path, receiver_count: int, settings: LocalSettings, cluster_settings: Table) -> None:
+    check_node_counts(receiver_count, settings.worker_count)
+    defaults = {"buffer_pool": f"{_fit_buffer_pool(receiver_count) // _MIB}MiB", "result_reserve": "256MiB"}
+    settings = LocalSettings(settings.worker_count, defaults | settings.receiver_settings)
+    with _allocate_ports() as ports:
+        registry_nodes = [
+            {"name": f"registry-{index}", "host": HOST, "data_directory": f"etcd-{index}"}
+            | assign_ports(REGISTRY_PORT_KEYS, ports)
+            for index in range(REGISTRY_NODE_COUNT)
+        ]
+        receivers = [_describe_receiver(f"receiver-{index}", settings, ports) for index in range(receiver_count)]
+    create_cluster_files(directory, registry_nodes, receivers, cluster_settings)
+    write_settings(directory, settings)
+
+
+def append_local_receiver(config_path: Path, name: str) -> None:
+    with _allocate_ports() as ports:
+        append_receiver(config_path, _describe_receiver(name, read_settings(config_path.parent), ports))
+
+
+def read_settings(directory: Path) -> LocalSettings:
+    try:
+        return msgspec.json.decode((directory / SETTINGS_FILE).read_bytes(), type=LocalSettings)
+    except (FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
+        raise ConfigurationError(f"{directory} holds no local cluster; create one with `wedgeline local up`") from None
+
+
+def write_settings(directory: Path, settings: LocalSettings) -> None:
+    write_file(directory / SETTINGS_FILE, msgspec.json.encode(settings))
+
+
+def _describe_receiver(name: str, settings: LocalSettings, ports: Iterator[int]) -> Table:
+    receiver = {"name": name, "host": HOST, "failure_domain": name, "data_directories": [name]}
+    return receiver | assign_ports(RECEIVER_PORT_KEYS, ports) | settings.receiver_settings
+
+
+def _fit_buffer_pool(receiver_count: int) -> int:
+    """Share a quarter of the memory among the receivers."""
+    memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    with contextlib.suppress(OSError, ValueError):  # The file is absent, or holds "max", if there is no limit.
+        memory_size = min(memory_size, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    return max(64 * _MIB, min(1024 * _MIB, memory_size // 4 // max(receiver_count, 1)))
+
+
+@contextlib.contextmanager
+def _allocate_ports() -> Iterator[Iterator[int]]:
+    """Yield an iterator of free ports.
+
+    A cursor in the user's cache rotates through `_PORTS`, so that clusters that are created at the same time get
+    different ports although none has bound them yet.
+    """
+    cursor_path = get_cache_directory() / "port-cursor"
+
+    def iter_free_ports() -> Iterator[int]:
+        nonlocal cursor
+        for _ in _PORTS:
+            cursor = (cursor + 1) % len(_PORTS)
+            with contextlib.suppress(OSError):
+                socket.create_server((HOST, _PORTS[cursor])).close()
+                yield _PORTS[cursor]
+        raise ConfigurationError(f"too few ports from {_PORTS[0]} to {_PORTS[-1]} are free on {HOST}")
+
+    with lock_file(cursor_path):
+        text = cursor_path.read_text()
+        cursor = int(text) if text.isdecimal() else random.SystemRandom().randrange(len(_PORTS))
+        yield iter_free_ports()
+        cursor_path.write_text(str(cursor))

@@ -1,0 +1,74 @@
+"""One background process of a local cluster.
+
+The process inherits a lock on its pid file. It is running exactly while that lock is held, so a pid that the kernel has
+reused, or a pid file from before a reboot, never leads to a signal.
+"""
+
+import contextlib
+import fcntl
+import os
+import subprocess
+import threading
+from concurrent.futures import Future
+from pathlib import Path
+
+from wedgeline.cluster.tether import tether_command
+
+PID_DIRECTORY = "pids"
+_LOG_TAIL_SIZE = 8192
+
+
+class NodeProcess:
+    def __init__(self, cluster_directory: Path, name: str) -> None:
+        self.name = name
+        self.log_path = cluster_directory / "logs" / f"{name}.log"
+        self._pid_path = cluster_directory / PID_DIRECTORY / f"{name}.pid"
+
+    def get_pid(self) -> int | None:
+        """Return None unless the process is running or paused."""
+        with contextlib.suppress(FileNotFoundError), self._pid_path.open() as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return int(file.read() or 0) or None
+        return None
+
+    def start(self, command: list[str], is_tethered: bool) -> None:
+        """With `is_tethered`, the kernel kills the process when the calling process ends."""
+        for path in (self.log_path, self._pid_path):
+            path.parent.mkdir(exist_ok=True)
+        started: Future[int] = Future()
+
+        def run_process() -> None:
+            """The thread reaps the process, and outlives it as `tether_command` requires."""
+            try:
+                process = subprocess.Popen(
+                    tether_command(command) if is_tethered else command,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log_file,
+                    stderr=log_file,
+                    pass_fds=[pid_file.fileno()],
+                    start_new_session=True,
+                )
+            except OSError as error:
+                started.set_exception(error)
+            else:
+                started.set_result(process.pid)
+                process.wait()
+
+        self._pid_path.unlink(missing_ok=True)
+        with self.log_path.open("ab") as log_file, self._pid_path.open("x") as pid_file:
+            fcntl.flock(pid_file, fcntl.LOCK_EX)
+            threading.Thread(target=run_process, name=f"reaper of {self.name}", daemon=True).start()
+            pid_file.write(str(started.result()))
+
+    def send_signal(self, signal_number: int) -> None:
+        if pid := self.get_pid():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+
+    def read_last_log_line(self) -> str:
+        with self.log_path.open("rb") as file:
+            file.seek(max(0, self.log_path.stat().st_size - _LOG_TAIL_SIZE))
+            line = file.read().decode(errors="replace").strip().rpartition("\n")[2].removeprefix("error: ")
+        return line if line.isprintable() else repr(line)

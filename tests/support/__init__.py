@@ -1,0 +1,35 @@
+"""Helpers that the test suites share."""
+
+import os
+import subprocess
+import sys
+import time
+
+WEDGELINE_COMMAND = [sys.executable, "-m", "wedgeline"]
+
+
+def wait_until(get_value, timeout=60.0, interval=0.05, description=None):
+    """Poll `get_value` until it returns a true value, and return that value."""
+    deadline = time.monotonic() + timeout
+    while not (value := get_value()):
+        if time.monotonic() > deadline:
+            raise AssertionError(f"{description or get_value} is still {value!r} after {timeout} s")
+        time.sleep(interval)
+    return value
+
+
+def run_cli(*arguments, cluster=None, expected_status=0, timeout=180, **options):
+    """Run `wedgeline ARGUMENTS` and return the `CompletedProcess`, whose output is text.
+
+    `cluster` is a `LocalCluster` or the path of a cluster file. `expected_status=None` accepts any exit status.
+    """
+    environment = dict(options.pop("env", os.environ))
+    environment.pop("WEDGELINE_CLUSTER", None)
+    if cluster is not None:
+        environment["WEDGELINE_CLUSTER"] = str(getattr(cluster, "config_path", cluster))
+    command = [*WEDGELINE_COMMAND, *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, env=environment, **options)
+    assert expected_status in (None, result.returncode), (
+        f"exit status {result.returncode}, expected {expected_status}\n{result.stdout}\n{result.stderr}"
+    )
+    return result
