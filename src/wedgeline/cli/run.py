@@ -1,0 +1,204 @@
+"""`wedgeline run`: list, finish, reprocess, prioritize and delete runs."""
+
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+from cyclopts import App, Parameter
+
+from wedgeline.cli.common import ClusterFile, JsonFlag, print_json
+from wedgeline.cli.status import DEFAULT_TIMEOUT, GAP_LIMIT, Timeout, get_exit_status
+from wedgeline.cli.terminal import escape_text, format_time, print_table
+from wedgeline.client.client import Client
+from wedgeline.client.registry_connection import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
+from wedgeline.client.run import Run
+from wedgeline.config import load_config
+from wedgeline.dashboard.summary import assess_run, count_failed_frames, format_count
+from wedgeline.errors import InvalidRequestError, RunNotFoundError
+from wedgeline.protocol.limits import MAX_OBJECT_SIZE
+from wedgeline.protocol.status import RunStatus
+from wedgeline.units import format_size
+
+CONCURRENT_REQUEST_COUNT = 64  # Each reply waits for one etcd transaction, which concurrent requests share.
+
+app = App(name="run")
+
+
+@app.command(name="list")
+def list_runs(*, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
+    """List every run, oldest first."""
+
+    def fetch_status(run: Run) -> RunStatus | None:
+        try:
+            return run.get_status(GAP_LIMIT, timeout)
+        except RunNotFoundError:
+            return None  # Deleted since it was listed.
+
+    with ThreadPoolExecutor(CONCURRENT_REQUEST_COUNT) as executor, Client(load_config(cluster)) as client:
+        statuses = [status for status in executor.map(fetch_status, client.list_runs(timeout)) if status]
+    if json:
+        print_json({"runs": statuses})
+        return
+    rows = [
+        (
+            status.name,
+            format_time(status.creation_time),
+            assess_run(status).value.lower(),
+            f"{status.saved_frame_count:,}",
+            f"{count_failed_frames(status):,}",
+            format_size(status.saved_bytes),
+            f"{status.completed_wedge_count:,}/{status.wedge_count:,}",
+            "yes" if status.is_exported and status.saved_frame_count else "no",
+            str(status.priority),
+            status.processor,
+        )
+        for status in statuses
+    ]
+    header = ("RUN", "CREATED", "STATE", "FRAMES", "MISSING", "SIZE", "DONE", "EXPORTED", "PRIORITY", "PROCESSOR")
+    print_table(header, rows)
+
+
+@app.command(name="finish")
+def finish_run(
+    run: str,
+    *,
+    frame_count: Annotated[int | None, Parameter(alias="--frames")] = None,
+    reason: str | None = None,
+    json: JsonFlag = False,
+    timeout: Timeout = DEFAULT_TIMEOUT,
+    cluster: ClusterFile = None,
+) -> int:
+    """Close a run, which releases its short last wedge. The exit status is 3 if it has gaps.
+
+    Parameters
+    ----------
+    run
+        The name of the run.
+    frame_count
+        The number of frames that the detector took. It cannot be changed later.
+        Default: one more than the highest frame that was saved or that failed.
+    reason
+        Why the run ended.
+    """
+    with Client(load_config(cluster)) as client:
+        named_run = client.get_run(run, timeout)
+        named_run.finish(frame_count, reason, max(timeout, SLOW_REQUEST_TIMEOUT))  # It may have to seal a session.
+        status = named_run.get_status(GAP_LIMIT, timeout)
+    if json:
+        print_json(status)
+    else:
+        missing = f"; {status.missing_frame_count:,} missing, see `wedgeline gaps {run}`" if status.gap_count else ""
+        print(f"run {run} is finished with {format_count(status.frame_count or 0, 'frame')}{missing}")
+    return get_exit_status(status)
+
+
+def _parse_assignments(option: str, expected: str, assignments: Sequence[str]) -> dict[str, str]:
+    values: dict[str, str] = {}
+    for assignment in assignments:
+        name, separator, value = assignment.partition("=")
+        if not name or not separator:
+            raise InvalidRequestError(f"{option} {assignment!r:.200} is invalid: expected {expected}")
+        if name in values:
+            raise InvalidRequestError(f"{option} names {name!r:.200} twice; give it once")
+        values[name] = value
+    return values
+
+
+def _read_attachment(name: str, path: Path) -> bytes:
+    try:
+        with path.open("rb") as file:
+            payload = file.read(MAX_OBJECT_SIZE + 1)  # One byte more than the limit, which `reprocess` then refuses.
+    except OSError as error:
+        raise InvalidRequestError(f"cannot read attachment {name!r} from {str(path)!r}: {error.strerror}") from None
+    return payload
+
+
+def _parse_metadata_value(text: str) -> Any:
+    try:
+        return msgspec.json.decode(text)
+    except (msgspec.DecodeError, UnicodeEncodeError):
+        return text
+
+
+@app.command(name="reprocess")
+def reprocess_run(
+    run: str,
+    new: str,
+    *,
+    processor: str | None = None,
+    attach: Sequence[str] = (),
+    metadata: Sequence[str] = (),
+    wedge_size: int | None = None,
+    json: JsonFlag = False,
+    timeout: Timeout = DEFAULT_TIMEOUT,
+    cluster: ClusterFile = None,
+) -> None:
+    """Create a run over the frames of another, without copying them. What is not overridden is inherited.
+
+    Parameters
+    ----------
+    run
+        The name of the run that has the frames.
+    new
+        The name of the new run.
+    processor
+        The processor of the new run.
+    attach
+        NAME=FILE: add or replace an attachment, such as a corrected geometry. Repeatable.
+    metadata
+        KEY=VALUE: add or replace a metadata entry. VALUE is JSON, or else a string. Repeatable.
+    wedge_size
+        The number of frames in a wedge of the new run.
+    """
+    paths = _parse_assignments("--attach", "NAME=FILE", attach)
+    attachments = {name: _read_attachment(name, Path(path).expanduser()) for name, path in paths.items()}
+    texts = _parse_assignments("--metadata", "KEY=VALUE", metadata)
+    overrides = {key: _parse_metadata_value(text) for key, text in texts.items()}
+    with Client(load_config(cluster)) as client:
+        source = client.get_run(run, timeout)
+        new_run = source.reprocess(new, processor, wedge_size, overrides, attachments, timeout)
+        status = new_run.get_status(GAP_LIMIT, timeout)
+    if json:
+        print_json(status)
+        return
+    frames = format_count(status.saved_frame_count, "frame")
+    print(f"run {new} shares the {frames} of run {run}, and waits for processor {escape_text(status.processor)}")
+    for name in new_run.attachments:
+        origin = "inherited" if name not in attachments else "replaced" if name in source.attachments else "added"
+        print(f"attachment {name}: {origin}")
+
+
+@app.command(name="priority")
+def set_priority(run: str, priority: int, *, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
+    """Set a run's share of the workers.
+
+    Parameters
+    ----------
+    run
+        The name of the run.
+    priority
+        Its weight, from 1 to 1000. Runs with a backlog get grants in proportion to their weights.
+    """
+    with Client(load_config(cluster)) as client:
+        client.get_run(run, timeout).set_priority(priority, timeout)
+    print(f"run {run} has priority {priority}")
+
+
+@app.command(name="delete")
+def delete_run(
+    run: str, *, force: bool = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
+) -> None:
+    """Delete a run and its results. The frames are deleted too, unless another run shares them.
+
+    Parameters
+    ----------
+    run
+        The name of the run.
+    force
+        Delete the last run over frames even if they have no verified export. This cannot be undone.
+    """
+    with Client(load_config(cluster)) as client:
+        client.get_run(run, timeout).delete(force, timeout)
+    print(f"run {run} is deleted")

@@ -1,0 +1,185 @@
+"""`wedgeline status`, `gaps` and `history`."""
+
+import sys
+import time
+from collections.abc import Iterator
+from typing import Annotated
+
+import msgspec
+from cyclopts import Parameter
+from rich.console import Console, Group
+from rich.live import Live
+
+from wedgeline.cli.common import EXIT_GAPS, ClusterFile, Duration, JsonFlag, print_json
+from wedgeline.cli.status_view import render_status, render_text
+from wedgeline.cli.terminal import escape_text, format_time, print_table
+from wedgeline.client.client import Client
+from wedgeline.config import load_config
+from wedgeline.dashboard import summary
+from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
+from wedgeline.protocol.status import ClusterStatus, RunStatus
+
+DEFAULT_TIMEOUT = 5.0
+GAP_LIMIT = 10
+WATCH_INTERVAL = 1.0
+
+Timeout = Annotated[Duration, Parameter(help="How long to wait for each answer of the registry.")]
+
+
+class Report(msgspec.Struct, frozen=True):
+    cluster: ClusterStatus
+    run: RunStatus | None  # The named run, or else the current one.
+    wedge_map: bytes
+
+
+def get_exit_status(run: RunStatus) -> int:
+    return EXIT_GAPS if run.is_finished and summary.count_failed_frames(run) else 0
+
+
+def _fetch_report(client: Client, run_name: str | None, gap_limit: int | None, timeout: float) -> Report:
+    cluster = client.get_status(timeout)
+    if run_name is None:
+        return Report(cluster, summary.select_current_run(cluster.runs), b"")
+    return Report(cluster, client.get_run(run_name, timeout).get_status(gap_limit, timeout), b"")
+
+
+def _iter_reports(
+    client: Client, run_name: str | None, needs_map: bool, timeout: float
+) -> Iterator[tuple[Report | None, str | None]]:
+    """Yield the latest report and, while it is stale, a warning. End when the named run is drained."""
+    report, report_time = None, 0.0
+    while True:
+        try:
+            latest = _fetch_report(client, run_name, GAP_LIMIT, timeout)
+            if needs_map and latest.run:
+                wedge_map = client.get_run(latest.run.name, timeout).get_wedge_map(timeout)
+                latest = msgspec.structs.replace(latest, wedge_map=wedge_map)
+        except WedgelineError as error:
+            if run_name is not None and not isinstance(error, UnavailableError):
+                raise
+            yield report, f"STALE: no data{f' since {format_time(report_time)}' if report else ''}: {error}"
+        else:
+            report, report_time = latest, time.time()
+            yield report, None
+            if run_name is not None and report.run and report.run.is_drained:
+                return
+        time.sleep(WATCH_INTERVAL)
+
+
+def _print_report(report: Report, is_run_named: bool, json: bool) -> None:
+    if json:
+        print_json(report.run if is_run_named else report.cluster)
+    else:
+        console = Console(width=None if sys.stdout.isatty() else 160)
+        console.print(render_status(report.cluster, report.run, report.wedge_map, console.width))
+
+
+def _watch_status(client: Client, run_name: str | None, json: bool, timeout: float) -> Report | None:
+    report = None
+    if json or not sys.stdout.isatty():
+        for report, warning in _iter_reports(client, run_name, not json, timeout):
+            if warning:
+                print(escape_text(warning), file=sys.stderr)
+            elif report:
+                _print_report(report, run_name is not None, json)
+        return report
+    with Live(auto_refresh=False) as live:
+        for report, warning in _iter_reports(client, run_name, True, timeout):
+            heading = render_text(warning, summary.Level.CRITICAL) if warning else render_text(format_time(time.time()))
+            body = render_status(report.cluster, report.run, report.wedge_map, live.console.width) if report else ""
+            live.update(Group(heading, body), refresh=True)
+    return report
+
+
+def show_status(
+    run: str | None = None,
+    *,
+    watch: bool = False,
+    check: bool = False,
+    json: JsonFlag = False,
+    timeout: Timeout = DEFAULT_TIMEOUT,
+    cluster: ClusterFile = None,
+) -> int:
+    """Show the state of the cluster or of one run. The exit status is 3 if the named run is finished and has gaps.
+
+    Parameters
+    ----------
+    run
+        The name of a run. Default: the cluster, with its current run.
+    watch
+        Update every second, until interrupted or until the named run is drained.
+    check
+        Exit with status 1 if a problem needs a person.
+    """
+    if watch and check:
+        raise InvalidRequestError("--watch and --check exclude each other; pass only one of them")
+    with Client(load_config(cluster)) as client:
+        if watch:
+            report = _watch_status(client, run, json, timeout)
+            assert report is not None
+        else:
+            report = _fetch_report(client, run, None if json else GAP_LIMIT, timeout)
+            _print_report(report, run is not None, json)
+    if check and report.cluster.problems:
+        raise WedgelineError(escape_text(" | ".join(report.cluster.problems)))
+    return get_exit_status(report.run) if run is not None and report.run else 0
+
+
+def show_gaps(
+    run: str, *, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
+) -> int:
+    """List the missing frames of a run. The exit status is 3 if the run is finished and has gaps.
+
+    Parameters
+    ----------
+    run
+        The name of the run.
+    """
+    with Client(load_config(cluster)) as client:
+        status = client.get_run(run, timeout).get_status(None, timeout)
+    if json:
+        print_json({"gaps": status.gaps, "lost_frames": status.lost_frames})
+    elif status.gaps or status.lost_frames:
+        rows = [
+            (summary.format_frame_range(gap), "pending" if gap.is_pending else state, gap.reason)
+            for state, gaps in (("missing", status.gaps), ("lost", status.lost_frames))
+            for gap in gaps
+        ]
+        print_table(("FRAMES", "STATE", "REASON"), rows)
+    else:
+        print(f"run {run} has no gaps{'' if status.is_finished else ' so far'}")
+    return get_exit_status(status)
+
+
+def show_history(
+    run: str, wedge: int, *, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
+) -> None:
+    """List each grant, revocation and commit of one wedge.
+
+    Parameters
+    ----------
+    run
+        The name of the run.
+    wedge
+        The index of the wedge, from 0.
+    """
+    with Client(load_config(cluster)) as client:
+        named_run = client.get_run(run, timeout)
+        wedge_count = summary.count_planned_wedges(named_run.get_status(0, timeout))
+        if not 0 <= wedge < wedge_count:
+            raise InvalidRequestError(
+                f"run {run} has no wedge {wedge}: it has {summary.format_count(wedge_count, 'wedge')}, counted from 0"
+            )
+        history = named_run.get_wedge_history(wedge, timeout)
+    if json:
+        print_json({"events": history.events, "omitted_event_count": history.omitted_event_count})
+    elif history.events:
+        rows = [
+            (format_time(event.event_time, "milliseconds"), event.kind, str(event.token), event.worker_id, event.detail)
+            for event in history.events
+        ]
+        print_table(("TIME", "EVENT", "TOKEN", "WORKER", "DETAIL"), rows)
+        if history.omitted_event_count:
+            print(f"{history.omitted_event_count:,} events between the first and the latest are not kept")
+    else:
+        print(f"wedge {wedge} of run {run} has not been granted")

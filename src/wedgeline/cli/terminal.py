@@ -1,0 +1,24 @@
+"""Text for a terminal. Names and reasons come from users, so they carry neither markup nor escape codes."""
+
+import datetime
+import sys
+from collections.abc import Iterable, Sequence
+
+
+def escape_text(text: str) -> str:
+    """Replace each character that is not printable, line breaks included, with its Python escape sequence."""
+    if text.isprintable():
+        return text
+    return "".join(character if character.isprintable() else repr(character)[1:-1] for character in text)
+
+
+def format_time(unix_time: float, timespec: str = "seconds") -> str:
+    return datetime.datetime.fromtimestamp(unix_time).isoformat(" ", timespec)
+
+
+def print_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
+    """Print one line for each row, with aligned columns. Unlike a rich table, it is fast for a million rows."""
+    columns = [list(map(escape_text, column)) for column in zip(header, *rows, strict=True)]
+    template = "".join(f"%-{max(map(len, column))}s  " for column in columns[:-1]) + "%s"
+    sys.stdout.writelines((template % row).rstrip() + "\n" for row in zip(*columns, strict=True))
+    sys.stdout.flush()
