@@ -14,7 +14,6 @@ from wedgeline.protocol.status import ClusterStatus, RunStatus, WedgeState
 
 LIST_LIMIT = 5
 MAP_ROW_COUNT = 4
-REASON_LENGTH_LIMIT = 400
 LEVEL_STYLES = {
     Level.NEUTRAL: "bold",
     Level.GOOD: "bold cyan",
@@ -65,15 +64,11 @@ def _iter_run_faults(run: RunStatus) -> Iterator[Indicator]:
     failed_gaps = [gap for gap in run.gaps if not gap.is_pending]
     for label, gaps, level in (("Gap", failed_gaps, Level.WARNING), ("Unreachable", run.lost_frames, Level.CRITICAL)):
         for gap in gaps[:LIST_LIMIT]:
-            yield Indicator(label, summary.format_frame_range(gap), gap.reason[:REASON_LENGTH_LIMIT], level)
+            yield Indicator(label, summary.format_frame_range(gap), gap.reason[: summary.REASON_LENGTH_LIMIT], level)
     if max(len(failed_gaps), len(run.lost_frames)) > LIST_LIMIT:
         yield Indicator("", "...", f"see `wedgeline gaps {run.name}`")
     for wedge in run.failing_wedges[:LIST_LIMIT]:
-        # The end of a traceback or of a program's stderr names the cause.
-        reason = wedge.reason.strip()
-        reason = reason if len(reason) <= REASON_LENGTH_LIMIT else f"...{reason[-REASON_LENGTH_LIMIT:]}"
-        detail = f"{format_count(wedge.failure_count, 'failure')}: {reason}"
-        yield Indicator("Failing", f"wedge {wedge.wedge_index}", detail, Level.WARNING)
+        yield Indicator("Failing", f"wedge {wedge.wedge_index}", summary.describe_failure(wedge), Level.WARNING)
     if run.failing_wedge_count > LIST_LIMIT:
         yield Indicator("", "...", f"{run.failing_wedge_count - LIST_LIMIT:,} more; see `wedgeline history RUN WEDGE`")
 

@@ -6,11 +6,12 @@ from collections.abc import Sequence
 import msgspec
 
 from wedgeline.protocol.placement import ReceiverState
-from wedgeline.protocol.status import ClusterStatus, Gap, ReceiverStatus, RunStatus
+from wedgeline.protocol.status import ClusterStatus, FailingWedge, Gap, ReceiverStatus, RunStatus
 from wedgeline.units import format_duration, format_size
 
 STEADY_BACKLOG_FRACTION = 0.05  # A trend below this fraction of the ingest rate is noise.
 LOW_SPACE_SECONDS = 3600.0
+REASON_LENGTH_LIMIT = 300
 NO_VALUE = "-"
 
 
@@ -228,3 +229,11 @@ def describe_run_details(run: RunStatus) -> str:
     if run.finish_reason:
         details.append(f"finished: {run.finish_reason}")
     return ", ".join(details)
+
+
+def describe_failure(wedge: FailingWedge) -> str:
+    """Keep the end of a long reason: that is where a traceback or a program's stderr names the cause."""
+    reason = " ".join(wedge.reason.split())
+    if len(reason) > REASON_LENGTH_LIMIT:
+        reason = f"...{reason[-REASON_LENGTH_LIMIT:]}"
+    return f"{format_count(wedge.failure_count, 'failure')}: {reason}"

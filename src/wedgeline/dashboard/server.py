@@ -1,0 +1,128 @@
+"""The HTTP server of the page. It answers GET only, and sends nothing but reads to the registry."""
+
+import contextlib
+import ipaddress
+import socket
+import socketserver
+from collections.abc import Iterable
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from importlib import resources
+from urllib.parse import parse_qsl, urlsplit
+
+import msgspec
+
+from wedgeline.dashboard.monitor import StatusMonitor
+from wedgeline.errors import ConfigurationError, InvalidRequestError, RunNotFoundError, WedgelineError
+
+CONTENT_TYPES = {
+    "html": "text/html; charset=utf-8",
+    "css": "text/css; charset=utf-8",
+    "js": "text/javascript; charset=utf-8",
+    "svg": "image/svg+xml",
+}
+RESPONSE_HEADERS = {
+    # Trusted Types with no policy make every assignment to innerHTML an error.
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+        "require-trusted-types-for 'script'; trusted-types 'none'"
+    ),
+    "X-Content-Type-Options": "nosniff",
+    "Cross-Origin-Resource-Policy": "same-origin",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-store",
+}
+
+
+class HistoryQuery(msgspec.Struct):
+    run: str
+    wedge: int
+
+
+def is_host_allowed(host_header: str, allowed_names: frozenset[str]) -> bool:
+    """Guard against DNS rebinding, in which another site's name resolves to this server.
+
+    An IP address cannot be rebound. The port is ignored, because an SSH tunnel changes it.
+    """
+    try:
+        name = urlsplit(f"//{host_header}").hostname or ""
+        if name not in allowed_names:
+            ipaddress.ip_address(name)
+    except ValueError:
+        return False
+    return True
+
+
+class DashboardServer(socketserver.ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
+    request_queue_size = 256
+
+    def __init__(self, monitor: StatusMonitor, host: str, port: int, allowed_names: Iterable[str] = ()) -> None:
+        self.monitor = monitor
+        self.allowed_names = frozenset(name.lower() for name in ("localhost", host, *allowed_names))
+        self.files = {
+            f"/{file.name}": (CONTENT_TYPES[suffix], file.read_bytes())
+            for file in (resources.files(__package__) / "static").iterdir()
+            if (suffix := file.name.rpartition(".")[2]) in CONTENT_TYPES
+        }
+        self.files["/"] = self.files["/index.html"]
+        self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        try:
+            super().__init__((host, port), _RequestHandler)
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot listen on {host}:{port}: {error.strerror}; choose another --host or --port"
+            ) from None
+        self.url = f"http://{f'[{host}]' if ':' in host else host}:{self.server_address[1]}/"
+
+
+class _RequestHandler(BaseHTTPRequestHandler):
+    server: DashboardServer
+    timeout = 10
+
+    def handle(self) -> None:
+        with contextlib.suppress(ConnectionError):  # The viewer closed the page.
+            super().handle()
+
+    def log_message(self, *_: object) -> None:
+        """Each viewer sends a request a second, which is not worth a log record."""
+
+    def do_GET(self) -> None:
+        path, _, query = self.path.partition("?")
+        if not is_host_allowed(self.headers.get("Host", ""), self.server.allowed_names):
+            self._send_error(HTTPStatus.FORBIDDEN, "this host name is not allowed; pass it with --allow-host")
+        elif path in self.server.files:
+            self._send_response(HTTPStatus.OK, *self.server.files[path])
+        else:
+            try:
+                self._answer_query(path, dict(parse_qsl(query)))
+            except (InvalidRequestError, msgspec.ValidationError) as error:
+                self._send_error(HTTPStatus.BAD_REQUEST, str(error))
+            except RunNotFoundError as error:
+                self._send_error(HTTPStatus.NOT_FOUND, str(error))
+            except WedgelineError as error:
+                self._send_error(HTTPStatus.SERVICE_UNAVAILABLE, str(error))
+
+    def _answer_query(self, path: str, parameters: dict[str, str]) -> None:
+        if path == "/api/snapshot":
+            self._send_json(HTTPStatus.OK, self.server.monitor.get_snapshot(parameters.get("run")))
+        elif path == "/api/history":
+            query = msgspec.convert(parameters, HistoryQuery, strict=False)
+            self._send_json(HTTPStatus.OK, self.server.monitor.get_history(query.run, query.wedge))
+        else:
+            self._send_error(HTTPStatus.NOT_FOUND, "no such path")
+
+    def _send_error(self, status: HTTPStatus, message: str) -> None:
+        self._send_json(status, {"error": message})
+
+    def _send_json(self, status: HTTPStatus, value: object) -> None:
+        self._send_response(status, "application/json", msgspec.json.encode(value))
+
+    def _send_response(self, status: HTTPStatus, content_type: str, body: bytes) -> None:
+        self.send_response(status)
+        for name, value in {"Content-Type": content_type, "Content-Length": str(len(body)), **RESPONSE_HEADERS}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)

@@ -1,0 +1,69 @@
+// The key figures, each with its recent trend. Every chart starts at zero.
+
+import { createElement } from "./dom.js";
+
+const MIN_WINDOW_SECONDS = 30;
+const MAX_SAMPLE_SPACING_SECONDS = 5; // A longer pause is an outage, and interrupts the line.
+const CHARTS = {
+  ingest: { field: "ingest_bytes_per_second" },
+  backlog: { field: "backlog_wedge_count" },
+  workers: { field: "worker_count", referenceField: "needed_worker_count", note: "dashed: needed, " },
+  hit_rate: { field: "hit_rate" },
+  space: { field: "free_frame_bytes", note: "free space, " },
+};
+
+function createSvgElement(tag, attributes) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  return element;
+}
+
+function splitSegments(samples, field) {
+  const segments = [];
+  let previousTime = -Infinity;
+  for (const sample of samples.filter((sample) => sample[field] !== null)) {
+    if (sample.sample_time - previousTime > MAX_SAMPLE_SPACING_SECONDS) segments.push([]);
+    segments.at(-1).push([sample.sample_time, sample[field]]);
+    previousTime = sample.sample_time;
+  }
+  return segments;
+}
+
+function createChart(samples, { field, referenceField, note = "" }) {
+  const endTime = samples.at(-1).sample_time;
+  const windowSeconds = Math.max(endTime - samples[0].sample_time, MIN_WINDOW_SECONDS);
+  const maximum = Math.max(...samples.flatMap((sample) => [sample[field], sample[referenceField] ?? 0])) || 1;
+  const formatPoint = ([time, value]) => `${1 - (endTime - time) / windowSeconds},${1 - (0.95 * value) / maximum}`;
+  const chart = createSvgElement("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": true });
+  const addPath = (name, points) =>
+    chart.append(createSvgElement("path", { class: name, d: `M${points.map(formatPoint).join("L")}` }));
+  for (const points of splitSegments(samples, field)) {
+    addPath("area", [[points[0][0], 0], ...points, [points.at(-1)[0], 0]]);
+    addPath("line", points);
+  }
+  for (const points of referenceField ? splitSegments(samples, referenceField) : []) addPath("reference", points);
+  const duration = windowSeconds < 120 ? `${Math.round(windowSeconds)} s` : `${Math.round(windowSeconds / 60)} min`;
+  return [chart, createElement("p", { class: "caption" }, `${note}last ${duration}`)];
+}
+
+function createProgressBar(fraction) {
+  return [
+    createElement("progress", { value: fraction, "aria-label": "Wedges done" }),
+    createElement("p", { class: "caption" }, `${Math.floor(100 * fraction)}%`),
+  ];
+}
+
+export function createTiles(indicators, samples, doneFraction) {
+  return Object.entries(indicators).map(([key, { label, value, detail, level }]) => {
+    const tile = createElement(
+      "div",
+      { class: "tile", id: `tile-${key}`, "data-level": level },
+      createElement("h2", {}, label, createElement("span", { class: "mark", role: "img", "aria-label": level })),
+      createElement("p", { class: "value" }, value),
+      createElement("p", { class: "detail" }, detail),
+    );
+    if (key === "progress") tile.append(...createProgressBar(doneFraction));
+    else if (samples.length) tile.append(...createChart(samples, CHARTS[key]));
+    return tile;
+  });
+}
