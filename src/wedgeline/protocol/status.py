@@ -84,6 +84,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     needed_worker_count: int | None  # Slots needed to keep up with the present ingest rate.
     eta_seconds: float | None
     is_exported: bool  # Every saved frame has a verified export.
+    uncounted_record_count: int = 0  # Too new to be in the counts of copies; all records, just after a takeover.
 
 
 class ReceiverHealth(msgspec.Struct, frozen=True, kw_only=True):
@@ -129,3 +130,4 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     repair_bytes: int  # Estimate of the space that repair needs.
     repair_eta_seconds: float | None
     problems: list[str]  # Each needs a person, and says what to do. Empty on a healthy cluster.
+    uncounted_record_count: int = 0  # As in `RunStatus`.

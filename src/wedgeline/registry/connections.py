@@ -55,10 +55,14 @@ class ClientConnection(asyncio.Protocol):
             if self._transport.get_write_buffer_size() > MAX_UNSENT_SIZE:
                 self.abort()
 
+    def close(self) -> None:
+        """Read nothing more, and close after the answers so far have been sent."""
+        if self._transport:
+            self._transport.close()
+
     def abort(self) -> None:
-        transport, self._transport = self._transport, None
-        if transport:
-            transport.abort()
+        if self._transport:
+            self._transport.abort()
 
     def _schedule_turn(self) -> None:
         if not self._is_turn_scheduled:
@@ -68,7 +72,7 @@ class ClientConnection(asyncio.Protocol):
     def _process_calls(self) -> None:
         self._is_turn_scheduled = False
         for _ in range(CALLS_PER_TURN):
-            if self._transport is None:
+            if self._transport is None or self._transport.is_closing():
                 return
             if self._is_writing_paused:
                 self._transport.pause_reading()

@@ -123,7 +123,7 @@ class Coordinator:
                 connection.send_answer(output.data)
         elif isinstance(output, CloseConnection):
             if connection := self._connections.get(output.connection_id):
-                connection.abort()
+                connection.close()
         elif isinstance(output, ReadArchive | WriteArchive):
             self._start_task(self._transfer_archive(output))
         else:

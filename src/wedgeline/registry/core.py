@@ -20,7 +20,7 @@ from typing import get_args
 import msgspec
 
 from wedgeline.config import Role
-from wedgeline.errors import AuthenticationError, ProtocolError, RegistryMismatchError, WedgelineError
+from wedgeline.errors import AuthenticationError, ProtocolError, RegistryMismatchError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import decode_message, encode_message
 from wedgeline.protocol.messages import Failure, Position
@@ -38,6 +38,7 @@ TIMER_INTERVAL = 0.04
 HEARTBEAT_INTERVAL = 0.1
 OVERDUE_SECONDS = 0.25  # Service time stops when a batch or a tick is this late.
 OUTAGE_SECONDS = 1.0  # After a delay this long, every timer gets a full term.
+MIN_SUSPENSION_TIMEOUT = 3.0
 MAX_SUSPENSION_TIMEOUT = 10.0
 ID_COUNTER_LIMIT = 1 << (ID_COUNTER_BITS - 1)  # An epoch that has used this many ids is ended.
 
@@ -91,7 +92,7 @@ class CoordinatorCore:
         self.head: schema.Head | None = None  # The last that it has read or written.
         self.revision = 0  # Of its last confirmed transaction.
         self.confirmed_batch_count = 0
-        self._confirmed_head: schema.Head | None = None  # The last that it has written.
+        self._seen_position = Position()  # The highest that it has read as a standby or confirmed while active.
         self._detector = election.FailureDetector(node_name)
         self._takeover_count = 0
         self._in_flight: InFlight | None = None
@@ -100,7 +101,7 @@ class CoordinatorCore:
         self._archive_requests: list[ReadArchive | WriteArchive] = []
         self._is_store_reachable = False
         self._is_suspended = False  # Active, but cut off from etcd: clients are sent to look for a successor.
-        self._suspension_timeout = OUTAGE_SECONDS
+        self._suspension_timeout = MIN_SUSPENSION_TIMEOUT
         self._next_store_time = self._next_timer_time = 0.0
         self._client_ids: dict[int, str] = {}  # By connection id, from `Hello` on.
         self._outputs: list[Output] = []
@@ -181,7 +182,13 @@ class CoordinatorCore:
         elif call.registry_id is not None and not self.machine.has_position(call.seen_position):
             self._start_halt(f"client {self._client_ids[connection_id]!r}", call.seen_position)
         else:
-            self.machine.receive_request(connection_id, call.call_id, request)
+            try:
+                self.machine.receive_request(connection_id, call.call_id, request)
+            except Exception as error:
+                # The driver discards the machine. An unanswered call would be repeated to each successor.
+                failure = UnavailableError(f"internal error in the registry: {error!r:.200}; see the coordinator's log")
+                self._answer_at_once(connection_id, call.call_id, Failure.create(failure))
+                raise
 
     def _register_client(self, connection_id: int, client_id: str) -> None:
         if connection_id not in self._client_ids:
@@ -191,13 +198,13 @@ class CoordinatorCore:
         elif self._client_ids[connection_id] != client_id:
             raise ProtocolError("a connection cannot change its client_id")
 
-    def close_connection(self, connection_id: int) -> None:
+    def close_connection(self, connection_id: int, is_closed_by_peer: bool = True) -> None:
         if self._client_ids.pop(connection_id, None) is not None and (machine := self._active_machine):
-            machine.close_connection(connection_id)
+            machine.close_connection(connection_id, is_closed_by_peer)
 
     def _close_connections(self) -> None:
         for connection_id in list(self._client_ids):
-            self.close_connection(connection_id)
+            self.close_connection(connection_id, is_closed_by_peer=False)
             self._outputs.append(CloseConnection(connection_id))
 
     def _answer_at_once(self, connection_id: int, call_id: int, reply: control.Reply) -> None:
@@ -238,6 +245,8 @@ class CoordinatorCore:
     def _observe_head(self, value: bytes | None) -> None:
         previous = self.head = election.decode_head(value)
         self._next_store_time = self.clock.monotonic + election.POLL_INTERVAL
+        if previous:
+            self._seen_position = max(self._seen_position, previous.position)
         if previous and previous.halt_reason:
             self.phase, self.halt_reason = Phase.HALTED, previous.halt_reason
         elif self._detector.observe_head(previous, self.clock.monotonic):
@@ -283,7 +292,7 @@ class CoordinatorCore:
         machine = self._active_machine
         if machine is None or self.halt_reason:
             return
-        self._confirmed_head = self.head
+        self._seen_position = batch.position
         for connection_id, data in batch.answers:
             machine.held_answer_sizes[connection_id] -= len(data)
             if not machine.held_answer_sizes[connection_id]:
@@ -293,7 +302,7 @@ class CoordinatorCore:
         if latency >= OUTAGE_SECONDS:
             machine.restart_timers()
         # On a uniformly slow etcd, answers must still get out before their connections are closed.
-        self._suspension_timeout = min(max(OUTAGE_SECONDS, 3 * latency), MAX_SUSPENSION_TIMEOUT)
+        self._suspension_timeout = min(max(MIN_SUSPENSION_TIMEOUT, 3 * latency), MAX_SUSPENSION_TIMEOUT)
         self._is_suspended = False
         if machine.state.next_id % (1 << ID_COUNTER_BITS) >= ID_COUNTER_LIMIT:
             self.step_down()
@@ -337,9 +346,8 @@ class CoordinatorCore:
         self.phase = Phase.ACTIVE
         for connection_id, client_id in self._client_ids.items():
             machine.open_connection(connection_id, client_id)
-        known = self._confirmed_head
-        if known and known.registry_id == machine.state.head.registry_id and not machine.has_position(known.position):
-            self._start_halt(self._node_name, known.position)
+        if not machine.has_position(self._seen_position):
+            self._start_halt(self._node_name, self._seen_position)
 
     def _start_halt(self, witness: str, position: Position) -> None:
         """The halt is a conditional write. If it fails, this coordinator was merely deposed, and nothing is lost."""

@@ -73,9 +73,9 @@ class EtcdStore:
         for member in self._members:
             await member.channel.close()
 
-    async def read_head(self, timeout: float = HEAD_READ_TIMEOUT) -> HeadValue:
+    async def read_head(self) -> HeadValue:
         request = rpc_pb2.RangeRequest(key=HEAD_KEY)
-        return self._extract_head(await self._call_members("Range", request, HEDGE_DELAY, timeout))
+        return self._extract_head(await self._call_members("Range", request, HEDGE_DELAY, HEAD_READ_TIMEOUT))
 
     async def commit_transaction(self, transaction: Transaction) -> HeadValue:
         request = rpc_pb2.TxnRequest()

@@ -57,7 +57,6 @@ class StateMachine:
         self._epochs: dict[int, schema.EpochRecord] = {}
         self._client_ids: dict[int, str] = {}  # By connection id.
         self._grace_deadlines: dict[str, float] = {}  # Of disconnected clients.
-        self._outage_grace_deadline = 0.0
         self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
         catalog, queries = Catalog(state, sessions, scheduler), RunQueries(state)
         overview = Overview(
@@ -157,17 +156,18 @@ class StateMachine:
         self.state.connection_counts[client_id] += 1
         self._grace_deadlines.pop(client_id, None)
 
-    def close_connection(self, connection_id: int) -> None:
+    def close_connection(self, connection_id: int, is_closed_by_peer: bool) -> None:
         state = self.state
         client_id = self._client_ids.pop(connection_id)
         for call in list(state.parked.by_client.get(client_id, ())):
             if call.connection_id == connection_id:
                 state.parked.remove_call(call)
-        self._receivers.close_connection(connection_id)
+        if is_closed_by_peer:
+            self._receivers.close_connection(connection_id)
         state.connection_counts[client_id] -= 1
         if not state.connection_counts[client_id]:
             del state.connection_counts[client_id]
-            self._grace_deadlines[client_id] = max(state.clock.service + RECONNECT_GRACE, self._outage_grace_deadline)
+            self._grace_deadlines[client_id] = state.clock.service + RECONNECT_GRACE
 
     def receive_request(self, connection_id: int, call_id: int, request: control.Request) -> None:
         deadline = self.state.clock.monotonic + getattr(request, "wait_seconds", math.inf)
@@ -193,8 +193,7 @@ class StateMachine:
 
     def restart_timers(self) -> None:
         """Give every lease, session and receiver a full term, because the registry could not be reached."""
-        self._outage_grace_deadline = self.state.clock.service + OUTAGE_RECONNECT_GRACE
-        self._grace_deadlines = dict.fromkeys(self._grace_deadlines, self._outage_grace_deadline)
+        self._grace_deadlines = dict.fromkeys(self._grace_deadlines, self.state.clock.service + OUTAGE_RECONNECT_GRACE)
         self.scheduler.restart_timers()
         self.sessions.restart_timers()
         self._receivers.restart_timers()

@@ -75,6 +75,7 @@ class Overview:
             repair_bytes=repair_bytes,
             repair_eta_seconds=repair_bytes / repair_rate if repair_bytes and repair_rate else None,
             problems=[],
+            uncounted_record_count=count_records(locations.unsettled),
         )
         status.problems = [*self._iter_node_problems(status), *self._iter_data_problems(status)]
         return control.ClusterStatusReply(status)

@@ -179,6 +179,7 @@ class RunQueries:
             ),
             eta_seconds=estimate_remaining_seconds(run, frame_rate, completion_rate),
             is_exported=frame_set.saved <= frame_set.exported,
+            uncounted_record_count=sum(len(locations.unsettled.get(series, ())) for series in series_list),
         )
 
 

@@ -19,7 +19,7 @@ from wedgeline.registry.state import State
 
 SILENCE_TIMEOUT = 2.0
 RECONNECT_TIMEOUT = 3.0  # For finding the active coordinator after a takeover or an outage.
-MAX_RECEIVER_COUNT = 1024
+MAX_RECEIVER_COUNT = 512
 MAX_DISK_COUNT = 64
 
 Changes = list[tuple[Series, BitMap]]
@@ -78,8 +78,8 @@ class Receivers:
         limits.validate_name("receiver name", info.name)
         limits.validate_range("receiver port", info.port, 1, 65535)
         limits.validate_range("disk count", len(disk_ids), 0, MAX_DISK_COUNT)
-        for text in (info.host, info.failure_domain, *disk_ids):
-            limits.validate_range("the length of a host, failure domain or disk id", len(text), 1, 255)
+        text_size = len("".join([info.host, info.failure_domain, *disk_ids]).encode())
+        limits.validate_range("the size of the host, failure domain and disk ids", text_size, 1, limits.MAX_TEXT_LENGTH)
         if receiver is None:
             limits.validate_range("receiver count", len(self._locations.receivers) + 1, 1, MAX_RECEIVER_COUNT)
             receiver = self._locations.receivers[info.name] = Receiver(info)
@@ -98,6 +98,7 @@ class Receivers:
             bitmaps.remove_numbers(inventory, series, numbers)
         if inventory is not receiver.inventory:
             return
+        self._detect_lost_frames(receiver, dict(removed))
         for series, numbers in added + removed:
             self._locations.mark_dirty(series, numbers)
         for series, _ in added:
@@ -106,10 +107,24 @@ class Receivers:
         if removed:
             receiver.collection_ids = {series.collection_id for series in inventory}
 
+    def _detect_lost_frames(self, receiver: Receiver, previously_held: Inventory) -> None:
+        """A rolled-back disk or a corrupt record loses a copy without a change of disk id."""
+        for session in self._sessions.active.values() if previously_held else ():
+            series = session.series
+            lost = previously_held.get(series, BitMap()) - receiver.inventory.get(series, BitMap())
+            if lost - session.frame_set.saved:
+                self._sessions.record_disk_loss(receiver.info.failure_domain)
+                return
+
     def _mark_up(self, receiver: Receiver) -> None:
         if receiver.staged_inventory is not None:
             self._locations.mark_receiver_dirty(receiver)
-            receiver.inventory, receiver.staged_inventory = receiver.staged_inventory, None
+            previous, receiver.inventory, receiver.staged_inventory = (
+                receiver.inventory,
+                receiver.staged_inventory,
+                None,
+            )
+            self._detect_lost_frames(receiver, previous)
             receiver.collection_ids = {series.collection_id for series in receiver.inventory}
             receiver.has_inventory = True
         if not receiver.is_up:

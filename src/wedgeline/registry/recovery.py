@@ -8,7 +8,7 @@ import msgspec
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import UnavailableError
 from wedgeline.registry.election import create_first_head, create_takeover, decode_head
-from wedgeline.registry.etcd import REQUEST_TIMEOUT, EtcdStore
+from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.store import Transaction
 
 RECOVERY_TIMEOUT = 30.0
@@ -30,14 +30,16 @@ async def raise_epoch(config: ClusterConfig, minimum_epoch: int) -> int:
     store = EtcdStore(config)
     deadline = asyncio.get_running_loop().time() + RECOVERY_TIMEOUT
     try:
-        while True:
+        head_value = None  # A transaction that is refused returns the present head.
+        problem = "an active coordinator keeps changing the head"
+        while asyncio.get_running_loop().time() < deadline:
+            transaction, epoch = create_recovery(head_value, minimum_epoch, secrets.token_hex(16))
             try:
-                head = await store.read_head(REQUEST_TIMEOUT)
-                transaction, epoch = create_recovery(head.value, minimum_epoch, secrets.token_hex(16))
-                if (await store.commit_transaction(transaction)).value == transaction.new_head:
-                    return epoch
-            except UnavailableError:
-                if asyncio.get_running_loop().time() >= deadline:
-                    raise
+                head_value = (await store.commit_transaction(transaction)).value
+            except UnavailableError as error:
+                problem = str(error)
+            if head_value == transaction.new_head:
+                return epoch
+        raise UnavailableError(f"could not raise the epoch within {RECOVERY_TIMEOUT:g} s: {problem}")
     finally:
         await store.close()

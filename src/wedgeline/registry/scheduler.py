@@ -4,6 +4,8 @@ Rules:
 - A token is valid only while it is the open lease of its wedge. Checking it and accepting a result are one step.
 - Grants, revocations and commits are persisted. Renewals are not.
 - Each unfinished run gets grants in proportion to its priority. All finished runs together compete as one.
+- After a wedge has failed again, wedges that failed more than once yield to all others for as long as that attempt
+  took. Wedges that hang therefore take at most half of a lone worker's time while other work waits.
 - A worker is *suspect* while its last attempt is a failure. It waits out the full backoff of a failing wedge, and its
   failures do not lengthen the backoff for other workers.
 """
@@ -32,6 +34,7 @@ class Lease:
     run: Run
     wedge: WedgeRecord
     terms: StoredLease
+    start_time: float
     deadline: float
 
 
@@ -55,6 +58,7 @@ class Scheduler:
         self._leases_by_client: dict[str, dict[str, Lease]] = {}  # Then by request key.
         self._suspect_worker_ids: dict[str, None] = {}  # Oldest first.
         self._credits: dict[str, dict[int, int]] = {}  # By processor, then by run id.
+        self._yield_deadlines: dict[str, float] = {}  # By processor.
 
     def claim_wedge(self, call: PendingCall, request: control.ClaimWedge) -> control.Reply | Topic:
         limits.validate_range(
@@ -64,19 +68,23 @@ class Scheduler:
             lease.deadline = self._state.clock.service + lease.terms.duration
             return self._describe_grant(lease, lease.run.get_wedge_table(lease.wedge.wedge_index))
         is_suspect = request.worker_id in self._suspect_worker_ids
-        if selection := self._select_wedge(request, is_suspect):
+        is_yielding = self._state.clock.service < self._yield_deadlines.get(request.processor, 0.0)
+        selection = self._select_wedge(request, is_suspect, allows_repeated_failure=False) if is_yielding else None
+        if selection := selection or self._select_wedge(request, is_suspect, allows_repeated_failure=True):
             return self._grant_wedge(call.client_id, request, *selection)
         if self._state.clock.monotonic >= call.deadline:
             return self.describe_no_work(request)
         return Topic(TopicKind.CLAIM, request.processor, is_suspect, request.fingerprint)
 
-    def _select_wedge(self, request: control.ClaimWedge, is_suspect: bool) -> tuple[Run, int, bytes] | None:
-        runs = self._state.runs
+    def _select_wedge(
+        self, request: control.ClaimWedge, is_suspect: bool, allows_repeated_failure: bool
+    ) -> tuple[Run, int, bytes] | None:
+        runs, now = self._state.runs, self._state.clock.service
         wedge_indexes = {
             run.run_id: wedge_index
             for run in self._state.list_undrained_runs(request.processor)
             if run.record.fingerprint in (None, request.fingerprint)
-            and (wedge_index := run.find_next_wedge(self._state.clock.service, is_suspect)) is not None
+            and (wedge_index := run.find_next_wedge(now, is_suspect, allows_repeated_failure)) is not None
         }
         while wedge_indexes:
             run = self._select_run(request.processor, [runs[run_id] for run_id in wedge_indexes])
@@ -196,7 +204,8 @@ class Scheduler:
         self._state.locations.require_object(result.pointer, self._state.batches.position)
 
     def _open_lease(self, run: Run, wedge: WedgeRecord, terms: StoredLease) -> Lease:
-        lease = self.leases[terms.token] = Lease(run, wedge, terms, self._state.clock.service + terms.duration)
+        now = self._state.clock.service
+        lease = self.leases[terms.token] = Lease(run, wedge, terms, now, now + terms.duration)
         self._leases_by_client.setdefault(terms.client_id, {})[terms.request_key] = lease
         run.mark_leased(wedge.wedge_index)
         return lease
@@ -216,6 +225,11 @@ class Scheduler:
             wedge.failure_count += 1
             wedge.healthy_failure_count += worker_id not in self._suspect_worker_ids
             wedge.failure_reason = failure_reason
+            if wedge.failure_count > 1:
+                now, processor = self._state.clock.service, lease.run.info.processor
+                self._yield_deadlines[processor] = max(
+                    self._yield_deadlines.get(processor, 0.0), 2 * now - lease.start_time
+                )
             self._suspect_worker_ids[worker_id] = None
             if len(self._suspect_worker_ids) > MAX_SUSPECT_COUNT:
                 del self._suspect_worker_ids[next(iter(self._suspect_worker_ids))]

@@ -77,7 +77,7 @@ class Run:
         first_frame = wedge_index * self.info.wedge_size
         return self.frame_set.get_rows(bitmaps.create_range(first_frame, first_frame + self.info.wedge_size)).tobytes()
 
-    def find_next_wedge(self, now: float, is_suspect: bool) -> int | None:
+    def find_next_wedge(self, now: float, is_suspect: bool, allows_repeated_failure: bool) -> int | None:
         """The oldest ready wedge, or one whose backoff is over.
 
         Wedges that failed more than once get only every second grant, so that they block no other wedge.
@@ -85,7 +85,7 @@ class Run:
         heap = self._retry_heaps[is_suspect]
         while heap and self._is_obsolete(heap[0]):
             heapq.heappop(heap)
-        is_due = heap and heap[0].retry_time <= now
+        is_due = heap and heap[0].retry_time <= now and (allows_repeated_failure or heap[0].failure_count == 1)
         if is_due and (not self.ready or heap[0].failure_count == 1 or not self._was_last_grant_retry):
             return heap[0].wedge_index
         return self.ready.min() if self.ready else None
@@ -106,7 +106,7 @@ class Run:
         self.waiting[wedge.wedge_index] = Retry(healthy_time, wedge.wedge_index, wedge.failure_count)
         for is_suspect, heap in self._retry_heaps.items():
             if len(heap) > 2 * len(self.waiting) + 16:
-                heap[:] = sorted(retry for retry in heap if not self._is_obsolete(retry))
+                heap[:] = sorted({retry for retry in heap if not self._is_obsolete(retry)})
             retry_time = suspect_time if is_suspect else healthy_time
             heapq.heappush(heap, Retry(retry_time, wedge.wedge_index, wedge.failure_count))
 

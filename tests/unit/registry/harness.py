@@ -187,7 +187,7 @@ class ModelReceiver:
 
     def _start_stream(self):
         self._stream_key, self._sequence, self._reported = f"stream-{next(self.harness.identifiers)}", 0, {}
-        self._applied_position, self._descriptions = Position(), []
+        self.applied_position, self._descriptions = Position(), []
 
     def stop(self):
         self.is_running = False
@@ -216,7 +216,7 @@ class ModelReceiver:
             problem=None,
         )
         added, removed = subtract_inventories(current, self._reported), subtract_inventories(self._reported, current)
-        fields = (self._stream_key, self._sequence, added, removed, True, self._applied_position, health)
+        fields = (self._stream_key, self._sequence, added, removed, True, self.applied_position, health)
         directive = self.client.send(control.SyncReceiver(self.info, *fields, self._descriptions)).reply
         if not isinstance(directive, control.ReceiverDirective):
             self.client.disconnect()
@@ -228,7 +228,7 @@ class ModelReceiver:
         self._apply_directive(directive)
 
     def _apply_directive(self, directive):
-        self.directive, self._applied_position = directive, self.client.seen_position
+        self.directive, self.applied_position = directive, self.client.seen_position
         deleted_ids = directive.deleted_collection_ids
         self.rows = {series: rows for series, rows in self.rows.items() if series.collection_id not in deleted_ids}
         self._descriptions = [RecordTable(item.series, pack_rows(self.get_rows(item))) for item in directive.describe]

@@ -1,0 +1,158 @@
+import pytest
+
+from tests.unit.registry.harness import REPAIR_DELAY, Harness
+from wedgeline.errors import InvalidRequestError
+from wedgeline.protocol import control
+from wedgeline.protocol.placement import ReceiverState
+from wedgeline.protocol.records import Series, decode_bitmap
+
+
+@pytest.fixture
+def series(harness, admin, run):
+    """Ten frames on receivers 0 and 1, which the registry has counted."""
+    session_id = admin.save_frames(run, range(10))
+    harness.advance_time(1)
+    return Series(run.frame_set_id, session_id)
+
+
+def count_damage(admin, run):
+    status = admin.get_status(run)
+    return status.under_replicated_frame_count, status.lost_frame_count
+
+
+def get_state(admin, index):
+    return admin.get_cluster_status().receivers[index].state
+
+
+def test_report_that_precedes_the_inventories_is_not_a_loss(harness, admin, run):
+    session_id = admin.save_frames(run, range(10))
+    assert admin.get_status(run).uncounted_record_count == 10
+    for _ in range(20):
+        assert count_damage(admin, run) == (0, 0)
+        harness.advance_time(0.05)
+    assert admin.get_status(run).uncounted_record_count == 0
+    assert harness.list_holders(Series(run.frame_set_id, session_id), 0) == [0, 1]
+
+
+def test_takeover_is_not_a_loss(harness, admin, run, series):
+    harness.restart_coordinator()
+    for _ in range(40):
+        assert count_damage(admin, run) == (0, 0)
+        harness.advance_time(0.05)
+    assert harness.list_holders(series, 0) == [0, 1]
+
+
+def test_dead_receiver_counts_at_once_and_is_repaired_after_the_delay(harness, admin, run, series):
+    admin.commit_result(admin.claim_wedge())
+    harness.advance_time(1)
+    harness.receivers[0].stop()
+    status = admin.get_cluster_status()
+    assert (status.under_replicated_record_count, status.repair_bytes) == (11, 10_006)
+    assert "receiver-0 is down" in status.problems[0]
+    seconds = harness.wait_until(lambda: admin.get_cluster_status().under_replicated_record_count == 0)
+    assert REPAIR_DELAY <= seconds < REPAIR_DELAY + 1
+
+
+def test_silent_receiver_is_down(harness, admin, run, series):
+    harness.receivers[0].is_running = False
+    assert harness.wait_until(lambda: count_damage(admin, run) == (10, 0)) < 2.2
+
+
+def test_receiver_that_returns_within_the_delay_causes_no_repair(harness, admin, run, series):
+    harness.receivers[0].stop()
+    harness.advance_time(REPAIR_DELAY / 2)
+    harness.receivers[0].start()
+    harness.advance_time(REPAIR_DELAY)
+    assert (count_damage(admin, run), harness.list_holders(series, 0)) == ((0, 0), [0, 1])
+
+
+@pytest.mark.parametrize("fault", ["wiped", "rolled back", "corrupt", "declared dead"])
+def test_certain_loss_is_repaired_at_once(harness, admin, run, series, fault):
+    receiver = harness.receivers[0]
+    if fault == "declared dead":
+        receiver.stop()
+        admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    del receiver.rows[series][3]
+    if fault in ("wiped", "rolled back"):
+        receiver.start(is_wiped=fault == "wiped")
+    harness.advance_time(1)
+    assert len(harness.list_holders(series, 3)) == 2
+    assert count_damage(admin, run) == (0, 0)
+
+
+def test_copies_are_counted_and_placed_by_failure_domain():
+    harness = Harness(domains="aaab")
+    admin = harness.create_client()
+    run = admin.create_run()
+    session_id = admin.save_frames(run, [0], holders=(0, 1))
+    harness.advance_time(2)
+    assert harness.list_holders(Series(run.frame_set_id, session_id), 0) == [0, 1, 3]
+
+
+def test_repair_avoids_full_receivers_and_leaves_one_whose_tasks_fail():
+    harness = Harness(domains="abcde")
+    admin = harness.create_client()
+    run = admin.create_run()
+    session_id = admin.save_frames(run, range(10_000))
+    harness.receivers[2].free_bytes = 0
+    harness.receivers[3].accepts_repair = False
+    harness.receivers[0].stop()
+    harness.advance_time(REPAIR_DELAY + 2)
+    assert count_damage(admin, run) == (0, 0)
+    assert harness.list_holders(Series(run.frame_set_id, session_id), 9999) == [0, 1, 4]
+
+
+def test_lost_frame_is_listed_and_moves_to_the_session_that_sends_it_again(harness, admin, run, series):
+    for receiver in harness.receivers[:2]:
+        del receiver.rows[series][3]
+    harness.advance_time(1)
+    assert [(gap.first_frame, gap.last_frame) for gap in admin.get_status(run).lost_frames] == [(3, 3)]
+    opened = admin.call(admin.format_open(run))
+    assert list(decode_bitmap(opened.lost_frames)) == [3]
+    harness.store_frames(run, opened.session_id, [3])
+    admin.report_frames(opened.session_id, [3], is_final=True)
+    harness.restart_coordinator()
+    harness.advance_time(2)
+    assert (count_damage(admin, run), admin.get_status(run).saved_bytes) == ((0, 0), 10_000)
+
+
+def test_receiver_that_was_declared_dead_returns_with_the_only_copy(harness, admin, run, series):
+    harness.receivers[0].stop()
+    harness.receivers[1].start(is_wiped=True)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.wait_until(lambda: count_damage(admin, run) == (0, 10))
+    harness.receivers[0].start()
+    harness.wait_until(lambda: count_damage(admin, run) == (0, 0))
+
+
+def test_drain_ends_when_receivers_that_stay_have_two_copies(harness, admin, run, series):
+    harness.receivers[2].accepts_repair = False
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.restart_coordinator()
+    harness.advance_time(3)
+    receiver = admin.get_cluster_status().receivers[0]
+    assert (receiver.state, receiver.remaining_record_count) == (ReceiverState.DRAINING, 10)
+    assert count_damage(admin, run) == (0, 0)
+    harness.receivers[2].accepts_repair = True
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
+    assert harness.list_holders(series, 0) == [0, 1, 2]
+    with pytest.raises(InvalidRequestError, match="add a receiver"):
+        admin.call(control.DrainReceiver("receiver-1", is_dead=False))
+
+
+def test_drain_moves_frames_that_are_acknowledged_but_not_reported(harness, admin, run):
+    session_id = admin.open_session(run)
+    harness.store_frames(run, session_id, [0])
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED, timeout=5)
+    assert harness.list_holders(Series(run.frame_set_id, session_id), 0) == [0, 1, 2]
+
+
+def test_drain_waits_for_a_result_that_is_stored_but_not_committed(harness, admin, run, series):
+    commit = admin.format_commit(admin.claim_wedge())
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.advance_time(3)
+    assert get_state(admin, 0) == ReceiverState.DRAINING
+    admin.call(commit)
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
+    assert harness.list_holders(commit.result.series, commit.result.row[0]) == [0, 1, 2]

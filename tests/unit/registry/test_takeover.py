@@ -1,0 +1,217 @@
+import pytest
+
+from tests.unit.registry.harness import Harness
+from wedgeline.errors import RegistryMismatchError, StaleTokenError
+from wedgeline.protocol import control
+from wedgeline.registry.core import Phase
+from wedgeline.registry.invariants import check_invariants
+from wedgeline.registry.recovery import create_recovery
+from wedgeline.registry.schema import HEAD_KEY
+
+
+@pytest.fixture
+def harness():
+    return Harness(node_count=3)
+
+
+@pytest.fixture
+def worker(harness, admin, run):
+    admin.save_frames(run, range(30))
+    return harness.create_client("worker")
+
+
+def get_epoch(harness):
+    return harness.active_node.core.head.position.epoch
+
+
+def restart_all_nodes(harness):
+    names, harness.nodes = [node.name for node in harness.nodes], []
+    for name in names:
+        harness.start_node(name)
+    harness.wait_until(lambda: harness.active_node or harness.nodes[0].core.phase == Phase.HALTED)
+
+
+def test_standbys_leave_a_healthy_coordinator_alone(harness, admin):
+    harness.advance_time(30)
+    assert get_epoch(harness) == 1
+    assert not admin.connect(harness.nodes[1]).is_active
+    assert admin.call(control.GetMembership()) == control.NotActive()
+
+
+def test_takeover_keeps_leases_and_raises_tokens(harness, worker):
+    grant = worker.claim_wedge(duration=1)
+    harness.advance_time(0.8)
+    harness.active_node.is_paused = True
+    assert harness.wait_until(lambda: harness.active_node is not None) < 1.5
+    harness.advance_time(0.8)
+    worker.connect()
+    worker.commit_result(grant)
+    assert worker.claim_wedge().token >> 32 == get_epoch(harness) == 2
+
+
+def test_deposed_coordinator_wakes_and_answers_nothing(harness, admin, run, worker):
+    grant = worker.claim_wedge(duration=1)
+    deposed = harness.active_node
+    deposed.is_paused = True
+    harness.advance_time(4)
+    outcomes = [worker.send(worker.format_commit(grant)), admin.send(control.GetRunStatus(run.run_id, 0))]
+    deposed.is_paused = False
+    harness.advance_time(1)
+    assert [outcome.reply for outcome in outcomes] == [None, None]
+    assert deposed.core.phase == Phase.STANDBY
+    with pytest.raises(StaleTokenError):
+        worker.commit_result(grant)
+
+
+def test_position_of_a_successor_does_not_halt_the_registry(harness, admin):
+    deposed = harness.active_node
+    deposed.is_paused = True
+    harness.advance_time(2)
+    admin.call(control.GetMembership())
+    deposed.is_paused, deposed.is_store_reachable = False, False
+    admin.connect(deposed)
+    admin.send(control.GetMembership())
+    deposed.is_store_reachable = True
+    harness.advance_time(2)
+    assert (deposed.core.phase, get_epoch(harness)) == (Phase.STANDBY, 2)
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_timed_out_transaction_is_sent_again_unchanged(harness, admin, run, worker, is_applied):
+    node = harness.active_node
+    node.is_store_reachable = False
+    claim = worker.send(worker.format_claim())
+    (transaction,) = node.store_requests
+    node.store_requests = []
+    if is_applied:
+        harness.store.execute(transaction)
+    node.core.finish_store_request(transaction, None)
+    harness.exchange_messages()
+    assert (claim.reply, node.store_requests) == (None, [transaction])
+    node.is_store_reachable = True
+    harness.exchange_messages()
+    worker.commit_result(claim.reply)
+    harness.store.execute(transaction)  # A delayed duplicate.
+    harness.advance_time(0.5)
+    assert get_epoch(harness) == 1
+    harness.restart_coordinator()
+
+
+def test_read_is_not_confirmed_by_a_batch_that_began_before_it(harness, admin, run):
+    node = harness.active_node
+    node.is_store_reachable = False
+    first, second = admin.send(control.GetRun("run")), admin.send(control.GetRun("run"))
+    transaction = node.store_requests.pop()
+    node.core.finish_store_request(transaction, harness.store.execute(transaction))
+    harness.exchange_messages()
+    assert (first.reply, second.reply) == (run, None)
+
+
+def test_store_outage_ends_no_lease_or_session_and_causes_no_takeover(harness, admin, run, worker):
+    grant, session_id = worker.claim_wedge(duration=1), admin.open_session(run)
+    harness.advance_time(0.5)
+    node = harness.active_node
+    for each in harness.nodes:
+        each.is_store_reachable = False
+    harness.advance_time(30)
+    assert "etcd" in harness.create_client().connect(node).detail
+    for each in harness.nodes:
+        each.is_store_reachable = True
+    harness.advance_time(0.05)
+    assert harness.create_client().get_status(run).lost_frame_count == 0
+    harness.advance_time(0.8)
+    assert worker.commit_result(grant) == admin.report_frames(session_id) == control.Done()
+    assert get_epoch(harness) == 1
+
+
+def test_stall_of_the_only_coordinator_gives_leases_a_full_term():
+    harness = Harness()
+    admin = harness.create_client()
+    admin.save_frames(admin.create_run(), range(10))
+    grant = admin.claim_wedge(duration=1)
+    harness.advance_time(0.9)
+    harness.nodes[0].is_paused = True
+    harness.advance_time(30)
+    harness.nodes[0].is_paused = False
+    harness.advance_time(0.9)
+    assert admin.commit_result(grant) == control.Done()
+
+
+def test_coordinator_cut_off_from_the_store_is_replaced(harness, admin):
+    isolated = harness.active_node
+    isolated.is_store_reachable = False
+    harness.advance_time(4)
+    assert get_epoch(harness) == 2
+    assert not admin.connect(isolated).is_active
+
+
+def test_state_is_consistent_after_each_prefix_of_the_batches():
+    harness = Harness(operation_limit=1)
+    admin, node = harness.create_client(), harness.active_node
+    run = admin.create_run(wedge_size=1)
+    session_id = admin.open_session(run)
+    node.is_store_reachable = False
+    for _ in range(5):
+        admin.send(admin.format_claim(wait_seconds=60))
+    admin.send(control.ReportFrames(session_id, b"".join(bytes([index]) + bytes(15) for index in range(5))))
+    admin.send(control.DeleteRun(run.run_id, force=True))
+    lease_counts = []
+    while node.store_requests:
+        transaction = node.store_requests.pop()
+        node.core.finish_store_request(transaction, harness.store.execute(transaction))
+        harness.exchange_messages()
+        successor = Harness()
+        successor.store.values = dict(harness.store.values)
+        restart_all_nodes(successor)
+        check_invariants(successor.active_node.core.machine)
+        lease_counts.append(len(successor.active_node.core.machine.scheduler.leases))
+    assert lease_counts == [0, 1, 2, 3, 4, 5, 0]
+
+
+def test_client_of_another_registry_is_refused(harness, admin):
+    admin.registry_id = "another"
+    with pytest.raises(RegistryMismatchError):
+        admin.call(control.GetMembership())
+    assert harness.active_node is not None
+
+
+def test_rollback_under_a_running_coordinator_halts_every_node(harness, admin):
+    snapshot = dict(harness.store.values)
+    admin.create_run()
+    for receiver in harness.receivers:
+        receiver.stop()
+    harness.store.values = snapshot
+    harness.wait_until(lambda: all(node.core.phase == Phase.HALTED for node in harness.nodes))
+    assert "registry recover" in harness.nodes[2].core.halt_reason
+
+
+def test_rollback_is_detected_although_the_epoch_is_used_again(harness, admin):
+    for receiver in harness.receivers:
+        receiver.stop()
+    snapshot = dict(harness.store.values)
+    restart_all_nodes(harness)
+    admin.create_run()
+    harness.store.values = snapshot
+    restart_all_nodes(harness)
+    harness.advance_time(10)
+    assert get_epoch(harness) == admin.seen_position.epoch
+    assert admin.send(control.GetRun("run")).reply is None
+    harness.wait_until(lambda: all(node.core.phase == Phase.HALTED for node in harness.nodes))
+
+
+def test_recovery_clears_the_halt_and_adopts_frames_of_forgotten_sessions(harness, admin, run):
+    snapshot = dict(harness.store.values)
+    admin.save_frames(run, range(10))
+    forgotten = admin.claim_wedge()
+    harness.advance_time(1)
+    harness.store.values = snapshot
+    restart_all_nodes(harness)
+    harness.wait_until(lambda: all(node.core.phase == Phase.HALTED for node in harness.nodes))
+    restart_all_nodes(harness)
+    assert harness.active_node is None
+    harness.store.execute(create_recovery(harness.store.values[HEAD_KEY], 50, "recovery")[0])
+    restart_all_nodes(harness)
+    grant = admin.claim_wedge(wait_seconds=5)
+    assert (grant.table, grant.token >> 32) == (forgotten.table, 51)
+    with pytest.raises(StaleTokenError):
+        admin.commit_result(forgotten)
