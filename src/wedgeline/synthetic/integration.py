@@ -16,6 +16,7 @@ from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.records import Payload, Row, compute_checksum, pack_rows
 from wedgeline.worker.wedge import Wedge
 
+SYNTHETIC_PROCESSOR = "synthetic"  # Both the name and the fingerprint.
 METADATA_KEY = "synthetic_integration"
 PARETO_SHAPE = 1.5
 MAX_HIT_COST_FACTOR = 100
@@ -25,9 +26,7 @@ MAX_FRAME_SECONDS = 3600
 class IntegrationSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     hit_rate: float = 0.1
     frame_seconds: float = 0.0001  # CPU time for each frame.
-    hit_seconds: float = (
-        0.0005  # The minimum of the Pareto-distributed extra CPU time for a hit. The mean is 2.8 times.
-    )
+    hit_seconds: float = 0.0005  # The minimum extra CPU time for a hit. It is Pareto-distributed.
     sleep_seconds: float = 0.0  # Idle time for each frame, so that one host can model more workers than it has cores.
 
     def __post_init__(self) -> None:

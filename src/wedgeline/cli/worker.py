@@ -1,0 +1,145 @@
+"""`wedgeline worker`."""
+
+import os
+import re
+import socket
+import sys
+import time
+from pathlib import Path
+from typing import Annotated, Literal
+
+from cyclopts import Parameter
+
+from wedgeline.cli.common import ClusterFile, Duration
+from wedgeline.cli.terminal import escape_text
+from wedgeline.client.client import DEFAULT_LEASE_DURATION, connect
+from wedgeline.errors import InvalidRequestError, WedgelineError
+from wedgeline.observability import configure_logging
+from wedgeline.protocol.limits import validate_range
+from wedgeline.synthetic.integration import SYNTHETIC_PROCESSOR
+from wedgeline.units import format_duration, format_size
+from wedgeline.worker import messages
+from wedgeline.worker.settings import (
+    DEFAULT_ATTEMPT_TIMEOUT,
+    DEFAULT_IDLE_TIMEOUT,
+    DEFAULT_SHUTDOWN_TIMEOUT,
+    WorkerSettings,
+)
+from wedgeline.worker.supervisor import supervise_worker
+from wedgeline.worker.trial import try_wedge
+
+
+def run_worker(
+    *,
+    processor: str,
+    slots: int = 1,
+    processor_version: str | None = None,
+    command: str | None = None,
+    output_format: Annotated[Literal["crystfel"] | None, Parameter(name="--format")] = None,
+    scratch: Annotated[Path, Parameter(env_var="TMPDIR")] = Path("/tmp"),
+    try_target: Annotated[str | None, Parameter(name="--try")] = None,
+    exit_when_idle: bool = False,
+    idle_timeout: Duration = DEFAULT_IDLE_TIMEOUT,
+    lease_duration: Duration = DEFAULT_LEASE_DURATION,
+    attempt_timeout: Duration = DEFAULT_ATTEMPT_TIMEOUT,
+    shutdown_timeout: Duration = DEFAULT_SHUTDOWN_TIMEOUT,
+    name: str | None = None,
+    metrics_port: int | None = None,
+    metrics_host: str = "127.0.0.1",
+    cluster: ClusterFile = None,
+) -> None:
+    """Claim wedges and process them.
+
+    Parameters
+    ----------
+    processor
+        `synthetic` or `package.module:function`; with --command, any label. The worker serves the runs that name it.
+    slots
+        The number of wedges to process at once, each in its own process.
+    processor_version
+        Part of the fingerprint that a run pins. Default: the module's `__version__`.
+    command
+        An external program, with {input_list} and {output} among its arguments. It runs without a shell.
+    output_format
+        Check the output of --command, and make it name the exported files.
+    scratch
+        The directory for the input and output files of --command.
+    try_target
+        RUN:WEDGE. Process that wedge, write the result to stdout and commit nothing.
+    exit_when_idle
+        Exit when no work is left, or when none was granted for --idle-timeout.
+    idle_timeout
+        How long --exit-when-idle waits for an open run, or for wedges that are leased or failing.
+    lease_duration
+        How long the wedges of this worker stay leased if it is paused or cut off.
+    attempt_timeout
+        The time limit of the first attempt on a wedge. It grows with each failure.
+    shutdown_timeout
+        How long the wedges in progress may take after SIGTERM, before they are released.
+    name
+        The name of this worker in logs and wedge histories. Default: HOST:PID.
+    metrics_port
+        Serve Prometheus metrics on this port.
+    metrics_host
+        The address on which to serve metrics.
+    """
+    if metrics_port is not None:
+        validate_range("--metrics-port", metrics_port, 1, 65535)
+    settings = WorkerSettings(
+        name=name or f"{socket.gethostname()}:{os.getpid()}",
+        processor_name=processor,
+        processor=_select_processor(processor, processor_version, command, output_format),
+        scratch_directory=scratch,
+        slot_count=slots,
+        lease_duration=lease_duration,
+        attempt_timeout=attempt_timeout,
+        shutdown_timeout=shutdown_timeout,
+        idle_timeout=idle_timeout if exit_when_idle else None,
+    )
+    if try_target is not None:
+        _print_trial(settings, cluster, try_target)
+        return
+    configure_logging(settings.name)
+    supervise_worker(settings, cluster, metrics_host, metrics_port)
+
+
+def _select_processor(
+    name: str, version: str | None, command: str | None, output_format: str | None
+) -> messages.ProcessorSettings:
+    if command is not None:
+        return messages.CommandProcessor(command, output_format, version)
+    if output_format is not None:
+        raise InvalidRequestError("--format applies only to the output of --command")
+    if name == SYNTHETIC_PROCESSOR:
+        if version is not None:
+            raise InvalidRequestError("--processor-version does not apply to the synthetic processor")
+        return messages.FunctionProcessor("wedgeline.synthetic.integration:integrate_wedge", fingerprint=name)
+    if not re.fullmatch(r"\w+(\.\w+)*:\w+", name):
+        raise InvalidRequestError(
+            f"--processor is {name!r}, expected synthetic or package.module:function; "
+            "any other name is a label and needs --command"
+        )
+    return messages.FunctionProcessor(name, version)
+
+
+def _print_trial(settings: WorkerSettings, cluster_file: Path | None, target: str) -> None:
+    match = re.fullmatch(r"(.+):([0-9]{1,18})", target)
+    if match is None:
+        raise InvalidRequestError(f"--try is {target!r}, expected RUN:WEDGE, such as lyso-001:0")
+    with connect(cluster_file) as client:
+        start_time = time.monotonic()
+        outcome = try_wedge(client, settings, match[1], int(match[2]))
+    if isinstance(outcome, messages.Failed):
+        sys.stderr.write(_escape_lines(outcome.traceback))
+        raise WedgelineError(f"the processor failed on {target}: {escape_text(outcome.reason)}")
+    if sys.stdout.isatty():
+        sys.stdout.write(_escape_lines(outcome.result.decode(errors="backslashreplace")))
+    else:
+        sys.stdout.buffer.write(outcome.result)
+    sys.stdout.flush()
+    size, duration = format_size(len(outcome.result)), format_duration(time.monotonic() - start_time)
+    print(f"{target}: {size} in {duration}, counters {outcome.counters}; nothing was committed", file=sys.stderr)
+
+
+def _escape_lines(text: str) -> str:
+    return "".join(escape_text(line) + "\n" for line in text.splitlines())

@@ -1,0 +1,146 @@
+"""The process that runs the processor of one slot. It reads frames from the receivers and holds no lease."""
+
+import faulthandler
+import functools
+import importlib
+import os
+import signal
+import socket
+import sys
+import traceback
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from wedgeline.client.lease import Frame, get_frame_numbers, iter_table_frames, validate_counters
+from wedgeline.client.records import RecordClient, get_byte_view
+from wedgeline.client.registry_connection import DEFAULT_TIMEOUT
+from wedgeline.client.run import Attachments
+from wedgeline.config import Credential
+from wedgeline.errors import ConfigurationError, WedgelineError
+from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
+from wedgeline.transport.connection import Connection
+from wedgeline.worker import messages
+from wedgeline.worker.wedge import Processor, Wedge
+
+MAX_TRACEBACK_LENGTH = 16_000
+
+
+def load_processor(setup: messages.Setup) -> tuple[Processor, str]:
+    """Return the processor and its fingerprint."""
+    settings = setup.processor
+    if isinstance(settings, messages.CommandProcessor):
+        from wedgeline.worker.command import create_command_processor  # Needs the optional dependencies.
+
+        scratch_directory = Path(os.fsdecode(setup.scratch_directory)) if setup.scratch_directory else None
+        processor = create_command_processor(settings.command, settings.output_format, scratch_directory)
+        return processor, _add_version(settings.command, settings.version)
+    module_name, _, function_name = settings.target.partition(":")
+    sys.path.insert(0, os.getcwd())
+    module = importlib.import_module(module_name)
+    function = getattr(module, function_name, None)
+    if not callable(function):
+        raise ConfigurationError(f"module {module_name} has no function {function_name}")
+    version = settings.version or getattr(module, "__version__", None)
+    return function, settings.fingerprint or _add_version(settings.target, version)
+
+
+def _add_version(name: str, version: object) -> str:
+    return name if version is None else f"{name} (version {version})"
+
+
+def describe_failure(error: BaseException) -> messages.Failed:
+    """Must be called in the frame that caught `error`, which is left out of the traceback."""
+    if isinstance(error, WedgelineError):
+        return messages.Failed(_limit_text(str(error), MAX_TEXT_LENGTH))
+    details = traceback.TracebackException(type(error), error, error.__traceback__ and error.__traceback__.tb_next)
+    reason = f"{type(error).__name__}: {details}"
+    frame = details.stack[-1] if details.stack else None
+    if frame and frame.filename != __file__ and not frame.filename.startswith("<frozen"):
+        reason += f" ({frame.filename}:{frame.lineno})"
+    traceback_text = "".join(details.format())
+    return messages.Failed(_limit_text(reason, MAX_TEXT_LENGTH), _limit_text(traceback_text, MAX_TRACEBACK_LENGTH))
+
+
+def _limit_text(text: str, length_limit: int) -> str:
+    if len(text) > length_limit:
+        text = f"{text[: length_limit // 2 - 5]} ... {text[-length_limit // 2 :]}"
+    return text.encode(errors="replace").decode()
+
+
+class JobRunner:
+    def __init__(self, processor: Processor, credential: Credential) -> None:
+        self._processor = processor
+        self._job: messages.Job
+        self._records = RecordClient(credential, lambda: self._job.membership)
+        # Two runs, because a live run usually overlaps with the backlog of the previous one.
+        self._get_attachments = functools.lru_cache(2)(lambda run_id: Attachments(self._records, self._job.run))
+
+    def run_job(self, job: messages.Job) -> tuple[messages.Completed, memoryview]:
+        self._job = job
+        read_errors: list[WedgelineError] = []
+
+        def iter_frames() -> Iterator[Frame]:
+            try:
+                yield from iter_table_frames(self._records, job.run, job.grant.table, job.grant.token, DEFAULT_TIMEOUT)
+            except WedgelineError as error:
+                read_errors.append(error)
+                raise
+
+        wedge = Wedge(
+            run_name=job.run.name,
+            wedge_index=job.grant.wedge_index,
+            frame_numbers=get_frame_numbers(job.grant),
+            iter_frames=iter_frames,
+            metadata=msgspec.json.decode(job.run.metadata_json),
+            attachments=self._get_attachments(job.run.run_id),
+        )
+        result = self._processor(wedge)
+        if read_errors:
+            raise read_errors[0]  # The processor caught it, so its result may cover only part of the wedge.
+        view = get_byte_view("the result of the processor", result)
+        validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
+        return messages.Completed(len(view), validate_counters(wedge.counters)), view
+
+
+def serve_jobs(connection: Connection) -> None:
+    setup = connection.receive_message(messages.setup_decoder)
+    try:
+        processor, fingerprint = load_processor(setup)
+        validate_range("the length of the fingerprint", len(fingerprint), 1, MAX_TEXT_LENGTH)
+    except BaseException as error:
+        connection.send_message(describe_failure(error))
+        return
+    runner = JobRunner(processor, setup.credential)
+    connection.send_message(messages.Ready(fingerprint))
+    while True:
+        _answer_job(connection, runner, connection.receive_message(messages.job_decoder))
+
+
+def _answer_job(connection: Connection, runner: JobRunner, job: messages.Job) -> None:
+    try:
+        reply, result = runner.run_job(job)
+    except BaseException as error:
+        connection.send_message(describe_failure(error))
+    else:
+        connection.send_message(reply, [result])
+
+
+def main() -> None:
+    connection = Connection(socket.socket(fileno=int(sys.argv.pop())))
+    connection.socket.set_inheritable(False)
+    faulthandler.enable()
+    # Slurm and systemd send SIGTERM to every process of a job, and the supervisor decides whether the wedge finishes.
+    # Unlike SIG_IGN, a handler is not inherited by an external program.
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    os.register_at_fork(after_in_child=connection.close)  # An open copy would hide a crash from the supervisor.
+    try:
+        serve_jobs(connection)
+    except ConnectionError:
+        os.killpg(0, signal.SIGKILL)  # The supervisor has died, and the socket closed before the pipe that says so.
+
+
+if __name__ == "__main__":
+    main()

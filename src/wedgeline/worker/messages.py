@@ -1,0 +1,59 @@
+"""Messages between the supervisor and a child, over a socket pair.
+
+The supervisor sends `Setup`, and the child answers `Ready` or `Failed`. After that, each `Job` gets `Completed`,
+followed by the bytes of the result, or `Failed`.
+"""
+
+import msgspec
+
+from wedgeline.config import Credential
+from wedgeline.protocol import control
+from wedgeline.protocol.placement import Membership
+
+
+class FunctionProcessor(msgspec.Struct, frozen=True, tag=True):
+    target: str  # package.module:function
+    version: str | None = None  # Default: the module's `__version__`.
+    fingerprint: str | None = None  # Default: `target` and the version.
+
+
+class CommandProcessor(msgspec.Struct, frozen=True, tag=True):
+    command: str
+    output_format: str | None = None
+    version: str | None = None
+
+
+ProcessorSettings = FunctionProcessor | CommandProcessor
+
+
+class Setup(msgspec.Struct, frozen=True):
+    processor: ProcessorSettings
+    credential: Credential
+    scratch_directory: bytes | None
+
+
+class Job(msgspec.Struct, frozen=True):
+    run: control.RunInfo
+    grant: control.Grant
+    membership: Membership
+
+
+class Ready(msgspec.Struct, frozen=True, tag=True):
+    fingerprint: str
+
+
+class Completed(msgspec.Struct, frozen=True, tag=True):
+    result_size: int
+    counters: dict[str, int]
+
+
+class Failed(msgspec.Struct, frozen=True, tag=True):
+    reason: str
+    traceback: str = ""
+
+
+setup_decoder = msgspec.msgpack.Decoder(Setup)
+job_decoder = msgspec.msgpack.Decoder(Job)
+reply_decoder: "msgspec.msgpack.Decoder[Ready | Completed | Failed]" = msgspec.msgpack.Decoder(
+    Ready | Completed | Failed
+)

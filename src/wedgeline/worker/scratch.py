@@ -1,0 +1,54 @@
+"""Private scratch directories that do not outlive a killed worker for long.
+
+Each is locked by its supervisor. An unlocked one belongs to a supervisor that is dead, and the next one removes it.
+The name includes the host, because a lock on a directory is not shared between the clients of a network file system.
+"""
+
+import contextlib
+import fcntl
+import os
+import secrets
+import shutil
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+from wedgeline.errors import ConfigurationError
+
+
+@contextlib.contextmanager
+def create_scratch_directory(parent_directory: Path) -> Iterator[Path]:
+    prefix = f"wedgeline-{os.getuid()}@{socket.gethostname()}@"
+    with contextlib.ExitStack() as stack:
+        try:
+            parent_directory.mkdir(parents=True, exist_ok=True)
+            _remove_unlocked_directories(parent_directory, prefix)
+            name = prefix + secrets.token_hex(6)
+            # It gets its final name only when it is locked, so that no other worker takes it for a stale one.
+            new_directory = parent_directory.absolute() / f".{name}"
+            new_directory.mkdir(mode=0o700)
+            stack.enter_context(_lock_directory(new_directory))
+            directory = new_directory.rename(new_directory.with_name(name))
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot use the scratch directory {parent_directory}: {error.strerror}; pass another with --scratch"
+            ) from None
+        stack.callback(shutil.rmtree, directory, ignore_errors=True)
+        yield directory
+
+
+def _remove_unlocked_directories(parent_directory: Path, prefix: str) -> None:
+    for directory in parent_directory.iterdir():
+        if directory.name.startswith(prefix):
+            with contextlib.suppress(OSError), _lock_directory(directory):
+                shutil.rmtree(directory)
+
+
+@contextlib.contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        yield
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,55 @@
+"""The options of a worker, and the timeouts that follow from them."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from wedgeline.client.client import DEFAULT_LEASE_DURATION
+from wedgeline.protocol.limits import MAX_LEASE_DURATION, MIN_LEASE_DURATION, validate_range
+from wedgeline.worker.messages import ProcessorSettings
+
+DEFAULT_ATTEMPT_TIMEOUT = 300.0
+DEFAULT_SHUTDOWN_TIMEOUT = 20.0  # Slurm's default interval between SIGTERM and SIGKILL is 30 s.
+DEFAULT_IDLE_TIMEOUT = 15.0  # Longer than a lease, so that the wedge of a paused worker is not left behind.
+MAX_SLOT_COUNT = 1024
+MAX_PROCESSOR_NAME_LENGTH = 256
+MAX_WORKER_NAME_LENGTH = 200
+INITIAL_BACKOFF = 0.25
+MAX_BACKOFF = 5.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class WorkerSettings:
+    name: str
+    processor_name: str  # The worker serves the runs that name this processor.
+    processor: ProcessorSettings
+    scratch_directory: Path
+    slot_count: int = 1
+    lease_duration: float = DEFAULT_LEASE_DURATION
+    attempt_timeout: float = DEFAULT_ATTEMPT_TIMEOUT
+    shutdown_timeout: float = DEFAULT_SHUTDOWN_TIMEOUT
+    idle_timeout: float | None = None  # None: never exit for lack of work.
+
+    def __post_init__(self) -> None:
+        validate_range("the length of --name", len(self.name), 1, MAX_WORKER_NAME_LENGTH)
+        validate_range("the length of --processor", len(self.processor_name), 1, MAX_PROCESSOR_NAME_LENGTH)
+        validate_range("--slots", self.slot_count, 1, MAX_SLOT_COUNT)
+        validate_range("--lease-duration", self.lease_duration, MIN_LEASE_DURATION, MAX_LEASE_DURATION)
+        validate_range("--attempt-timeout", self.attempt_timeout, 0.01, 10**9)
+
+    def compute_attempt_timeout(self, failure_count: int) -> float:
+        """Return 1, 2, 4, 7, 11, ... times `attempt_timeout`.
+
+        It grows without limit, so that any slow wedge finishes. Doubling would leave a wedge that has crashed twenty
+        times with no effective timeout.
+        """
+        return self.attempt_timeout * (1 + failure_count * (failure_count + 1) // 2)
+
+
+def compute_backoff(failed_wedge_count: int) -> float:
+    """Return the delay before the next claim, given the number of distinct wedges that failed since the last result.
+
+    One failing wedge says nothing about the worker, and must not delay the other wedges.
+    """
+    if failed_wedge_count < 2:
+        return 0.0
+    return min(INITIAL_BACKOFF * 2.0 ** min(failed_wedge_count - 2, 32), MAX_BACKOFF)

@@ -1,0 +1,173 @@
+"""One child process and the loop that claims wedges for it.
+
+A slot claims only when its child is free, and commits in the background. It therefore holds at most two leases: one
+whose result is being committed and one that is being processed.
+"""
+
+import logging
+import secrets
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from wedgeline.client.client import Client
+from wedgeline.client.lease import Lease
+from wedgeline.errors import ConfigurationError, UnavailableError, WedgelineError
+from wedgeline.protocol import control
+from wedgeline.worker import messages
+from wedgeline.worker.attempt import Attempt
+from wedgeline.worker.process import ChildProcess, Output
+from wedgeline.worker.settings import MAX_BACKOFF, WorkerSettings, compute_backoff
+
+SHORT_CLAIM_TIMEOUT = 0.25  # Used when the reason for having no work is needed soon.
+CLAIM_TIMEOUT = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class WorkerContext:
+    """What the slots of a worker share."""
+
+    settings: WorkerSettings
+    client: Client
+    fingerprint: str
+    start_child: Callable[[], ChildProcess]
+    stopping: threading.Event = field(default_factory=threading.Event)  # Claim no further wedge.
+    aborting: threading.Event = field(default_factory=threading.Event)  # Release the wedges in progress.
+    event_counts: Counter[str] = field(default_factory=Counter)
+    lock: threading.Lock = field(default_factory=threading.Lock)  # Guards `event_counts`.
+
+    def count_event(self, event: str) -> None:
+        with self.lock:
+            self.event_counts[event] += 1
+
+
+class Slot:
+    """`serve_wedges` runs on its own thread. The supervisor reads the public attributes."""
+
+    def __init__(self, context: WorkerContext, index: int, child: ChildProcess) -> None:
+        self._context, self._settings = context, context.settings
+        self._worker_id = f"{self._settings.name}/{index}"
+        self._child = child
+        self._attempt: Attempt | None = None
+        self._committing_attempt: Attempt | None = None
+        self._failed_wedges: set[tuple[int, int]] = set()  # (run_id, wedge_index), since the last result.
+        self._request_key: str | None = None
+        self.refusal: control.NoWork | None = None  # The answer to the latest claim, unless that was a grant.
+        self.idle_start_time = 0.0  # Valid while `refusal` is set.
+
+    def serve_wedges(self) -> None:
+        try:
+            while not self._context.stopping.wait(compute_backoff(len(self._failed_wedges))):
+                if self._ensure_child() and (lease := self._claim_wedge()):
+                    self._process_wedge(lease)
+        finally:
+            self._child.close()
+
+    def count_leases(self) -> int:
+        attempts = {self._attempt, self._committing_attempt}
+        return sum(attempt is not None and not attempt.has_ended.is_set() for attempt in attempts)
+
+    def cancel_claim(self) -> None:
+        """Call only after `stopping` is set: the slot then releases a lease that was granted in the meantime."""
+        if request_key := self._request_key:
+            self._context.client.cancel_claim(request_key)
+
+    def _ensure_child(self) -> bool:
+        """Replace a child that has died. Return whether one is ready."""
+        if self._child.is_alive():
+            return True
+        self._child.close()
+        try:
+            self._child = self._context.start_child()
+            if not self._child.wait_for_reply(self._context.stopping.is_set):
+                return False
+            fingerprint = self._child.receive_fingerprint()
+        except (ConfigurationError, OSError) as error:
+            self._child.close()
+            logger.error("cannot restart the processor", extra={"worker_id": self._worker_id, "reason": str(error)})
+            self._context.stopping.wait(MAX_BACKOFF)
+            return False
+        if fingerprint != self._context.fingerprint:
+            raise ConfigurationError(
+                f"the processor changed from {self._context.fingerprint!r} to {fingerprint!r} while the worker was "
+                "running; start the worker again"
+            )
+        return True
+
+    def _claim_wedge(self) -> Lease | None:
+        client, start_time = self._context.client, time.monotonic()
+        is_parked_long = self.refusal is not None and self._settings.idle_timeout is None
+        self._request_key = secrets.token_hex(16)
+        try:
+            lease = client.claim_wedge(
+                self._settings.processor_name,
+                CLAIM_TIMEOUT if is_parked_long else SHORT_CLAIM_TIMEOUT,
+                self._settings.lease_duration,
+                self._worker_id,
+                self._context.fingerprint,
+                self._request_key,
+            )
+        except UnavailableError as error:
+            if not self._context.stopping.is_set():
+                logger.warning("claim delayed", extra={"worker_id": self._worker_id, "reason": str(error)})
+            self.refusal = None
+            return None
+        finally:
+            self._request_key = None
+        if self.refusal is None:
+            self.idle_start_time = start_time
+        self.refusal = None if lease else client.last_refusal
+        return lease
+
+    def _process_wedge(self, lease: Lease) -> None:
+        context = self._context
+        attempt = self._attempt = Attempt(lease, self._worker_id, self._settings.lease_duration, context.count_event)
+        if context.stopping.is_set() or not self._child.is_alive():
+            attempt.release_lease()
+            return
+        outcome = self._run_processor(attempt)
+        if isinstance(outcome, Output):
+            self._start_commit(attempt, outcome)
+        elif attempt.fencing_error:
+            attempt.abandon_lease()
+        elif context.stopping.is_set():  # The signal may have reached the processor too, so it is not a failure.
+            attempt.release_lease()
+        else:
+            self._report_failure(attempt, outcome)
+
+    def _run_processor(self, attempt: Attempt) -> Output | messages.Failed:
+        lease = attempt.lease
+        self._child.send_message(
+            messages.Job(lease.run_info, lease.grant, self._context.client.registry.get_membership())
+        )
+        timeout = self._settings.compute_attempt_timeout(lease.grant.failure_count)
+        deadline = time.monotonic() + timeout
+        if self._child.wait_for_reply(
+            lambda: bool(attempt.fencing_error) or self._context.aborting.is_set() or time.monotonic() > deadline
+        ):
+            return self._child.receive_output()
+        self._child.close()
+        return messages.Failed(f"the processor did not finish within the attempt timeout of {timeout:g} s")
+
+    def _report_failure(self, attempt: Attempt, failure: messages.Failed) -> None:
+        self._failed_wedges.add((attempt.lease.grant.run_id, attempt.lease.wedge_index))
+        attempt.report_failure(failure.reason, failure.traceback)
+
+    def _start_commit(self, attempt: Attempt, output: Output) -> None:
+        if self._committing_attempt:
+            self._committing_attempt.has_ended.wait()
+        self._committing_attempt = attempt
+        self._failed_wedges.clear()
+        threading.Thread(target=self._commit_output, args=(attempt, output), name="commit", daemon=True).start()
+
+    def _commit_output(self, attempt: Attempt, output: Output) -> None:
+        try:
+            attempt.commit_output(output)
+        except WedgelineError as error:
+            self._report_failure(attempt, messages.Failed(f"the result was not committed: {error}"))
+        finally:
+            attempt.has_ended.set()

@@ -1,0 +1,152 @@
+"""The life cycle of a worker: start the children, run the slots, and stop on a signal or for lack of work."""
+
+import contextlib
+import logging
+import queue
+import signal
+import sys
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from wedgeline.client.client import Client
+from wedgeline.config import load_config
+from wedgeline.errors import ConfigurationError
+from wedgeline.observability import start_metrics_server
+from wedgeline.protocol import control
+from wedgeline.worker.process import ChildProcess
+from wedgeline.worker.settings import WorkerSettings
+from wedgeline.worker.slot import Slot, WorkerContext
+
+STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT)
+CHECK_INTERVAL = 0.25
+SHUTDOWN_CHECK_INTERVAL = 0.02
+RELEASE_TIMEOUT = 2.0  # After that the process exits, and the registry revokes the leases of a closed connection.
+COUNTED_EVENTS = ("granted", "commit_accepted", "commit_refused", "failed", "fenced", "released")
+
+logger = logging.getLogger(__name__)
+
+
+def supervise_worker(
+    settings: WorkerSettings, cluster_file: Path | None, metrics_host: str, metrics_port: int | None
+) -> None:
+    """Return after a stop signal or for lack of work. Must be called on the main thread."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))  # No lease is held yet.
+    config = load_config(cluster_file)
+    start_child = partial(ChildProcess, settings.processor, config.load_credential(), settings.scratch_directory)
+    with contextlib.ExitStack() as stack:
+        children = [stack.enter_context(contextlib.closing(start_child())) for _ in range(settings.slot_count)]
+        client = stack.enter_context(Client(config))
+        context = WorkerContext(settings, client, _receive_fingerprint(children), start_child)
+        client.registry.get_membership()
+        supervisor = Supervisor(context, [Slot(context, index, child) for index, child in enumerate(children)])
+        start_metrics_server(metrics_host, metrics_port, supervisor.get_metrics)
+        supervisor.run_slots()
+
+
+def _receive_fingerprint(children: list[ChildProcess]) -> str:
+    fingerprints = set()
+    for child in children:
+        child.wait_for_reply(lambda: False)
+        fingerprints.add(child.receive_fingerprint())
+    if len(fingerprints) > 1:
+        raise ConfigurationError(
+            f"the slots loaded different processors, {sorted(fingerprints)}; start the worker again"
+        )
+    return fingerprints.pop()
+
+
+def describe_refusal(refusal: control.NoWork, processor_name: str) -> str:
+    if refusal.reason:
+        return refusal.reason
+    if refusal.unfinished_wedge_count:
+        return "every unfinished wedge is leased, or waits for a retry after a failure"
+    if refusal.open_run_count:
+        return "no wedge of an open run has all its frames yet"
+    return f"no run that names the processor {processor_name!r} has work left"
+
+
+class Supervisor:
+    def __init__(self, context: WorkerContext, slots: list[Slot]) -> None:
+        self._context, self._settings, self._slots = context, context.settings, slots
+        # A signal number, or the error that ended a slot. Unlike an Event, it is safe to use in a signal handler.
+        self._stop_requests: queue.SimpleQueue[int | Exception] = queue.SimpleQueue()
+        self._threads = [threading.Thread(target=self._serve_slot, args=(slot,), daemon=True) for slot in slots]
+        self._logged_reason: str | None = None
+
+    def get_metrics(self) -> dict[str, float]:
+        counts = self._context.event_counts
+        return {
+            "worker_slots": len(self._slots),
+            "worker_leases": self._count_leases(),
+            **{f"worker_{event}_total": counts[event] for event in COUNTED_EVENTS},
+        }
+
+    def run_slots(self) -> None:
+        for signal_number in STOP_SIGNALS:
+            signal.signal(signal_number, lambda number, _: self._stop_requests.put(number))
+        self._log_event("started", fingerprint=self._context.fingerprint, slot_count=len(self._slots))
+        for thread in self._threads:
+            thread.start()
+        stop_request = self._wait_for_stop_request()
+        self._stop_slots()
+        if isinstance(stop_request, Exception):
+            raise stop_request
+        self._log_event("stopped", reason="idle" if stop_request is None else signal.Signals(stop_request).name)
+
+    def _serve_slot(self, slot: Slot) -> None:
+        try:
+            slot.serve_wedges()
+        except Exception as error:
+            self._stop_requests.put(error)
+
+    def _wait_for_stop_request(self) -> int | Exception | None:
+        while True:
+            with contextlib.suppress(queue.Empty):
+                return self._stop_requests.get(timeout=CHECK_INTERVAL)
+            refusals = [refusal for slot in self._slots if (refusal := slot.refusal)]
+            if len(refusals) == len(self._slots) and not self._count_leases():
+                self._log_refusal(refusals[0])
+                if self._is_idle(refusals):
+                    return None
+
+    def _log_refusal(self, refusal: control.NoWork) -> None:
+        reason = describe_refusal(refusal, self._settings.processor_name)
+        if reason != self._logged_reason:
+            self._logged_reason = reason
+            self._log_event("no_work", logging.WARNING if refusal.reason else logging.INFO, reason=reason)
+
+    def _is_idle(self, refusals: list[control.NoWork]) -> bool:
+        if self._settings.idle_timeout is None:
+            return False
+        if not any(refusal.unfinished_wedge_count or refusal.open_run_count for refusal in refusals):
+            return True
+        return time.monotonic() - max(slot.idle_start_time for slot in self._slots) > self._settings.idle_timeout
+
+    def _stop_slots(self) -> None:
+        self._context.stopping.set()
+        if lease_count := self._count_leases():
+            self._log_event("stopping", lease_count=lease_count, shutdown_timeout=self._settings.shutdown_timeout)
+        self._wait_until(
+            lambda: not self._count_leases() or not self._stop_requests.empty(), self._settings.shutdown_timeout
+        )
+        self._context.aborting.set()
+        self._wait_until(
+            lambda: not self._count_leases() and not any(thread.is_alive() for thread in self._threads), RELEASE_TIMEOUT
+        )
+
+    def _wait_until(self, condition: Callable[[], bool], timeout: float) -> None:
+        deadline = time.monotonic() + timeout
+        while not condition() and time.monotonic() < deadline:
+            for slot in self._slots:
+                slot.cancel_claim()  # Repeated, because a cancellation can overtake the claim.
+            time.sleep(SHUTDOWN_CHECK_INTERVAL)
+
+    def _count_leases(self) -> int:
+        return sum(slot.count_leases() for slot in self._slots)
+
+    def _log_event(self, event: str, level: int = logging.INFO, **fields: object) -> None:
+        fields |= {"event": event, "processor": self._settings.processor_name, "monotonic_time": time.monotonic()}
+        logger.log(level, event.replace("_", " "), extra=fields)
