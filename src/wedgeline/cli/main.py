@@ -7,6 +7,7 @@ from typing import NoReturn
 from cyclopts import App, CycloptsError, Parameter
 
 from wedgeline.cli.common import EXIT_FAILURE, EXIT_USAGE
+from wedgeline.cli.terminal import escape_text
 from wedgeline.errors import InvalidRequestError, WedgelineError
 
 # Each target is a function that returns an exit status or None, or an App with subcommands.
@@ -45,7 +46,7 @@ def create_app() -> App:
 
 
 def _exit_with_error(message: object, exit_status: int) -> NoReturn:
-    print("error:", " ".join(str(message).split()), file=sys.stderr)
+    print("error:", escape_text(" ".join(str(message).split())), file=sys.stderr)
     sys.exit(exit_status)
 
 

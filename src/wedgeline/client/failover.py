@@ -216,7 +216,7 @@ class FailoverPolicy:
         for peer in self._peers.values():
             if peer is not suspect and peer.credit:
                 oldest = next(iter(self._get_route(peer, peer).attempts.values()), None)
-                latencies.append(max(peer.latency, now - (oldest and oldest.start_time or now)))
+                latencies.append(max(peer.latency, now - (oldest.start_time or now) if oldest else 0))
         median_latency = statistics.median_high(latencies)
         return max(self._settings.minimum_stall_timeout, self._settings.latency_factor * median_latency)
 

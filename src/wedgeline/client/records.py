@@ -88,7 +88,7 @@ class RecordClient:
     ) -> Iterator[bytes]:
         for series, group in itertools.groupby(pointers, lambda pointer: pointer.series):
             rows = (pointer.row for pointer in group)
-            for _, payload in self.iter_records(*series, rows, primaries, timeout=timeout):
+            for _, payload in self.iter_records(series.collection_id, series.origin, rows, primaries, timeout=timeout):
                 yield payload
 
     def read_object(self, pointer: ObjectPointer, primaries: Sequence[str], timeout: float = DEFAULT_TIMEOUT) -> bytes:

@@ -165,9 +165,8 @@ class Replicator:
                     self._policy.on_credit(via, reply.byte_count, reply.reason)
                     self._mark_connected(via)
                     continue
-                self._policy.on_outcome(
-                    via, reply.receiver, reply.batch_id, reply.failure and reply.failure.message, now
-                )
+                failure = reply.failure.message if reply.failure else None
+                self._policy.on_outcome(via, reply.receiver, reply.batch_id, failure, now)
                 if reply.failure and (submission := self._submissions.get(reply.batch_id)):
                     error = reply.failure.to_error()
                     submission.checksum_failure_count += isinstance(error, errors.InvalidRequestError)

@@ -184,7 +184,7 @@ class Run:
     def read_frame(self, frame_number: int, timeout: float = DEFAULT_TIMEOUT) -> bytes | None:
         """Return None if the frame is not saved. A saved frame without a readable copy is an `UnavailableError`."""
         frame = next(self.iter_frames(range(frame_number, frame_number + 1), timeout), None)
-        return frame and frame.payload
+        return frame.payload if frame else None
 
     def iter_frames(self, frame_numbers: range, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
         """Yield the saved frames among the consecutive `frame_numbers`, in order."""

@@ -7,6 +7,7 @@ which costs a system call and a GIL round trip for each few hundred kilobytes in
 import contextlib
 import socket
 import struct
+import time
 from collections.abc import Sequence
 from typing import Protocol, TypeVar
 
@@ -21,6 +22,7 @@ from wedgeline.protocol.records import Payload
 
 CONNECT_TIMEOUT = 2.0
 DEAD_LINK_TIMEOUT = 10  # Seconds without a TCP acknowledgment before the kernel resets the connection.
+MINIMUM_BYTES_PER_SECOND = 500_000
 _IOV_MAX = 1024
 
 CONNECTION_ERRORS = (OSError, WedgelineError)
@@ -121,7 +123,11 @@ class Connection:
         return b"".join(chunks)  # Does not copy a single chunk.
 
     def receive_into(self, buffer: memoryview) -> None:
+        """Fill `buffer`, which is pooled: a peer that trickles bytes times out like one that is silent."""
+        deadline = time.monotonic() + CONNECT_TIMEOUT + len(buffer) / MINIMUM_BYTES_PER_SECOND
         while buffer:
+            if time.monotonic() > deadline:
+                raise TimeoutError
             received_size = self.socket.recv_into(buffer, 0, socket.MSG_WAITALL)
             if not received_size:
                 raise ConnectionResetError("connection closed by the peer")

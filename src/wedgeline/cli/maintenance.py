@@ -1,0 +1,87 @@
+"""`wedgeline verify` and `wedgeline drain`."""
+
+import sys
+import time
+
+from rich.console import Console
+from rich.progress import DownloadColumn, Progress, TransferSpeedColumn
+
+from wedgeline.cli.common import EXIT_FAILURE, ClusterFile, JsonFlag, print_json
+from wedgeline.cli.status import DEFAULT_TIMEOUT, Timeout
+from wedgeline.client import verification
+from wedgeline.client.client import connect
+from wedgeline.protocol.placement import ReceiverState
+from wedgeline.protocol.records import format_ranges
+from wedgeline.units import format_size
+
+POLL_INTERVAL = 0.2
+
+
+def verify_run(
+    run: str, /, *, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
+) -> int:
+    """Read every copy of a run from disk and check each checksum. Exits with 1 unless all have two valid copies."""
+    columns = (*Progress.get_default_columns(), DownloadColumn(), TransferSpeedColumn())
+    progress = Progress(*columns, console=Console(stderr=True), transient=True, disable=not sys.stderr.isatty())
+    with connect(cluster, timeout) as client, progress:
+        target = client.get_run(run)
+        task_id = progress.add_task("Verifying", total=2 * target.get_status(0).saved_bytes)
+        report = verification.verify_run(client, target, lambda byte_count: progress.advance(task_id, byte_count))
+    if json:
+        print_json(report)
+        return 0 if report.is_valid else EXIT_FAILURE
+    print(f"Read {format_size(report.read_bytes)}: {report.frame_count:,} frames and {report.object_count:,} objects.")
+    for label, value in (
+        ("Corrupt copies, now dropped", report.corrupt_copy_count),
+        ("Frames with one valid copy", format_ranges(range(a, b + 1) for a, b in report.under_replicated_frames)),
+        ("Frames with no valid copy", format_ranges(range(a, b + 1) for a, b in report.lost_frames)),
+        ("Objects with one valid copy", report.under_replicated_object_count),
+        ("Objects with no valid copy", report.lost_object_count),
+        *((f"Could not read {name}", error) for name, error in report.unreachable_receivers.items()),
+    ):
+        if value:
+            print(f"{label}: {value}")
+    if not report.is_valid:
+        print("Repair restores what has one valid copy. Run this command again when status shows that it is done.")
+        return EXIT_FAILURE
+    print("Everything has two valid copies.")
+    return 0
+
+
+def drain_receiver(
+    receiver: str,
+    /,
+    *,
+    dead: bool = False,
+    detach: bool = False,
+    timeout: Timeout = DEFAULT_TIMEOUT,
+    cluster: ClusterFile = None,
+) -> int:
+    """Move a receiver's copies away, and wait until everything has two copies on receivers that stay.
+
+    Parameters
+    ----------
+    dead
+        The receiver will never return: retire it at once, and copy from the other receivers. This cannot be undone.
+    detach
+        Do not wait. The drain also continues after Ctrl-C.
+    """
+    with connect(cluster, timeout) as client:
+        client.drain_receiver(receiver, dead)
+        if detach:
+            return 0
+        with Console(stderr=True).status("Draining") as spinner:
+            while True:
+                status = client.get_status()
+                state = next(entry for entry in status.receivers if entry.name == receiver)
+                remaining_count = status.under_replicated_record_count if dead else state.remaining_record_count
+                is_counted = not dead or not status.uncounted_record_count or any(r.sender_count for r in status.runs)
+                if state.state == ReceiverState.RETIRED and not remaining_count and is_counted:
+                    break
+                spinner.update(f"Draining {receiver}: {remaining_count:,} records remain")
+                time.sleep(POLL_INTERVAL)
+    if status.lost_record_count:
+        print(f"{receiver} is retired, but {status.lost_record_count:,} records have no reachable copy; see status.")
+        return EXIT_FAILURE
+    print(f"{receiver} is retired. It can be stopped and removed from the cluster file.")
+    return 0

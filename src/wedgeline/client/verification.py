@@ -1,0 +1,110 @@
+"""Has every receiver read its copies of a run from disk, and counts the valid ones."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.client.client import Client
+from wedgeline.client.connection_pool import receive_reply
+from wedgeline.client.run import Run
+from wedgeline.protocol import control, data
+from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
+from wedgeline.protocol.records import Series, iter_ranges
+from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
+
+SILENCE_TIMEOUT = 30.0
+
+
+class VerificationReport(msgspec.Struct, kw_only=True):
+    """Frames are given as inclusive (first, last) ranges."""
+
+    is_valid: bool  # Every frame and object has a valid copy in two failure domains.
+    frame_count: int
+    object_count: int
+    read_bytes: int
+    corrupt_copy_count: int  # Found now. The receivers have dropped them, and repair replaces them.
+    under_replicated_frames: list[tuple[int, int]]
+    lost_frames: list[tuple[int, int]]
+    under_replicated_object_count: int
+    lost_object_count: int
+    unreachable_receivers: dict[str, str]
+
+
+@dataclass
+class _ReceiverScan:
+    receiver: ReceiverInfo
+    valid: defaultdict[Series, BitMap] = field(default_factory=lambda: defaultdict(BitMap))
+    byte_count: int = 0
+    corrupt_count: int = 0
+    error: str | None = None
+
+
+def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = lambda _: None) -> VerificationReport:
+    """`on_progress` gets the number of bytes read since its last call, on any thread."""
+    required = client.registry.call(control.GetRequiredRecords(run.info.run_id), control.RequiredRecords).records
+    collection_ids = sorted({records.series.collection_id for records in required})
+
+    def scan_collection(scan: _ReceiverScan, collection_id: int, connection: Connection) -> None:
+        connection.send_message(data.VerifyCollection(collection_id))
+        while True:
+            progress = receive_reply(connection, data.VerifyProgress)
+            for records in progress.valid:
+                scan.valid[records.series] |= records.decode_numbers()
+            scan.corrupt_count += sum(len(records.decode_numbers()) for records in progress.corrupt)
+            scan.byte_count += progress.byte_count
+            on_progress(progress.byte_count)
+            if progress.is_done:
+                return
+
+    def scan_receiver(receiver: ReceiverInfo) -> _ReceiverScan:
+        scan = _ReceiverScan(receiver)
+        try:
+            for collection_id in collection_ids:
+                exchange = partial(scan_collection, scan, collection_id)
+                client.records.connections.run_exchange(receiver, SILENCE_TIMEOUT, exchange)
+        except CONNECTION_ERRORS as error:
+            scan.error = describe_error(error)
+        return scan
+
+    receivers = [r for r in client.registry.get_membership().receivers if r.state != ReceiverState.RETIRED]
+    executor = ThreadPoolExecutor(max(len(receivers), 1))
+    try:
+        scans = list(executor.map(scan_receiver, receivers))
+    finally:
+        executor.shutdown(wait=False)  # After Ctrl-C, closing the client ends the scans.
+
+    # Index 0 counts objects, and index 1 frames.
+    totals, single_counts, lost_counts = [0, 0], [0, 0], [0, 0]
+    single_frames, lost_frames = BitMap(), BitMap()
+    for records in required:
+        numbers, is_frames = records.decode_numbers(), records.series.holds_frames
+        by_domain: defaultdict[str, BitMap] = defaultdict(BitMap)
+        for scan in scans:
+            by_domain[scan.receiver.failure_domain] |= scan.valid[records.series] & numbers
+        once, twice = BitMap(), BitMap()
+        for held in by_domain.values():
+            twice |= once & held
+            once |= held
+        totals[is_frames] += len(numbers)
+        single_counts[is_frames] += len(once - twice)
+        lost_counts[is_frames] += len(numbers - once)
+        if is_frames:
+            single_frames |= once - twice
+            lost_frames |= numbers - once
+    return VerificationReport(
+        is_valid=not any(single_counts + lost_counts),
+        frame_count=totals[1],
+        object_count=totals[0],
+        read_bytes=sum(scan.byte_count for scan in scans),
+        corrupt_copy_count=sum(scan.corrupt_count for scan in scans),
+        under_replicated_frames=[(numbers[0], numbers[-1]) for numbers in iter_ranges(single_frames)],
+        lost_frames=[(numbers[0], numbers[-1]) for numbers in iter_ranges(lost_frames)],
+        under_replicated_object_count=single_counts[0],
+        lost_object_count=lost_counts[0],
+        unreachable_receivers={scan.receiver.name: scan.error for scan in scans if scan.error},
+    )

@@ -1,0 +1,45 @@
+"""Which writes a receiver may acknowledge, according to the latest directive of the registry.
+
+A write is checked before it is stored, and again after it is durable and in the inventory stream. The second check is
+what makes a seal sound: an inventory taken after a directive was applied holds every record acknowledged before it.
+"""
+
+from wedgeline.errors import RunNotFoundError, SessionSealedError, StorageError, WedgelineError
+from wedgeline.protocol.control import ReceiverDirective
+from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
+from wedgeline.protocol.records import Series
+
+
+class Admission:
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self.refusal: str | None = f"{name} is waiting for the registry"  # Why every write is refused.
+        self.membership = Membership(-1, [])
+        self._receivers: dict[str, ReceiverInfo] = {}
+        self._sessions: tuple[frozenset[int], int] = frozenset(), 0
+        self._deleted_collection_ids: set[int] = set()
+
+    @property
+    def is_serving(self) -> bool:
+        return self.membership.version >= 0
+
+    def apply_directive(self, directive: ReceiverDirective) -> None:
+        self._sessions = frozenset(directive.open_session_ids), directive.next_id
+        self._deleted_collection_ids.update(directive.deleted_collection_ids)
+        self._receivers = {receiver.name: receiver for receiver in directive.membership.receivers}
+        state = self._receivers[self._name].state
+        self.refusal = None if state == ReceiverState.ACTIVE else f"{self._name} is {state}"
+        self.membership = directive.membership
+
+    def find_receiver(self, name: str) -> ReceiverInfo | None:
+        return self._receivers.get(name)
+
+    def check_write(self, series: Series, is_repair: bool = False) -> WedgelineError | None:
+        if self.refusal:
+            return StorageError(self.refusal)
+        open_session_ids, next_id = self._sessions
+        if series.holds_frames and not is_repair and series.origin < next_id and series.origin not in open_session_ids:
+            return SessionSealedError(f"sender session {series.origin} has ended")
+        if series.collection_id in self._deleted_collection_ids:
+            return RunNotFoundError("the run was deleted")
+        return None

@@ -1,0 +1,67 @@
+"""Recently written entries, kept in the ingest pool until it needs the space."""
+
+import bisect
+from collections import deque
+
+from wedgeline.storage.store import EntryLocation, Location
+from wedgeline.transport.buffer_pool import Buffer, BufferPool
+
+MAX_ENTRY_COUNT = 16_384
+MAX_PINNED_SHARE = 0.25  # Of the pool. Beyond it, reads go to the disk, so stalled readers cannot stop ingest.
+
+
+class RecentEntries:
+    """First in, first out. Uses the lock of the pool."""
+
+    def __init__(self, pool: BufferPool) -> None:
+        self._pool = pool
+        self._segment_ids: deque[int] = deque()  # One for each entry, oldest first.
+        self._entries: dict[int, list[tuple[int, Buffer]]] = {}  # Segment id to (offset, buffer), by offset.
+        self._pinned_bytes = 0
+        pool.reclaim = self._evict_oldest
+
+    def add_entry(self, location: EntryLocation, buffer: Buffer) -> None:
+        """The entries of one segment must be added in file order."""
+        if buffer.offset is None:
+            return
+        with self._pool.lock:
+            self._segment_ids.append(location.segment_id)
+            self._entries.setdefault(location.segment_id, []).append((location.offset, buffer.retain()))
+            if len(self._segment_ids) > MAX_ENTRY_COUNT:
+                self._evict_oldest()
+
+    def pin_records(self, locations: list[Location], pinned: set[Buffer]) -> list[memoryview | None]:
+        """Return the cached payload at each location. Each buffer that is used joins `pinned`, for `unpin_buffers`."""
+        with self._pool.lock:
+            return [self._pin_record(location, pinned) for location in locations]
+
+    def unpin_buffers(self, pinned: set[Buffer]) -> None:
+        with self._pool.lock:
+            for buffer in pinned:
+                self._pinned_bytes -= len(buffer.view)
+                buffer.release()
+
+    def _pin_record(self, location: Location, pinned: set[Buffer]) -> memoryview | None:
+        entries = self._entries.get(location.segment_id, [])
+        index = bisect.bisect(entries, location.offset, key=lambda entry: entry[0])
+        if not index:
+            return None
+        entry_offset, buffer = entries[index - 1]
+        start = location.offset - entry_offset
+        if start + location.size > len(buffer.view):
+            return None
+        if buffer not in pinned:
+            if self._pinned_bytes + len(buffer.view) > self._pool.size * MAX_PINNED_SHARE:
+                return None
+            self._pinned_bytes += len(buffer.view)
+            pinned.add(buffer.retain())
+        return buffer.view[start : start + location.size]
+
+    def _evict_oldest(self) -> bool:
+        if not self._segment_ids:
+            return False
+        segment_id = self._segment_ids.popleft()
+        self._entries[segment_id].pop(0)[1].release()
+        if not self._entries[segment_id]:
+            del self._entries[segment_id]
+        return True

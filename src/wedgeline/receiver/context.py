@@ -1,0 +1,105 @@
+"""What the parts of one receiver share."""
+
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import Future
+
+from wedgeline.config import Credential, ReceiverConfig
+from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
+from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE, validate_range
+from wedgeline.protocol.records import Row, Series, compute_checksum, unpack_rows
+from wedgeline.receiver.admission import Admission
+from wedgeline.receiver.arbiter import DiskArbiter
+from wedgeline.receiver.cache import RecentEntries
+from wedgeline.receiver.inventory import InventoryChanges
+from wedgeline.storage import layout
+from wedgeline.storage.store import EntryLocation, Store
+from wedgeline.transport.buffer_pool import Buffer, BufferPool
+from wedgeline.transport.connection import Connection
+
+MINIMUM_POOL_SIZE = 16 << 20
+
+
+class ReceiverContext:
+    def __init__(self, config: ReceiverConfig, credential: Credential, create_store: Callable[..., Store]) -> None:
+        validate_range(f"buffer_pool of {config.name}", config.buffer_pool, MINIMUM_POOL_SIZE, 1 << 44)
+        self.config, self.name, self.credential = config, config.name, credential
+        self.admission = Admission(config.name)
+        self.arbiter = DiskArbiter()
+        self.inventory = InventoryChanges()
+        self.store = create_store(
+            config.data_directories,
+            result_reserve=config.result_reserve,
+            capacity=config.capacity,
+            on_change=self.inventory.record_change,
+        )
+        # The pools are separate because their buffers are released by different events. A copy waits for the local
+        # sync alone; with one pool, two primaries that forward to each other could fill it and deadlock.
+        unit = min(config.buffer_pool // 16, 128 << 20)
+        self.copy_pool = BufferPool(3 * unit)
+        self.read_pool = BufferPool(2 * unit)
+        self.object_pool = BufferPool(unit)
+        self.ingest_pool = BufferPool(config.buffer_pool - 6 * unit)
+        self.cache = RecentEntries(self.ingest_pool)
+        self.totals: Counter[str] = Counter()
+
+    def populate_pools(self) -> None:
+        for pool in (self.copy_pool, self.ingest_pool, self.read_pool, self.object_pool):
+            pool.populate()
+
+
+def parse_table(table: bytes) -> tuple[list[Row], int]:
+    """Return the rows and the size of their payloads."""
+    rows = unpack_rows(table)
+    payload_size = layout.get_payload_size(table)
+    validate_range("the number of records in a batch", len(rows), 1, MAX_BATCH_RECORD_COUNT)
+    validate_range("the size of a batch", payload_size, 0, MAX_FRAME_SIZE)
+    return rows, payload_size
+
+
+class IncomingEntry:
+    """The payload of one batch, received directly into the buffer from which it is written to disk.
+
+    The creator owns one reference to `buffer`.
+    """
+
+    def __init__(self, connection: Connection, pool: BufferPool, series: Series, table: bytes) -> None:
+        self.series, self.table = series, table
+        self.rows, size = parse_table(table)
+        self.buffer: Buffer = pool.allocate(layout.get_entry_size(len(self.rows), size))
+        start = layout.get_payload_offset(len(self.rows))
+        self.payload = self.buffer.view[start : start + size]
+        try:
+            connection.receive_into(self.payload)
+        except BaseException:
+            self.buffer.release()
+            raise
+
+    def check_checksums(self) -> WedgelineError | None:
+        offset = 0
+        for number, size, checksum in self.rows:
+            if compute_checksum(self.payload[offset : offset + size]) != checksum:
+                return InvalidRequestError(
+                    f"record {number} does not match its checksum: it was damaged in transit, "
+                    "or a payload that was sent with copy=False has changed"
+                )
+            offset += size
+        return None
+
+    def store_and_wait(self, context: ReceiverContext, is_repair: bool) -> EntryLocation:
+        """Verify and store the entry, and release its buffer."""
+        try:
+            if error := context.admission.check_write(self.series, is_repair) or self.check_checksums():
+                raise error
+            outcome: Future[EntryLocation | StorageError] = Future()
+            context.store.append(
+                self.series, self.table, self.buffer.view, outcome.set_result, may_use_reserve=not is_repair
+            )
+            if isinstance(location := outcome.result(), StorageError):
+                raise location
+        finally:
+            self.buffer.release()
+        context.totals["written_bytes"] += len(self.payload)
+        if error := context.admission.check_write(self.series, is_repair):
+            raise error
+        return location

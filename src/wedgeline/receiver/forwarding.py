@@ -1,0 +1,93 @@
+"""Sends the second copy of a batch to the receiver that the sender named, and relays the outcome.
+
+A failed copy is reported and never retried: the sender decides where it goes instead.
+"""
+
+import itertools
+import threading
+import time
+from collections.abc import Callable, Sequence
+
+from wedgeline.client.write_stream import WriteStream
+from wedgeline.errors import UnavailableError
+from wedgeline.protocol import data
+from wedgeline.protocol.messages import Failure
+from wedgeline.protocol.placement import ReceiverInfo
+from wedgeline.protocol.records import Payload
+from wedgeline.receiver.context import IncomingEntry, ReceiverContext
+
+STALL_TIMEOUT = 0.5
+STALL_BYTES_PER_SECOND = 20e6
+
+OutcomeCallback = Callable[[str | None, Failure | None], None]  # (disk_id, failure)
+
+
+class _ForwardedBatch:
+    def __init__(self, peer: "_Peer", batch_id: int, entry: IncomingEntry) -> None:
+        self._peer, self._batch_id, self._entry = peer, batch_id, entry
+        entry.buffer.retain()
+
+    def get_message(self) -> tuple[data.WriteBatch, Sequence[Payload]]:
+        entry = self._entry
+        self._peer.send_deadline = time.monotonic() + STALL_TIMEOUT + len(entry.payload) / STALL_BYTES_PER_SECOND
+        return data.WriteBatch(self._batch_id, entry.series, entry.table), [entry.payload]
+
+    def on_dequeued(self, is_sent: bool) -> None:
+        self._peer.send_deadline = None
+        self._entry.buffer.release()
+        if not is_sent:
+            self._peer.fail_batches([self._batch_id], "connection lost")
+
+
+class _Peer:
+    def __init__(self, context: ReceiverContext, receiver: ReceiverInfo) -> None:
+        self._description = f"{context.name} could not forward to {receiver.name}"
+        self._callbacks: dict[int, OutcomeCallback] = {}
+        self._batch_ids = itertools.count()
+        self.send_deadline: float | None = None
+        self.stream = WriteStream(receiver, context.credential, True, self._handle_replies, self._handle_disconnect)
+
+    def forward_entry(self, entry: IncomingEntry, on_outcome: OutcomeCallback) -> None:
+        batch_id = next(self._batch_ids)
+        self._callbacks[batch_id] = on_outcome
+        self.stream.send(_ForwardedBatch(self, batch_id, entry))
+
+    def fail_batches(self, batch_ids: list[int], reason: str) -> None:
+        for batch_id in batch_ids:
+            if on_outcome := self._callbacks.pop(batch_id, None):
+                on_outcome(None, Failure.create(UnavailableError(f"{self._description}: {reason}")))
+
+    def _handle_replies(self, replies: list[data.Credit | data.CopyOutcome]) -> None:
+        for reply in replies:
+            if isinstance(reply, data.CopyOutcome) and (on_outcome := self._callbacks.pop(reply.batch_id, None)):
+                on_outcome(reply.disk_id, reply.failure)
+
+    def _handle_disconnect(self, reason: str) -> None:
+        self.fail_batches(list(self._callbacks), reason)
+
+
+class Forwarder:
+    """One stream and one queue for each peer, so that a hung peer delays no other."""
+
+    def __init__(self, context: ReceiverContext) -> None:
+        self._context = context
+        self._lock = threading.Lock()
+        self._peers: dict[str, _Peer] = {}
+
+    def forward_entry(self, name: str, entry: IncomingEntry, on_outcome: OutcomeCallback) -> None:
+        """Never blocks. `on_outcome` is called once."""
+        receiver = self._context.admission.find_receiver(name)
+        if receiver is None or name == self._context.name:
+            on_outcome(None, Failure.create(UnavailableError(f"{self._context.name} has no peer named {name!r}")))
+            return
+        with self._lock:
+            peer = self._peers.get(name) or self._peers.setdefault(name, _Peer(self._context, receiver))
+        peer.stream.receiver = receiver
+        peer.forward_entry(entry, on_outcome)
+
+    def reset_stalled_peers(self) -> None:
+        """Free the buffers that are queued for a hung peer, if the inbound streams need them."""
+        if self._context.ingest_pool.has_waiters:
+            for peer in list(self._peers.values()):
+                if (deadline := peer.send_deadline) and time.monotonic() > deadline:
+                    peer.stream.reset()

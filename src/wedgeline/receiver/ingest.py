@@ -1,0 +1,146 @@
+"""The write path: receive, forward, verify, store, answer."""
+
+import select
+import socket
+import threading
+from functools import partial
+
+from wedgeline.errors import ProtocolError, WedgelineError
+from wedgeline.protocol import data
+from wedgeline.protocol.codec import encode_message
+from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE, MAX_FRAME_COUNT
+from wedgeline.protocol.messages import Failure
+from wedgeline.protocol.records import pack_rows
+from wedgeline.receiver.context import IncomingEntry, ReceiverContext
+from wedgeline.receiver.forwarding import Forwarder
+from wedgeline.storage.store import EntryLocation
+from wedgeline.transport.connection import Connection
+
+MAX_CREDIT = 128 << 20
+MINIMUM_FREE_BYTES = 1 << 20
+
+
+class _InboundStream:
+    """Replies come from disk and forwarding threads, which must never wait for one peer."""
+
+    def __init__(self, connection: Connection, is_copy: bool) -> None:
+        self.connection, self.is_copy = connection, is_copy
+        self.credit: data.Credit | None = None
+        self._lock = threading.Lock()
+        self._is_open = True
+
+    def send_reply(self, reply: data.Credit | data.CopyOutcome) -> None:
+        encoded = encode_message(reply)
+        with self._lock:
+            if not self._is_open:
+                return
+            try:
+                sent_size = self.connection.socket.send(encoded, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+            except OSError:
+                sent_size = 0
+            if sent_size < len(encoded):  # The peer is gone, or has not read thousands of replies.
+                self.connection.shutdown()
+
+    def send_outcome(self, batch_id: int, receiver: str, disk_id: str | None, failure: Failure | None) -> None:
+        self.send_reply(data.CopyOutcome(batch_id, receiver, disk_id, failure))
+
+    def mark_closed(self) -> None:
+        with self._lock:
+            self._is_open = False
+
+
+class Ingest:
+    def __init__(self, context: ReceiverContext) -> None:
+        self._context = context
+        self._forwarder = Forwarder(context)
+        self._streams: set[_InboundStream] = set()
+        self._credit_lock = threading.Lock()
+
+    def get_refusal(self) -> str | None:
+        """Return why frames are refused."""
+        context = self._context
+        space = context.store.get_space()
+        if context.admission.refusal or space.free_bytes >= MINIMUM_FREE_BYTES:
+            return context.admission.refusal
+        return space.problem or "the disk is full, apart from result_reserve; delete a run or add space"
+
+    def run_maintenance(self) -> None:
+        """Call several times a second."""
+        self._update_credits()
+        self._forwarder.reset_stalled_peers()
+
+    def serve_stream(self, connection: Connection, is_copy: bool) -> None:
+        """Block until the connection ends. An idle stream holds no buffer."""
+        stream = _InboundStream(connection, is_copy)
+        self._streams.add(stream)
+        poller = select.poll()
+        poller.register(connection.socket, select.POLLIN)
+        try:
+            self._update_credits()
+            while poller.poll():
+                self._receive_batch(stream, connection.receive_message(data.write_batch_decoder, MAX_DATA_HEADER_SIZE))
+        finally:
+            self._streams.discard(stream)
+            stream.mark_closed()
+
+    def write_object(self, connection: Connection, request: data.WriteObject) -> None:
+        context, pointer = self._context, request.pointer
+        if pointer.series.holds_frames or pointer.size >> 32:
+            raise ProtocolError(f"object {pointer.object_id} of {pointer.size} bytes is out of range")
+        entry = IncomingEntry(connection, context.object_pool, pointer.series, pack_rows([pointer.row]))
+        try:
+            outcome = data.CopyOutcome(0, context.name, entry.store_and_wait(context, is_repair=False).disk_id)
+        except WedgelineError as error:
+            outcome = data.CopyOutcome(0, context.name, failure=Failure.create(error))
+        connection.send_message(outcome)
+
+    def _update_credits(self) -> None:
+        with self._credit_lock:
+            streams = [stream for stream in list(self._streams) if not stream.is_copy]
+            if refusal := self.get_refusal():
+                credit = data.Credit(0, refusal)
+            else:
+                available = min(self._context.ingest_pool.size // 2, self._context.store.get_space().free_bytes)
+                credit = data.Credit(min(available // max(len(streams), 1), MAX_CREDIT))
+            for stream in streams:
+                if stream.credit != credit:
+                    stream.credit = credit
+                    stream.send_reply(credit)
+
+    def _receive_batch(self, stream: _InboundStream, batch: data.WriteBatch) -> None:
+        context = self._context
+        if not batch.series.holds_frames:
+            raise ProtocolError(f"origin {batch.series.origin} is not a sender session")
+        pool = context.copy_pool if stream.is_copy else context.ingest_pool
+        entry = IncomingEntry(stream.connection, pool, batch.series, batch.table)
+        if max(entry.rows)[0] >= MAX_FRAME_COUNT:
+            entry.buffer.release()
+            raise ProtocolError(f"frame number {max(entry.rows)[0]} is not below {MAX_FRAME_COUNT}")
+        if batch.forward_to is not None:  # Before verification, which the peer repeats anyway.
+            on_outcome = partial(stream.send_outcome, batch.batch_id, batch.forward_to)
+            self._forwarder.forward_entry(batch.forward_to, entry, on_outcome)
+        context.arbiter.start_ingest_write(entry)
+        on_done = partial(self._answer_batch, stream, batch.batch_id, entry)
+        if error := context.admission.check_write(batch.series) or entry.check_checksums():
+            on_done(error)
+        else:
+            context.store.append(batch.series, batch.table, entry.buffer.view, on_done)
+
+    def _answer_batch(
+        self, stream: _InboundStream, batch_id: int, entry: IncomingEntry, outcome: EntryLocation | WedgelineError
+    ) -> None:
+        """Durable, then in the inventory, then checked against the seals, and only then acknowledged."""
+        context = self._context
+        context.arbiter.end_ingest_write(entry)
+        if isinstance(outcome, EntryLocation):
+            context.totals["written_bytes"] += len(entry.payload)
+            context.totals["written_frames"] += len(entry.rows)
+            if not stream.is_copy:  # Readers ask the primary first.
+                context.cache.add_entry(outcome, entry.buffer)
+            outcome = context.admission.check_write(entry.series) or outcome
+        entry.buffer.release()
+        if isinstance(outcome, EntryLocation):
+            stream.send_outcome(batch_id, context.name, outcome.disk_id, None)
+        else:
+            context.totals["refused_batches"] += 1
+            stream.send_outcome(batch_id, context.name, None, Failure.create(outcome))

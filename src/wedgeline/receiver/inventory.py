@@ -1,0 +1,61 @@
+"""The stream of inventory changes that a receiver sends to the coordinator. No I/O."""
+
+import threading
+from collections import defaultdict
+from collections.abc import Callable
+
+from pyroaring import BitMap
+
+from wedgeline.protocol.records import RecordSet, Series
+
+MAX_MESSAGE_BYTES = 8 << 20
+
+
+class InventoryChanges:
+    """Changes that no message has carried yet. Thread-safe."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._added: defaultdict[Series, BitMap] = defaultdict(BitMap)
+        self._removed: defaultdict[Series, BitMap] = defaultdict(BitMap)
+        self._highest_numbers: dict[Series, int] = {}
+
+    def record_change(self, series: Series, numbers: BitMap, is_added: bool) -> None:
+        with self._lock:
+            self._record_change(series, numbers, is_added)
+
+    def record_deletion(self, collection_id: int) -> None:
+        with self._lock:
+            for series in [series for series in self._highest_numbers if series.collection_id == collection_id]:
+                self._record_change(series, BitMap(range(self._highest_numbers.pop(series) + 1)), False)
+
+    def restart(self, get_inventory: Callable[[], dict[Series, BitMap]]) -> None:
+        """Replace the changes by the whole inventory."""
+        with self._lock:
+            self._added.clear()
+            self._removed.clear()
+            for series, numbers in get_inventory().items():
+                self._record_change(series, numbers, True)
+
+    def take_changes(self) -> tuple[list[RecordSet], list[RecordSet], bool]:
+        """Return (added, removed, whether nothing is left)."""
+        added: list[RecordSet] = []
+        removed: list[RecordSet] = []
+        size = 0
+        with self._lock:
+            for changes, record_sets in ((self._removed, removed), (self._added, added)):
+                while changes and size < MAX_MESSAGE_BYTES:
+                    series, numbers = changes.popitem()
+                    if numbers:
+                        numbers.run_optimize()
+                        record_sets.append(RecordSet.create(series, numbers))
+                        size += len(record_sets[-1].bitmap)
+            return added, removed, not self._added and not self._removed
+
+    def _record_change(self, series: Series, numbers: BitMap, is_added: bool) -> None:
+        changes, opposite_changes = (self._added, self._removed) if is_added else (self._removed, self._added)
+        changes[series] |= numbers
+        if series in opposite_changes:
+            opposite_changes[series] -= numbers
+        if is_added and numbers:
+            self._highest_numbers[series] = max(self._highest_numbers.get(series, 0), numbers.max())

@@ -1,0 +1,125 @@
+"""Reports the inventory to the coordinator, and applies its directives."""
+
+import logging
+import secrets
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from wedgeline.client.registry_connection import RegistryConnection
+from wedgeline.config import ClusterConfig
+from wedgeline.errors import WedgelineError
+from wedgeline.protocol import control
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.placement import ReceiverInfo
+from wedgeline.protocol.records import RecordTable
+from wedgeline.protocol.status import ReceiverHealth
+from wedgeline.receiver.context import ReceiverContext
+from wedgeline.receiver.repair import Repairer
+
+logger = logging.getLogger(__name__)
+
+SYNC_INTERVAL = 0.2
+MINIMUM_SYNC_INTERVAL = 0.02
+CALL_TIMEOUT = 10.0
+RETRY_DELAY = 1.0
+POSITION_SAVE_INTERVAL = 5.0
+
+
+class RegistryLink:
+    def __init__(
+        self, cluster: ClusterConfig, context: ReceiverContext, get_health: Callable[[], ReceiverHealth]
+    ) -> None:
+        config, store = context.config, context.store
+        self._context, self._get_health = context, get_health
+        self._info = ReceiverInfo(config.name, config.host, config.port, config.domain)
+        self._registry = RegistryConnection(
+            cluster.registry_nodes, context.credential, store.registry_id, store.seen_position
+        )
+        self._has_news = threading.Event()
+        self._repairer = Repairer(context, self._has_news.set)
+        # A slow disk must not delay the next message, or the receiver would count as down.
+        self._disk_executor = ThreadPoolExecutor(1, "directives")
+        self._deleting_ids: set[int] = set()
+        self._applied_position = Position()
+        self._save_time = 0.0
+
+    @property
+    def seen_position(self) -> Position:
+        return self._registry.seen_position
+
+    def run_syncs(self) -> None:
+        """Never returns."""
+        while True:
+            try:
+                self._stream_inventory()
+            except WedgelineError as error:
+                logger.error("cannot sync with the registry", extra={"error": str(error)})
+                if not self._context.admission.is_serving:
+                    self._context.admission.refusal = f"{self._info.name} is waiting for the registry: {error}"
+                time.sleep(RETRY_DELAY)
+
+    def _stream_inventory(self) -> None:
+        """Send the whole inventory and then its changes. Return when the coordinator needs a new stream."""
+        context = self._context
+        context.inventory.restart(context.store.get_inventory)
+        stream_key, sequence = secrets.token_hex(16), 0
+        descriptions: list[RecordTable] = []
+        while True:
+            self._has_news.clear()
+            task_ids = list(self._repairer.task_ids)  # Before the changes, so that an ended task's records are in them.
+            added, removed, is_complete = context.inventory.take_changes()
+            request = control.SyncReceiver(
+                self._info,
+                stream_key,
+                sequence,
+                added,
+                removed,
+                is_complete,
+                self._applied_position,
+                self._get_health(),
+                descriptions,
+                task_ids,
+            )
+            directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
+            was_serving = context.admission.is_serving
+            self._apply_directive(directive)
+            if directive.needs_full_inventory:
+                return
+            sequence += 1
+            descriptions = []
+            for records in directive.describe:
+                numbers = records.decode_numbers()
+                table = context.store.describe(records.series, numbers, len(numbers))
+                descriptions.append(RecordTable(records.series, table))
+            time.sleep(MINIMUM_SYNC_INTERVAL)
+            if is_complete and was_serving and not descriptions:
+                self._has_news.wait(SYNC_INTERVAL - MINIMUM_SYNC_INTERVAL)
+
+    def _apply_directive(self, directive: control.ReceiverDirective) -> None:
+        context, registry_id = self._context, self._registry.registry_id
+        position = self._registry.seen_position  # That of this directive: the connection carries no other call.
+        assert registry_id is not None
+        if context.store.registry_id is None:  # Before the first write, so that no other registry can delete it.
+            context.store.save_registry_state(registry_id, position)
+        elif position.epoch > self._applied_position.epoch or time.monotonic() > self._save_time:
+            self._save_time = time.monotonic() + POSITION_SAVE_INTERVAL
+            self._disk_executor.submit(context.store.save_registry_state, registry_id, position)
+        if not context.admission.is_serving:
+            logger.info("serving", extra={"disk_ids": context.store.disk_ids})
+        context.admission.apply_directive(directive)
+        self._applied_position = position
+        for collection_id in set(directive.deleted_collection_ids) - self._deleting_ids:
+            self._deleting_ids.add(collection_id)
+            self._disk_executor.submit(self._delete_collection, collection_id)
+        for task in directive.repair_tasks:
+            self._repairer.add_task(task)
+
+    def _delete_collection(self, collection_id: int) -> None:
+        try:
+            self._context.store.delete_collection(collection_id)
+            self._context.inventory.record_deletion(collection_id)
+            logger.info("deleted a collection", extra={"collection_id": collection_id})
+        finally:
+            self._deleting_ids.discard(collection_id)

@@ -1,0 +1,164 @@
+"""The receiver process.
+
+An event loop holds every idle connection and reads its next request. Payloads move on blocking threads: one for each
+write stream, and a bounded number for each other kind of request.
+"""
+
+import asyncio
+import contextlib
+import importlib.metadata
+import logging
+import os
+import signal
+import socket
+import threading
+from collections.abc import Callable
+from functools import partial
+from typing import NoReturn
+
+from wedgeline.config import ClusterConfig, Role
+from wedgeline.errors import AuthenticationError, WedgelineError
+from wedgeline.observability import configure_logging, start_metrics_server
+from wedgeline.protocol import data
+from wedgeline.protocol.codec import PREFIX_SIZE, decode_length, decode_message, encode_message
+from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE
+from wedgeline.protocol.messages import Failure
+from wedgeline.protocol.status import ReceiverHealth
+from wedgeline.receiver import reads
+from wedgeline.receiver.context import ReceiverContext
+from wedgeline.receiver.ingest import Ingest
+from wedgeline.receiver.registry_link import RegistryLink
+from wedgeline.receiver.request_queue import RequestQueue
+from wedgeline.receiver.scrub import run_scrub
+from wedgeline.storage.store import Store
+from wedgeline.transport.connection import Connection
+from wedgeline.transport.listener import Listener, receive_exactly
+
+logger = logging.getLogger(__name__)
+
+STALL_TIMEOUT = 2.0  # A peer that stops in the middle of a message loses its connection, and so its buffer.
+MAINTENANCE_INTERVAL = 0.1
+MAX_STREAM_COUNT = 1024
+READ_THREAD_COUNT = 8
+OBJECT_THREAD_COUNT = 32
+
+
+class Receiver:
+    def __init__(self, cluster: ClusterConfig, name: str, create_store: Callable[..., Store]) -> None:
+        config, credential = cluster.get_receiver(name), cluster.load_credential()
+        self._listener = Listener(name, config.bind_host, config.port, credential, self._serve_connection)
+        self._context = ReceiverContext(config, credential, create_store)
+        self._ingest = Ingest(self._context)
+        self._link = RegistryLink(cluster, self._context, self._get_health)
+        self._streams = RequestQueue("stream", MAX_STREAM_COUNT)
+        self._object_requests = RequestQueue("object", OBJECT_THREAD_COUNT)
+        self._frame_reads = RequestQueue("read", READ_THREAD_COUNT)
+        self._repair_reads = RequestQueue("repair-read", 4)
+        self._verifications = RequestQueue("verify", 2)
+        self._version = importlib.metadata.version("wedgeline")
+        start_metrics_server(config.bind_host, config.metrics_port, self._get_metrics)
+
+    async def serve_until_signal(self) -> NoReturn:
+        context = self._context
+        tasks = [context.populate_pools, self._link.run_syncs]
+        for task in [*tasks, partial(run_scrub, context)] if context.config.scrub_rate else tasks:
+            threading.Thread(target=_run_or_exit, args=(task,), daemon=True).start()
+        is_stopping = asyncio.Event()
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, is_stopping.set)
+        listening = asyncio.create_task(self._listener.serve_forever())
+        while not is_stopping.is_set() and not listening.done():
+            self._ingest.run_maintenance()
+            await asyncio.sleep(MAINTENANCE_INTERVAL)
+        context.store.close()
+        logger.info("stopped")
+        os._exit(0 if is_stopping.is_set() else 1)  # Threads that are blocked on peers hold nothing that needs saving.
+
+    async def _serve_connection(self, tcp_socket: socket.socket, role: Role) -> None:
+        connection = Connection(tcp_socket)
+        connection.set_timeouts(STALL_TIMEOUT, STALL_TIMEOUT)
+        try:
+            while True:
+                length = decode_length(await receive_exactly(tcp_socket, PREFIX_SIZE), MAX_DATA_HEADER_SIZE)
+                async with asyncio.timeout(STALL_TIMEOUT):
+                    request = decode_message(data.data_request_decoder, await receive_exactly(tcp_socket, length))
+                queue, priority, serve = self._route_request(connection, role, request)
+                await queue.run_request(tcp_socket, priority, serve)
+        except WedgelineError as error:
+            with contextlib.suppress(OSError):
+                tcp_socket.send(encode_message(Failure.create(error)))
+            raise
+
+    def _route_request(
+        self, connection: Connection, role: Role, request: data.DataRequest
+    ) -> tuple[RequestQueue, int, Callable[[], None]]:
+        context = self._context
+        match request:
+            case data.ReadRecords():
+                queue = self._frame_reads if request.origin is None else self._object_requests
+                serve = partial(reads.serve_records, context, connection, request)
+                return self._repair_reads if request.is_repair else queue, request.priority, serve
+            case data.WriteObject():
+                return self._object_requests, -1, partial(self._ingest.write_object, connection, request)
+            case data.OpenWriteStream():
+                if role != Role.ADMIN:
+                    raise AuthenticationError("the worker credential cannot write frames; use the admin credential")
+                return self._streams, 0, partial(self._ingest.serve_stream, connection, request.is_copy)
+            case data.DescribeRecords():
+                return self._repair_reads, -1, partial(reads.describe_records, context, connection, request)
+            case data.VerifyCollection():
+                return self._verifications, 0, partial(reads.verify_collection, context, connection, request)
+            case data.GetReceiverReport():
+                report = data.ReceiverReport(
+                    self._version,
+                    context.admission.is_serving,
+                    context.store.registry_id,
+                    self._link.seen_position,
+                    self._get_health(),
+                )
+                return self._object_requests, -1, partial(connection.send_message, report)
+
+    def _get_health(self) -> ReceiverHealth:
+        context = self._context
+        space = context.store.get_space()
+        refusal = self._ingest.get_refusal()
+        return ReceiverHealth(
+            disk_ids=context.store.disk_ids,
+            used_bytes=space.used_bytes,
+            free_bytes=space.free_bytes,
+            written_bytes=context.totals["written_bytes"],
+            read_bytes=context.totals["read_bytes"],
+            repaired_bytes=context.totals["repaired_bytes"],
+            corrupt_record_count=context.store.corrupt_record_count,
+            connection_count=self._listener.connection_count,
+            problem=space.problem or refusal,
+        )
+
+    def _get_metrics(self) -> dict[str, float]:
+        health = self._get_health()
+        total_names = (
+            "written_bytes written_frames read_bytes disk_read_bytes repaired_bytes scrubbed_bytes refused_batches"
+        )
+        return {
+            **{f"receiver_{name}_total": self._context.totals[name] for name in total_names.split()},
+            "receiver_corrupt_records_total": health.corrupt_record_count,
+            "receiver_used_bytes": health.used_bytes,
+            "receiver_free_bytes": health.free_bytes,
+            "receiver_connections": health.connection_count,
+            "receiver_queued_reads": self._frame_reads.waiter_count,
+            "receiver_accepts_frames": self._ingest.get_refusal() is None,
+        }
+
+
+def _run_or_exit(task: Callable[[], None]) -> None:
+    """A receiver that has lost one of its threads must not keep accepting frames."""
+    try:
+        task()
+    except Exception:
+        logger.exception("a background thread failed")
+        os._exit(1)
+
+
+def serve_receiver(cluster: ClusterConfig, name: str, create_store: Callable[..., Store] = Store) -> NoReturn:
+    configure_logging(name)
+    asyncio.run(Receiver(cluster, name, create_store).serve_until_signal())
