@@ -52,10 +52,27 @@ def find_range_bounds(numbers: BitMap) -> tuple[BitMap, BitMap]:
 def select_partition(numbers: BitMap, partition: Partition) -> BitMap:
     if partition.count == 1 or not numbers:
         return numbers.copy()
-    period = partition.count * partition.block_size
-    start = numbers.min() // period * period + partition.index * partition.block_size
-    stop = numbers.max() + 1
-    mask = create_range(start, min(start + partition.block_size, stop))
+    size = partition.block_size
+    return _select_periodic(numbers, partition.count * size, partition.index * size, size)
+
+
+def find_full_blocks(numbers: BitMap, block_size: int) -> BitMap:
+    """Return each index for which `numbers` holds the `block_size` numbers from `index * block_size` on."""
+    starts, length = numbers, 1  # `starts` holds each number that begins `length` consecutive ones.
+    while starts and length < block_size:
+        step = min(length, block_size - length)
+        starts, length = starts & starts.shift(-step), length + step
+    if not starts:
+        return BitMap()
+    indexes = convert_to_bitmap(convert_to_array(_select_periodic(starts, block_size, 0, 1)) // block_size)
+    indexes.run_optimize()
+    return indexes
+
+
+def _select_periodic(numbers: BitMap, period: int, offset: int, length: int) -> BitMap:
+    """Return the `numbers` whose remainder modulo `period` is among the `length` values from `offset` on."""
+    start, stop = numbers.min() // period * period + offset, numbers.max() + 1
+    mask = create_range(start, min(start + length, stop))
     while start + period < stop:
         mask |= mask.shift(period)
         period *= 2

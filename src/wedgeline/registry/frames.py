@@ -222,14 +222,7 @@ class FrameSet:
             frames |= bitmaps.create_range(
                 self.record.frame_count, min(stop, -(-self.record.frame_count // wedge_size) * wedge_size)
             )
-        if len(frames) < wedge_size:
-            return BitMap()
-        firsts, lasts = map(bitmaps.convert_to_array, bitmaps.find_range_bounds(frames))
-        starts, stops = -(-firsts // wedge_size), (lasts + 1) // wedge_size
-        wedges = BitMap()
-        for index in np.flatnonzero(starts < stops):
-            wedges.add_range(int(starts[index]), int(stops[index]))
-        return wedges
+        return bitmaps.find_full_blocks(frames, wedge_size)
 
     def classify_gaps(self) -> list[GapClass]:
         """Gaps are derived from the saved frames. Reports only supply their reasons."""

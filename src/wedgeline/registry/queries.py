@@ -75,14 +75,12 @@ class RunQueries:
         run = self._state.get_run(request.run_id)
         wedge_count = run.wedge_count
         limits.validate_range("the wedge count of a wedge map", wedge_count, 0, MAX_MAP_WEDGE_COUNT)
-        states = np.full(wedge_count, WedgeState.FILLING, np.uint8)
-        for gap_class in run.frame_set.classify_gaps():
-            if not gap_class.is_pending:
-                starts = bitmaps.convert_to_array(gap_class.firsts) // run.info.wedge_size
-                stops = bitmaps.convert_to_array(gap_class.lasts) // run.info.wedge_size + 1
-                steps = np.bincount(starts, minlength=wedge_count + 1) - np.bincount(stops, minlength=wedge_count + 1)
-                states[steps.cumsum()[:-1] > 0] = WedgeState.GAP
+        states = np.full(wedge_count, WedgeState.GAP, np.uint8)
+        expected_frames = bitmaps.create_range(0, wedge_count * run.info.wedge_size) - bitmaps.compute_union(
+            gap_class.frames for gap_class in run.frame_set.classify_gaps() if not gap_class.is_pending
+        )
         for wedges, wedge_state in (
+            (bitmaps.find_full_blocks(expected_frames, run.info.wedge_size), WedgeState.FILLING),
             (run.ready, WedgeState.READY),
             (run.failing, WedgeState.FAILING),
             (run.leased, WedgeState.LEASED),

@@ -195,7 +195,7 @@ class Scheduler:
         wedge = run.get_wedge(wedge_index)
         if wedge and wedge.result and wedge.result.pointer.object_id == token:
             return wedge.result
-        kinds = [kind for kind, _, event_token, *_ in (wedge.events if wedge else []) if event_token == token]
+        kinds = [kind for kind, _, event_token, *_ in (wedge.events if wedge else ()) if event_token == token]
         cause = f"its lease ended ({kinds[-1]})" if kinds and kinds[-1] != "granted" else "it has no open lease"
         raise StaleTokenError(f"token {token} of wedge {wedge_index} in run {run.info.name} is stale: {cause}")
 
@@ -251,11 +251,10 @@ class Scheduler:
 
     def _save_event(self, lease: Lease, kind: str, detail: str = "") -> None:
         wedge, terms = lease.wedge, lease.terms
-        wedge.events.append(
-            (kind, self._state.clock.wall, terms.token, terms.worker_id, detail[:MAX_EVENT_DETAIL_LENGTH])
-        )
+        event = (kind, self._state.clock.wall, terms.token, terms.worker_id, detail[:MAX_EVENT_DETAIL_LENGTH])
+        wedge.events = (*wedge.events, event)
         if len(wedge.events) > MAX_EVENT_COUNT:
-            del wedge.events[FIRST_EVENT_COUNT]
+            wedge.events = wedge.events[:FIRST_EVENT_COUNT] + wedge.events[FIRST_EVENT_COUNT + 1 :]
             wedge.omitted_event_count += 1
         self._state.batches.put_record(wedge)
 

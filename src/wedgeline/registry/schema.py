@@ -196,7 +196,8 @@ class WedgeRecord(Record):
     failure_count: int = 0
     healthy_failure_count: int = 0  # Failures by workers whose previous attempt had not failed.
     failure_reason: str = ""
-    events: list[tuple[str, float, int, str, str]] = []  # The fields of `WedgeEvent`.
+    # The fields of `WedgeEvent`. The garbage collector skips such tuples, but would scan a list for each wedge.
+    events: tuple[tuple[str, float, int, str, str], ...] = ()
     omitted_event_count: int = 0
 
 
