@@ -1,28 +1,23 @@
 """`wedgeline export`."""
 
-import sys
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from cyclopts import App
-from rich.console import Console
-from rich.progress import MofNCompleteColumn, Progress
 
 import wedgeline
 from wedgeline.cli.common import EXIT_GAPS, ClusterFile, JsonFlag, print_json
-from wedgeline.export.results import INDEX_SUFFIX, export_results
+from wedgeline.cli.progress import show_progress
+from wedgeline.cli.simulate import _parse_partition
+from wedgeline.client.run import format_gaps
+from wedgeline.export.intervals import format_intervals
+from wedgeline.export.results import INDEX_SUFFIX, ResultFormat, export_results
 from wedgeline.units import format_size
 
+if TYPE_CHECKING:
+    from wedgeline.export.frames import FrameExport
+
 app = App()
-
-
-@contextmanager
-def _show_progress() -> Iterator[Callable[[int, int], None]]:
-    columns = (*Progress.get_default_columns(), MofNCompleteColumn())
-    with Progress(*columns, console=Console(stderr=True), transient=True, disable=not sys.stderr.isatty()) as progress:
-        task = progress.add_task("wedges", total=None)
-        yield lambda completed_count, total_count: progress.update(task, completed=completed_count, total=total_count)
 
 
 @app.command(name="results")
@@ -31,6 +26,7 @@ def write_results(
     file: Path,
     /,
     *,
+    format: ResultFormat = "raw",
     allow_incomplete: bool = False,
     cluster: ClusterFile = None,
     json: JsonFlag = False,
@@ -43,15 +39,82 @@ def write_results(
         The name of the run.
     file
         The output file. An existing one is replaced.
+    format
+        raw: the results one after another, unchanged. crystfel: one stream with one header and each chunk once.
     allow_incomplete
         Export a run that is unfinished, lacks results or has gaps. The exit status is 3 if it has gaps.
     """
-    with wedgeline.connect(cluster) as client, _show_progress() as report_progress:
-        export = export_results(client.get_run(run), file, allow_incomplete, report_progress)
+    with wedgeline.connect(cluster) as client, show_progress("wedges") as report_progress:
+        export = export_results(client.get_run(run), file, format, allow_incomplete, report_progress)
     if json:
         print_json(export)
     else:
-        print(f"wrote {len(export.results)} results ({format_size(export.size)}) to {file}")
+        chunks = "" if export.chunk_count is None else f", {export.chunk_count} chunks"
+        print(f"wrote {len(export.results)} results ({format_size(export.size)}{chunks}) to {file}")
         if missing := export.describe_missing():
             print(f"run {run} is incomplete: {'; '.join(missing)}. The full list is in {file}{INDEX_SUFFIX}")
     return EXIT_GAPS if export.gaps else 0
+
+
+@app.command(name="frames")
+def write_frames(
+    run: str,
+    directory: Path,
+    /,
+    *,
+    follow: bool = False,
+    allow_incomplete: bool = False,
+    partition: str = "0/1",
+    jobs: int | None = None,
+    cluster: ClusterFile = None,
+    json: JsonFlag = False,
+) -> int:
+    """Write the frames as NXmx, verify them and record that for `run delete`. Repeat the command to resume.
+
+    Parameters
+    ----------
+    run
+        The name of the run.
+    directory
+        Gets RUN_master.h5 and one file for each wedge. It is created if necessary.
+    follow
+        Export each wedge as soon as its frames are saved, until the run is finished.
+    allow_incomplete
+        Export a run that is unfinished or has gaps. Gaps are masked and listed, and the exit status is 3.
+    partition
+        I/N: export only the wedges whose index modulo N is I, so that N hosts can share one directory.
+    jobs
+        The number of wedges in progress at once. The default is 8, or the number of cores if that is lower.
+    """
+    from wedgeline.export.frames import export_frames  # Needs the hdf5 extra.
+
+    wedge_partition = _parse_partition(partition, 1)
+    with wedgeline.connect(cluster) as client, show_progress("wedges") as report_progress:
+        export = export_frames(client, run, directory, follow, allow_incomplete, wedge_partition, jobs, report_progress)
+    if json:
+        print_json(export)
+    else:
+        _print_frame_export(export)
+    return EXIT_GAPS if export.gaps else 0
+
+
+def _print_frame_export(export: "FrameExport") -> None:
+    print(
+        f"verified {export.verified_frame_count} frames in {export.verified_wedge_count} wedge files, of which "
+        f"{export.written_wedge_count} were written ({format_size(export.written_bytes)}); see {export.master_file}"
+    )
+    if not export.is_finished:
+        print("the run is not finished: repeat this command to export later frames")
+    if export.gaps:
+        print(f"frames {format_gaps(export.gaps)} are missing; /entry/frames/gaps has the full list")
+    if export.unexported_frames:
+        print(f"frames {format_intervals(export.unexported_frames)} are not exported yet")
+    if export.other_format_frames:
+        print(
+            f"frames {format_intervals(export.other_format_frames)} are exported, but masked in /entry/data/data: "
+            "they are not images with the channels of the first image"
+        )
+    if export.missing_start_fields:
+        print(f"the start message lacks {', '.join(export.missing_start_fields)}; NXmx readers need these fields")
+    if export.verified_frame_count and not export.has_images:
+        print("no frame is a Stream V2 image, so there is no /entry/data/data; see /entry/frames in each wedge file")

@@ -13,14 +13,19 @@ from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
 
 
 @contextmanager
-def replace_atomically(path: Path) -> Iterator[Path]:
-    """Yield a temporary path to write. On success it is synced and renamed to `path`; on failure it is removed."""
+def replace_atomically(path: Path, is_locked: bool = False) -> Iterator[Path]:
+    """Yield a temporary path to write. On success it is synced and renamed to `path`; on failure it is removed.
+
+    With `is_locked` the caller is the only writer. The temporary name is then fixed, so the file that a killed writer
+    left behind is replaced.
+    """
     path = path.resolve()
     if path.exists() and not path.is_file():
         raise InvalidRequestError(f"{path} exists and is not a regular file; name a file to create or replace")
     if not path.parent.is_dir():
         raise InvalidRequestError(f"directory {path.parent} does not exist; create it first")
-    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.partial")
+    temporary_path = path.with_name(f".{path.name}{'' if is_locked else '.' + secrets.token_hex(4)}.partial")
+    temporary_path.unlink(missing_ok=True)
     try:
         yield temporary_path
         with open_descriptor(temporary_path, os.O_RDONLY) as descriptor:
@@ -34,3 +39,10 @@ def replace_atomically(path: Path) -> Iterator[Path]:
 def write_json(path: Path, value: object) -> None:
     with replace_atomically(path) as temporary_path:
         temporary_path.write_bytes(msgspec.json.encode(value) + b"\n")
+
+
+def evict_file(path: Path) -> None:
+    """Sync `path` and drop it from the page cache, so that the next read comes from the disk."""
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        sync_file(descriptor)
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 from pyroaring import BitMap
@@ -9,10 +10,12 @@ from pyroaring import BitMap
 from wedgeline.client.run import Run, format_gaps
 from wedgeline.errors import IncompleteRunError
 from wedgeline.export.files import replace_atomically, write_json
-from wedgeline.protocol.records import format_ranges, iter_ranges
+from wedgeline.export.intervals import format_intervals, list_intervals
+from wedgeline.formats.crystfel import InvalidStreamError, StreamJoiner
 from wedgeline.protocol.status import Gap
 
 INDEX_SUFFIX = ".index.json"
+ResultFormat = Literal["raw", "crystfel"]
 
 
 class ExportedResult(msgspec.Struct, frozen=True):
@@ -35,11 +38,12 @@ class ResultExport(msgspec.Struct, kw_only=True):
     missing_wedges: list[tuple[int, int]]  # First and last, inclusive.
     gaps: list[Gap]
     size: int = 0
+    chunk_count: int | None = None  # Set for a CrystFEL stream.
     results: list[ExportedResult] = []
 
     def describe_missing(self) -> list[str]:
         """Return one phrase for each reason why the export is incomplete."""
-        wedges = format_ranges(range(first, last + 1) for first, last in self.missing_wedges)
+        wedges = format_intervals(self.missing_wedges)
         phrases = [
             "" if self.is_finished else "it is not finished",
             wedges and f"wedges {wedges} have no result",
@@ -51,10 +55,11 @@ class ResultExport(msgspec.Struct, kw_only=True):
 def export_results(
     run: Run,
     output_path: Path,
+    output_format: ResultFormat = "raw",
     allow_incomplete: bool = False,
     report_progress: Callable[[int, int], None] = lambda completed_count, total_count: None,
 ) -> ResultExport:
-    """Replace `output_path` with the concatenated results, and `output_path` + `INDEX_SUFFIX` with their offsets."""
+    """Replace `output_path` with the joined results, and `output_path` + `INDEX_SUFFIX` with their offsets."""
     status = run.get_status()
     entries = sorted(run.list_accepted_results(), key=lambda entry: entry.wedge_index)
     missing_wedges = BitMap(range(status.wedge_count)) - BitMap(entry.wedge_index for entry in entries)
@@ -62,22 +67,32 @@ def export_results(
         run_name=run.name,
         is_finished=status.is_finished,
         wedge_count=status.wedge_count,
-        missing_wedges=[(indexes[0], indexes[-1]) for indexes in iter_ranges(missing_wedges)],
+        missing_wedges=list_intervals(missing_wedges),
         gaps=status.gaps,
     )
     if (missing := export.describe_missing()) and not allow_incomplete:
         raise IncompleteRunError(
             f"run {run.name} is incomplete: {'; '.join(missing)}. Pass --allow-incomplete to export what exists"
         )
+    joiner = StreamJoiner() if output_format == "crystfel" else None
+    if joiner and not entries:
+        raise InvalidStreamError(f"run {run.name} has no result, so there is no geometry for a CrystFEL stream")
     index_path = output_path.with_name(output_path.name + INDEX_SUFFIX)
     with replace_atomically(output_path) as temporary_path, temporary_path.open("xb") as output_file:
         for result in run.read_results(entries):
-            size = output_file.write(result.payload)
+            try:
+                size = output_file.write(joiner.add_stream(result.payload) if joiner else result.payload)
+            except InvalidStreamError as error:
+                raise InvalidStreamError(
+                    f"the result of wedge {result.wedge_index} cannot be part of one CrystFEL stream: {error}; "
+                    "reprocess the run, or export it with --format raw"
+                ) from None
             export.results.append(
                 ExportedResult(result.wedge_index, export.size, size, result.token, result.worker_id, result.counters)
             )
             export.size += size
             report_progress(len(export.results), len(entries))
         index_path.unlink(missing_ok=True)  # A crash between the two renames must not leave a stale index.
+    export.chunk_count = joiner.chunk_count if joiner else None
     write_json(index_path, export)
     return export

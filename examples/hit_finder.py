@@ -1,0 +1,81 @@
+"""A hit finder in NumPy. The result of a wedge is one JSON line for each frame.
+
+As a Python processor, from the root of the repository:
+
+    wedgeline worker --processor examples.hit_finder:find_hits
+
+As an external program:
+
+    wedgeline worker --processor hit-finder --command 'python examples/hit_finder.py {input_list} {output}'
+
+As a processor, it takes `signal_to_noise`, `min_counts` and `min_peaks` from the run's metadata.
+"""
+
+import json
+import sys
+from pathlib import Path
+
+import numpy as np
+
+__version__ = "1"  # Part of the fingerprint: change it when the results change.
+
+DEFAULT_SETTINGS = {"signal_to_noise": 6.0, "min_counts": 10, "min_peaks": 15}
+TILE_SIZE = 16  # The background is the mean of a square of this many pixels a side.
+
+
+def estimate_background(counts, is_valid):
+    """Return the mean of the valid pixels in each pixel's tile."""
+    starts = [np.arange(0, size, TILE_SIZE) for size in counts.shape]
+    sums, pixel_counts = (
+        np.add.reduceat(np.add.reduceat(array, starts[1], axis=1, dtype=np.float32), starts[0], axis=0)
+        for array in (counts, is_valid)
+    )
+    return sums / np.maximum(pixel_counts, 1)
+
+
+def find_peaks(image, signal_to_noise, min_counts):
+    """Return the rows and columns of the local maxima that stand out from the Poisson noise of the background."""
+    is_valid = (image >= 0) & (image < np.iinfo(image.dtype).max - 1)  # The two largest values mark bad pixels.
+    counts = np.where(is_valid, image, 0)
+    background = estimate_background(counts, is_valid)
+    rows, columns = np.nonzero(counts >= min_counts)
+    values, local_background = counts[rows, columns], background[rows // TILE_SIZE, columns // TILE_SIZE]
+    is_peak = values > local_background + signal_to_noise * np.sqrt(local_background + 1)
+    padded = np.pad(counts, 1)
+    for row_step, column_step in ((0, 1), (1, -1), (1, 0), (1, 1)):  # Of two equal neighbors, only the first is a peak.
+        is_peak &= values >= padded[rows + 1 + row_step, columns + 1 + column_step]
+        is_peak &= values > padded[rows + 1 - row_step, columns + 1 - column_step]
+    return rows[is_peak], columns[is_peak]
+
+
+def describe_frame(frame_number, image, settings):
+    rows, _ = find_peaks(image, settings["signal_to_noise"], settings["min_counts"])
+    return {"frame": frame_number, "peak_count": len(rows), "is_hit": len(rows) >= settings["min_peaks"]}
+
+
+def encode_lines(records):
+    return "".join(json.dumps(record) + "\n" for record in records).encode()
+
+
+def find_hits(wedge):
+    settings = {**DEFAULT_SETTINGS, **wedge.metadata}
+    records = [describe_frame(frame.number, frame.to_array(), settings) for frame in wedge.iter_frames()]
+    wedge.counters["hits"] += sum(record["is_hit"] for record in records)
+    return encode_lines(records)
+
+
+def process_list_file(list_path, output_path):
+    import h5py
+    import hdf5plugin  # noqa: F401  Registers the compression filters.
+
+    records = []
+    for line in Path(list_path).read_text().splitlines():
+        file_name, index = line.rsplit(" //", 1)
+        with h5py.File(file_name) as file:
+            frame_number = int(file["/entry/frames"].attrs["first_frame"]) + int(index)
+            records.append(describe_frame(frame_number, file["/entry/data/data"][int(index)], DEFAULT_SETTINGS))
+    Path(output_path).write_bytes(encode_lines(records))
+
+
+if __name__ == "__main__":
+    process_list_file(*sys.argv[1:])

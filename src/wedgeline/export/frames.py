@@ -1,0 +1,189 @@
+"""Exports the frames of a run: chooses the wedges, records what was verified and writes the master file."""
+
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.client.client import Client
+from wedgeline.client.run import Run, format_gaps
+from wedgeline.errors import IncompleteRunError
+from wedgeline.export.directory import ExportDirectory
+from wedgeline.export.intervals import list_intervals
+from wedgeline.export.master import MasterWriter, get_frame_extent, get_gap_frames
+from wedgeline.export.pool import ExportPool
+from wedgeline.formats.nxmx import list_missing_fields, load_start_message
+from wedgeline.formats.stream_v2 import get_filter
+from wedgeline.protocol.limits import validate_range
+from wedgeline.protocol.placement import Partition
+from wedgeline.protocol.records import iter_ranges
+from wedgeline.protocol.status import Gap, RunStatus, WedgeState
+
+DEFAULT_JOB_COUNT = 8
+MAX_JOB_COUNT = 256
+MAX_PENDING_COUNT = 1024
+POLL_INTERVAL = 0.5
+MASTER_INTERVAL = 10.0  # While following, and at least ten times what the last write of the master file took.
+
+
+class FrameExport(msgspec.Struct, kw_only=True):
+    """The counts of wedges, frames and bytes cover this process's partition; the lists cover the whole directory."""
+
+    master_file: str
+    is_finished: bool
+    frame_count: int
+    has_images: bool
+    verified_wedge_count: int
+    verified_frame_count: int
+    written_wedge_count: int
+    written_bytes: int
+    gaps: list[Gap]
+    unexported_frames: list[tuple[int, int]]  # First and last, inclusive.
+    other_format_frames: list[tuple[int, int]]
+    missing_start_fields: list[str]
+
+
+class _WedgeQueue:
+    """Submits each wedge of the partition once, and records the frames that come back verified."""
+
+    def __init__(
+        self, run: Run, pool: ExportPool, partition: Partition, report_progress: Callable[[int, int], None]
+    ) -> None:
+        self._run, self._pool, self._partition, self._report_progress = run, pool, partition, report_progress
+        self._known_wedges, self._waiting_wedges = BitMap(), BitMap()
+        self._frame_count: int | None = None
+        self._lost_frames, self._unrecorded_frames = BitMap(), BitMap()
+        self.verified_wedge_count = self.verified_frame_count = self.written_wedge_count = self.written_bytes = 0
+
+    @property
+    def remaining_count(self) -> int:
+        return len(self._waiting_wedges) + self._pool.pending_count
+
+    def add_wedges(self, wedge_indexes: BitMap, status: RunStatus) -> None:
+        self._frame_count, self._lost_frames = status.frame_count, get_gap_frames(status.lost_frames)
+        self._waiting_wedges.update(index for index in wedge_indexes - self._known_wedges if index in self._partition)
+        self._known_wedges |= wedge_indexes
+
+    def run_for(self, seconds: float) -> None:
+        """Work until `seconds` have passed or no wedge remains."""
+        deadline = time.monotonic() + seconds
+        while self.remaining_count and time.monotonic() < deadline:
+            while self._waiting_wedges and self._pool.pending_count < MAX_PENDING_COUNT:
+                self._submit_wedge(self._waiting_wedges.min())
+            for outcome in self._pool.collect_outcomes(deadline - time.monotonic()):
+                self._unrecorded_frames |= outcome.verified_frames
+                self.verified_wedge_count += 1
+                self.verified_frame_count += len(outcome.verified_frames)
+                self.written_wedge_count += outcome.written_bytes > 0
+                self.written_bytes += outcome.written_bytes
+            self._report_progress(self.verified_wedge_count, self.verified_wedge_count + self.remaining_count)
+        if self._unrecorded_frames:
+            self._run.record_export(self._unrecorded_frames)
+            self._unrecorded_frames = BitMap()
+
+    def _submit_wedge(self, wedge_index: int) -> None:
+        first_frame, stop = wedge_index * self._run.wedge_size, (wedge_index + 1) * self._run.wedge_size
+        frame_numbers = range(first_frame, stop if self._frame_count is None else min(stop, self._frame_count))
+        self._pool.submit_wedge(wedge_index, frame_numbers, self._lost_frames & BitMap(frame_numbers))
+        self._waiting_wedges.remove(wedge_index)
+
+
+def export_frames(
+    client: Client,
+    run_name: str,
+    output_directory: Path,
+    follow: bool = False,
+    allow_incomplete: bool = False,
+    partition: Partition | None = None,
+    job_count: int | None = None,
+    report_progress: Callable[[int, int], None] = lambda completed_count, total_count: None,
+) -> FrameExport:
+    """Write or verify the file of each wedge whose index is in `partition`, then write the master file.
+
+    With `follow`, export each wedge once its frames are all saved, until the run is finished.
+    """
+    job_count = min(DEFAULT_JOB_COUNT, len(os.sched_getaffinity(0))) if job_count is None else job_count
+    validate_range("the number of jobs", job_count, 1, MAX_JOB_COUNT)
+    get_filter(None)  # Reports a missing extra before anything is written.
+    run = client.get_run(run_name)
+    status = run.get_status()
+    if not (follow or allow_incomplete):
+        _require_complete(status)
+    directory = ExportDirectory(output_directory.absolute(), run.name)
+    directory.prepare(run, status.creation_time)
+    start = load_start_message(run.attachments)
+    master_writer = MasterWriter(directory, start)
+    with ExportPool(client.config, run.info, directory, job_count) as pool:
+        queue = _WedgeQueue(run, pool, partition or Partition(), report_progress)
+        if follow:
+            status = _follow_run(run, queue, master_writer)
+        if allow_incomplete or not _describe_missing(status):
+            queue.add_wedges(_list_nonempty_wedges(status), status)
+        while queue.remaining_count:
+            queue.run_for(POLL_INTERVAL)
+    master = master_writer.write_master(status)
+    if not allow_incomplete:
+        _require_complete(status)
+    return FrameExport(
+        master_file=str(directory.master_path),
+        is_finished=status.is_finished,
+        frame_count=master.frame_count,
+        has_images=bool(master.channels),
+        verified_wedge_count=queue.verified_wedge_count,
+        verified_frame_count=queue.verified_frame_count,
+        written_wedge_count=queue.written_wedge_count,
+        written_bytes=queue.written_bytes,
+        gaps=master.gaps,
+        unexported_frames=list_intervals(master.unexported_frames),
+        other_format_frames=list_intervals(master.other_format_frames),
+        missing_start_fields=list_missing_fields(start) if master.channels else [],
+    )
+
+
+def _follow_run(run: Run, queue: _WedgeQueue, master_writer: MasterWriter) -> RunStatus:
+    """Return the status of the finished run. Every wedge whose frames are all saved has then been added to `queue`."""
+    next_master_time, master_wedge_count, is_finished = 0.0, 0, False
+    while True:
+        next_poll_time = time.monotonic() + POLL_INTERVAL
+        states = run.get_wedge_map()
+        status = run.get_status()  # After the map, so that a short last wedge in the map has its frame count here.
+        whole_wedges = (
+            index for index, state in enumerate(states) if state not in (WedgeState.FILLING, WedgeState.GAP)
+        )
+        queue.add_wedges(BitMap(whole_wedges), status)
+        if is_finished:
+            return status
+        if is_finished := status.is_finished:
+            continue
+        queue.run_for(POLL_INTERVAL)
+        if queue.verified_wedge_count > master_wedge_count and (start_time := time.monotonic()) >= next_master_time:
+            master_writer.write_master(status)
+            master_wedge_count = queue.verified_wedge_count
+            next_master_time = start_time + max(MASTER_INTERVAL, 10 * (time.monotonic() - start_time))
+        time.sleep(max(next_poll_time - time.monotonic(), 0))
+
+
+def _list_nonempty_wedges(status: RunStatus) -> BitMap:
+    wedge_indexes = BitMap()
+    for numbers in iter_ranges(get_gap_frames(status.gaps).flip(0, get_frame_extent(status))):
+        wedge_indexes.add_range(numbers[0] // status.wedge_size, numbers[-1] // status.wedge_size + 1)
+    return wedge_indexes
+
+
+def _describe_missing(status: RunStatus) -> list[str]:
+    phrases = [
+        "" if status.is_finished else "it is not finished (--follow waits for that)",
+        f"frames {format_gaps(status.gaps)} are missing" if status.gaps else "",
+        f"frames {format_gaps(status.lost_frames)} have no reachable copy" if status.lost_frames else "",
+    ]
+    return [phrase for phrase in phrases if phrase]
+
+
+def _require_complete(status: RunStatus) -> None:
+    if missing := _describe_missing(status):
+        raise IncompleteRunError(
+            f"run {status.name} is incomplete: {'; '.join(missing)}. Pass --allow-incomplete to export what exists"
+        )

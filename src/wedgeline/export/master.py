@@ -1,0 +1,159 @@
+"""The master file: virtual datasets over the wedge files, the instrument, and the list of masked frames.
+
+It describes the files that are in the directory, not the run, so it is true at any moment of a live or split export.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from pyroaring import BitMap
+
+from wedgeline.export.directory import ExportDirectory
+from wedgeline.export.files import replace_atomically
+from wedgeline.formats.hdf5 import h5py
+from wedgeline.formats.nxmx import (
+    DETECTOR_PATH,
+    Channel,
+    create_group,
+    get_channel_path,
+    replace_nul,
+    write_entry,
+    write_field,
+)
+from wedgeline.formats.stream_v2 import StartMessage, get_filter
+from wedgeline.formats.wedge_file import FRAMES_PATH, read_contents
+from wedgeline.protocol.records import iter_ranges
+from wedgeline.protocol.status import Gap, RunStatus
+
+NOT_EXPORTED_REASON = "not exported yet"
+OTHER_FORMAT_REASON = "exported, but not an image with the channels of the run's first image"
+GAP_DTYPE = np.dtype([("first_frame", "<u4"), ("last_frame", "<u4"), ("reason", h5py.string_dtype())])
+
+
+@dataclass(frozen=True)
+class MasterContents:
+    frame_count: int
+    channels: list[Channel]  # Empty if no frame is an image.
+    gaps: list[Gap]  # Frames that are in no file because the cluster cannot provide them.
+    unexported_frames: BitMap  # Saved, but in no file.
+    other_format_frames: BitMap  # In a wedge file, but masked in the image datasets.
+
+
+@dataclass(frozen=True)
+class _WedgeSummary:
+    file_version: tuple[int, int]
+    frame_numbers: range
+    channels: list[Channel]
+    frames: BitMap
+    image_frames: BitMap
+
+
+def get_frame_extent(status: RunStatus) -> int:
+    """Return the frame count of a finished run, and one more than the highest known frame of an open one."""
+    return status.saved_frame_count + status.missing_frame_count if status.frame_count is None else status.frame_count
+
+
+def get_gap_frames(gaps: list[Gap]) -> BitMap:
+    frames = BitMap()
+    for gap in gaps:
+        frames.add_range(gap.first_frame, gap.last_frame + 1)
+    return frames
+
+
+class MasterWriter:
+    def __init__(self, directory: ExportDirectory, start: StartMessage | None) -> None:
+        self._directory, self._start = directory, start
+        self._summaries: dict[int, _WedgeSummary] = {}
+
+    def write_master(self, status: RunStatus) -> MasterContents:
+        with self._directory.hold_lock():
+            self._scan_wedge_files()
+            contents = self._describe_contents(status)
+            with (
+                replace_atomically(self._directory.master_path, is_locked=True) as temporary_path,
+                h5py.File(temporary_path, "w", locking=False) as file,
+            ):
+                for channel_index, channel in enumerate(contents.channels):
+                    self._write_virtual_dataset(file, channel_index, channel, contents)
+                write_entry(file, status.name, contents.channels, self._start)
+                if self._start and contents.channels:
+                    _write_calibration(file[DETECTOR_PATH], contents.channels[0], self._start)
+                self._write_frame_lists(create_group(file, FRAMES_PATH, "NXcollection"), contents, status)
+        return contents
+
+    def _scan_wedge_files(self) -> None:
+        known_summaries, self._summaries = self._summaries, {}
+        for wedge_index in self._directory.list_wedge_indexes():
+            path = self._directory.get_wedge_path(wedge_index)
+            file_status = path.stat()
+            file_version = (file_status.st_ino, file_status.st_mtime_ns)
+            if (summary := known_summaries.get(wedge_index)) and summary.file_version == file_version:
+                self._summaries[wedge_index] = summary
+            elif contents := read_contents(path):
+                self._summaries[wedge_index] = _WedgeSummary(
+                    file_version,
+                    range(contents.first_frame, contents.first_frame + contents.frame_count),
+                    contents.channels,
+                    BitMap(contents.index["number"].tolist()),
+                    BitMap(contents.image_frame_numbers),
+                )
+
+    def _describe_contents(self, status: RunStatus) -> MasterContents:
+        summaries = self._summaries.values()
+        channels = next((summary.channels for summary in summaries if summary.channels), [])
+        frames, image_frames = BitMap(), BitMap()
+        for summary in summaries:
+            frames |= summary.frames
+            if _get_array_types(summary.channels) == _get_array_types(channels):
+                image_frames |= summary.image_frames
+        frame_count = max(get_frame_extent(status), frames.max() + 1 if frames else 0)
+        absent_frames = frames.flip(0, frame_count)
+        gaps = [
+            Gap(numbers[0], numbers[-1], gap.reason, gap.is_pending)
+            for gap in sorted(status.gaps + status.lost_frames, key=lambda gap: gap.first_frame)
+            for numbers in iter_ranges(absent_frames & get_gap_frames([gap]))
+        ]
+        other_format_frames = frames - image_frames if channels else BitMap()
+        return MasterContents(frame_count, channels, gaps, absent_frames - get_gap_frames(gaps), other_format_frames)
+
+    def _write_virtual_dataset(
+        self, file: h5py.File, channel_index: int, channel: Channel, contents: MasterContents
+    ) -> None:
+        path = get_channel_path(channel_index)
+        layout = h5py.VirtualLayout((contents.frame_count, *channel.shape), channel.dtype)
+        for wedge_index, summary in self._summaries.items():
+            if _get_array_types(summary.channels) == _get_array_types(contents.channels):
+                file_name = self._directory.get_wedge_path(wedge_index).name  # Relative, so the directory can be moved.
+                source = h5py.VirtualSource(file_name, path, (len(summary.frame_numbers), *channel.shape))
+                first_frame, stop = summary.frame_numbers.start, min(summary.frame_numbers.stop, contents.frame_count)
+                layout[first_frame:stop] = source[: stop - first_frame]
+        file.create_virtual_dataset(path, layout, fillvalue=channel.mask_value)
+
+    def _write_frame_lists(self, group: h5py.Group, contents: MasterContents, status: RunStatus) -> None:
+        rows = [(gap.first_frame, gap.last_frame, replace_nul(gap.reason)) for gap in contents.gaps]
+        for frames, reason in (
+            (contents.unexported_frames, NOT_EXPORTED_REASON),
+            (contents.other_format_frames, OTHER_FORMAT_REASON),
+        ):
+            rows += [(numbers[0], numbers[-1], reason) for numbers in iter_ranges(frames)]
+        group["gaps"] = np.array(sorted(rows), GAP_DTYPE)
+        file_names = [self._directory.get_wedge_path(wedge_index).name for wedge_index in self._summaries]
+        group["wedge_files"] = np.array(file_names, h5py.string_dtype())
+        write_field(group, "frame_count", contents.frame_count)
+        write_field(group, "expected_frame_count", status.expected_frame_count)
+        write_field(group, "wedge_size", status.wedge_size)
+        write_field(group, "is_finished", status.is_finished)
+        write_field(group, "finish_reason", status.finish_reason)
+
+
+def _get_array_types(channels: list[Channel]) -> list[tuple[str, tuple[int, int], str]]:
+    """Wedge files with different compression can share one virtual dataset."""
+    return [(channel.name, channel.shape, channel.dtype) for channel in channels]
+
+
+def _write_calibration(detector: h5py.Group, channel: Channel, start: StartMessage) -> None:
+    for name, arrays in (("pixel_mask", start.pixel_mask), ("flatfield", start.flatfield)):
+        if (pixels := arrays.get(channel.name)) and pixels.shape == channel.shape:
+            options = get_filter(pixels.compression)
+            dataset = detector.create_dataset(name, pixels.shape, pixels.dtype, chunks=pixels.shape, **options)
+            dataset.id.write_direct_chunk((0, 0), pixels.chunk)

@@ -1,0 +1,81 @@
+"""Exports wedges in child processes. Threads would not help: h5py holds one lock for every call into HDF5."""
+
+import multiprocessing
+import os
+import signal
+import threading
+from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
+from concurrent.futures.process import BrokenProcessPool
+from multiprocessing.connection import Connection
+from typing import Self
+
+from pyroaring import BitMap
+
+from wedgeline.client.client import Client
+from wedgeline.config import ClusterConfig
+from wedgeline.errors import WedgelineError
+from wedgeline.export.directory import ExportDirectory
+from wedgeline.export.wedges import WedgeExporter, WedgeOutcome
+from wedgeline.protocol.control import RunInfo
+
+_exporter: WedgeExporter | None = None  # One in each child process.
+
+
+class ExportPool:
+    """The children exit at once when the pool is closed or its process dies."""
+
+    def __init__(self, config: ClusterConfig, run_info: RunInfo, directory: ExportDirectory, job_count: int) -> None:
+        context = multiprocessing.get_context("spawn")  # A client has threads, so fork is unsafe.
+        self._pipe_reader, self._pipe_writer = context.Pipe(duplex=False)
+        self._executor = ProcessPoolExecutor(job_count, context, _initialize_child, (self._pipe_reader,))
+        self._arguments = (config, run_info, directory)
+        self._futures: set[Future[WedgeOutcome]] = set()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._pipe_writer.close()
+        self._executor.shutdown()
+        self._pipe_reader.close()
+
+    @property
+    def pending_count(self) -> int:
+        return len(self._futures)
+
+    def submit_wedge(self, wedge_index: int, frame_numbers: range, lost_frames: BitMap) -> None:
+        future = self._executor.submit(_export_wedge, *self._arguments, wedge_index, frame_numbers, lost_frames)
+        self._futures.add(future)
+
+    def collect_outcomes(self, timeout: float) -> list[WedgeOutcome]:
+        """Wait until one wedge is done or `timeout` expires. Raise the error of a wedge that failed."""
+        done, self._futures = wait(self._futures, timeout, FIRST_COMPLETED)
+        try:
+            return [future.result() for future in done]
+        except BrokenProcessPool:
+            raise WedgelineError("an export process was killed; repeat the command to resume") from None
+
+
+def _initialize_child(pipe_reader: Connection) -> None:
+    def exit_at_end_of_file() -> None:
+        pipe_reader.poll(None)
+        os._exit(0)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_at_end_of_file, daemon=True).start()
+
+
+def _export_wedge(
+    config: ClusterConfig,
+    run_info: RunInfo,
+    directory: ExportDirectory,
+    wedge_index: int,
+    frame_numbers: range,
+    lost_frames: BitMap,
+) -> WedgeOutcome:
+    global _exporter
+    _exporter = _exporter or WedgeExporter(Client(config), run_info, directory)
+    try:
+        return _exporter.export_wedge(wedge_index, frame_numbers, lost_frames)
+    except RuntimeError as error:  # How h5py reports some write errors, a full disk among them.
+        raise WedgelineError(f"could not write {directory.get_wedge_path(wedge_index)}: {error}") from None

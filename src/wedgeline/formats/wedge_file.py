@@ -1,0 +1,219 @@
+"""One wedge as one HDF5 file, from which every frame can be restored byte for byte.
+
+The pixel bytes of a Stream V2 image become HDF5 chunks as they are, one for each channel. The rest of the message goes
+to `BYTES_PATH`. So does the whole of any other frame, including an image whose channels differ from those of the first
+image in the file. Image `i` of a dataset is frame `first_frame + i`, and an unwritten one reads as the mask value.
+
+| Dataset | Content |
+|---|---|
+| `/entry/frames/index` | One row of `INDEX_DTYPE` for each frame. `offset` is where its part of `bytes` starts |
+| `/entry/frames/chunk_offsets` | For each row and channel, the offset in the frame at which the chunk was cut out |
+"""
+
+import math
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+import numpy as np
+
+from wedgeline.errors import ProtocolError
+from wedgeline.formats.hdf5 import h5py
+from wedgeline.formats.nxmx import Channel, create_group, get_channel_path, write_entry, write_field
+from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, get_filter, parse_image
+from wedgeline.protocol.records import ROW_FIELDS, Payload, Row, compute_checksum
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+FORMAT_VERSION = 1
+FRAMES_PATH = "/entry/frames"
+BYTES_PATH = f"{FRAMES_PATH}/bytes"
+INDEX_DTYPE = np.dtype([*ROW_FIELDS, ("offset", "<u8"), ("is_image", "u1")])
+TIME_FIELDS = ("start_time", "stop_time", "real_time")
+BYTES_CHUNK_SIZE = 256 << 10
+APPEND_SIZE = 1 << 20  # Smaller parts are joined, because each h5py call costs about 0.1 ms.
+# What h5py and the decoding of an index raise for a truncated or overwritten file.
+_CORRUPTION_ERRORS = (OSError, RuntimeError, LookupError, ValueError, TypeError, msgspec.DecodeError)
+
+
+@dataclass(frozen=True)
+class WedgeContents:
+    first_frame: int
+    frame_count: int  # The length of the image datasets, missing frames included.
+    channels: list[Channel]  # Empty if no frame is an image.
+    index: "NDArray[Any]"
+
+    @property
+    def image_frame_numbers(self) -> list[int]:
+        numbers: list[int] = self.index["number"][self.index["is_image"] == 1].tolist()
+        return numbers
+
+
+class _ByteAppender:
+    def __init__(self, file: h5py.File) -> None:
+        self._dataset = file.create_dataset(
+            BYTES_PATH, (0,), "u1", maxshape=(None,), chunks=(BYTES_CHUNK_SIZE,), fill_time="never"
+        )
+        self._buffer = bytearray()
+        self.size = 0
+
+    def append(self, part: Payload) -> None:
+        if len(part) >= APPEND_SIZE:
+            self.flush()
+            self.size += len(part)
+            self._write_tail(part)
+        else:
+            self.size += len(part)
+            self._buffer += part
+            if len(self._buffer) >= APPEND_SIZE:
+                self.flush()
+
+    def flush(self) -> None:
+        if self._buffer:
+            self._write_tail(self._buffer)
+            self._buffer = bytearray()
+
+    def _write_tail(self, data: Payload) -> None:
+        self._dataset.resize((self.size,))
+        self._dataset[self.size - len(data) :] = np.frombuffer(data, "u1")
+
+
+def write_wedge_file(
+    path: Path, run_name: str, frame_numbers: range, frames: Iterable[tuple[int, bytes]], start: StartMessage | None
+) -> WedgeContents:
+    """Write `frames`, pairs of number and payload from `frame_numbers` in ascending order. Does not sync."""
+    channels: list[Channel] = []
+    datasets: list[h5py.Dataset] = []
+    rows, chunk_offsets, times = [], [], []
+    with h5py.File(path, "w", rdcc_nbytes=0, locking=False) as file:
+        appender = _ByteAppender(file)
+        for number, payload in frames:
+            image, offsets = _locate_chunks(payload)
+            if image and not channels:
+                channels = _describe_channels(image)
+                datasets = [_create_images(file, *entry, len(frame_numbers)) for entry in enumerate(channels)]
+            is_image = image is not None and _describe_channels(image) == channels
+            rows.append((number, len(payload), compute_checksum(payload), appender.size, is_image))
+            chunk_offsets.append(offsets if is_image else None)
+            times.append([_get_seconds(image, name) for name in TIME_FIELDS])
+            position = 0
+            if image and is_image:
+                for dataset, pixels, offset in zip(datasets, image.channels.values(), offsets, strict=True):
+                    dataset.id.write_direct_chunk((number - frame_numbers.start, 0, 0), pixels.chunk)
+                    appender.append(payload[position:offset])
+                    position = offset + len(pixels.chunk)
+            appender.append(payload[position:])
+        appender.flush()
+        contents = WedgeContents(frame_numbers.start, len(frame_numbers), channels, np.array(rows, INDEX_DTYPE))
+        write_entry(file, run_name, channels, start)
+        group = create_group(file, FRAMES_PATH, "NXcollection")
+        group.attrs.update(
+            format_version=FORMAT_VERSION,
+            first_frame=contents.first_frame,
+            frame_count=contents.frame_count,
+            channels=msgspec.json.encode(channels).decode(),
+        )
+        group["index"] = contents.index
+        group["chunk_offsets"] = np.array([offsets or [0] * len(channels) for offsets in chunk_offsets], "<u4")
+        if channels:
+            for name, seconds in zip(TIME_FIELDS, zip(*times, strict=True), strict=True):
+                write_field(group, name, seconds, "s")
+    return contents
+
+
+def read_contents(path: Path) -> WedgeContents | None:
+    """Return None if the file is absent or is not a readable wedge file."""
+    try:
+        with _open_file(path) as file:
+            return _read_contents(file)
+    except _CORRUPTION_ERRORS:
+        return None
+
+
+def iter_intact_frames(path: Path) -> Iterator[tuple[Row, bytes]]:
+    """Yield (number, size, checksum) and the payload of each frame that can be restored and matches its checksum."""
+    try:
+        with _open_file(path) as file:
+            contents = _read_contents(file)
+            datasets = [file[get_channel_path(index)].id for index in range(len(contents.channels))]
+            remainders = file[BYTES_PATH]
+            index_rows = contents.index.tolist()
+            ends = [*contents.index["offset"][1:].tolist(), len(remainders)]
+            chunk_offsets = file[FRAMES_PATH]["chunk_offsets"][()].tolist()
+            for (number, size, checksum, offset, is_image), end, offsets in zip(
+                index_rows, ends, chunk_offsets, strict=False
+            ):
+                try:
+                    coordinates = (number - contents.first_frame, 0, 0)
+                    chunks = [dataset.read_direct_chunk(coordinates)[1] for dataset in datasets if is_image]
+                    payload = _join_parts(memoryview(remainders[offset:end]), chunks, offsets)
+                except _CORRUPTION_ERRORS:
+                    continue
+                if (len(payload), compute_checksum(payload)) == (size, checksum):
+                    yield (number, size, checksum), payload
+    except _CORRUPTION_ERRORS:
+        return
+
+
+def _open_file(path: Path) -> h5py.File:
+    return h5py.File(path, "r", rdcc_nbytes=0, locking=False)
+
+
+def _read_contents(file: h5py.File) -> WedgeContents:
+    group = file[FRAMES_PATH]
+    if (version := group.attrs["format_version"]) != FORMAT_VERSION:
+        raise ProtocolError(f"{file.filename} has format version {version}, expected {FORMAT_VERSION}")
+    channels = msgspec.json.decode(group.attrs["channels"], type=list[Channel])
+    return WedgeContents(int(group.attrs["first_frame"]), int(group.attrs["frame_count"]), channels, group["index"][()])
+
+
+def _join_parts(remainder: memoryview, chunks: list[bytes], chunk_offsets: list[int]) -> bytes:
+    parts: list[Payload] = []
+    position = 0
+    for chunk, offset in zip(chunks, chunk_offsets, strict=False):
+        parts += [remainder[: offset - position], chunk]
+        remainder = remainder[offset - position :]
+        position = offset + len(chunk)
+    return b"".join([*parts, remainder])
+
+
+def _locate_chunks(payload: bytes) -> tuple[ImageMessage | None, list[int]]:
+    """Return the image and the offset of each channel's chunk in `payload`, or None for any other frame."""
+    try:
+        image = parse_image(payload)
+    except ProtocolError:
+        return None, []
+    base_address = _get_address(payload)
+    offsets = [_get_address(pixels.chunk) - base_address for pixels in image.channels.values()]
+    is_ordered_slices = offsets == sorted(offsets) and offsets[0] >= 0 and offsets[-1] < len(payload)
+    return (image, offsets) if is_ordered_slices else (None, [])
+
+
+def _get_address(buffer: Payload) -> int:
+    return np.frombuffer(buffer, "u1").ctypes.data
+
+
+def _describe_channels(image: ImageMessage) -> list[Channel]:
+    return [Channel(name, data.shape, data.dtype.str, data.compression) for name, data in image.channels.items()]
+
+
+def _create_images(file: h5py.File, channel_index: int, channel: Channel, frame_count: int) -> h5py.Dataset:
+    return file.create_dataset(
+        get_channel_path(channel_index),
+        (frame_count, *channel.shape),
+        channel.dtype,
+        chunks=(1, *channel.shape),
+        fillvalue=channel.mask_value,
+        fill_time="ifset",
+        **get_filter(channel.compression),
+    )
+
+
+def _get_seconds(image: ImageMessage | None, field_name: str) -> float:
+    match image and image.fields.get(field_name):
+        case [int(numerator), int(denominator)] if denominator:
+            return numerator / denominator
+    return math.nan

@@ -1,0 +1,89 @@
+import os
+import random
+from pathlib import Path
+
+import h5py
+import numpy as np
+import pytest
+
+from wedgeline.formats.stream_v2 import decode_image, parse_image, parse_start
+from wedgeline.formats.wedge_file import APPEND_SIZE, iter_intact_frames, read_contents, write_wedge_file
+from wedgeline.synthetic.stream_v2 import SyntheticSeries
+
+SHAPE = (32, 48)
+
+
+def restore_frames(path):
+    return {row[0]: payload for row, payload in iter_intact_frames(path)}
+
+
+@pytest.mark.parametrize("compression", ["bslz4", "lz4", None])
+@pytest.mark.parametrize("dtype", ["uint8", "uint16", "uint32"])
+def test_images_are_readable_and_restorable(tmp_path, dtype, compression):
+    series = SyntheticSeries(15, SHAPE, 0.5, dtype=dtype, compression=compression, channels=("low", "a/b\0"))
+    frames = {number: series.encode_image(number, user_data={"laser": number}) for number in (11, 12, 14)}
+    path = tmp_path / "wedge.h5"
+    write_wedge_file(path, "run", range(10, 15), frames.items(), parse_start(series.encode_start()))
+    assert restore_frames(path) == frames
+    with h5py.File(path) as file:
+        for channel_index, dataset in enumerate([file["/entry/data/data"], file["/entry/channels/channel_1"]]):
+            for number in range(10, 15):
+                expected = series.compute_image(number, channel_index) if number in frames else np.iinfo(dtype).max
+                assert (dataset[number - 10] == expected).all()
+        assert (
+            file["/entry/data/data"].id.read_direct_chunk((1, 0, 0))[1] == parse_image(frames[11]).get_channel().chunk
+        )
+        assert file["/entry/frames/start_time"][()] == pytest.approx([0.011, 0.012, 0.014])
+
+
+def test_opaque_frames_of_any_size_are_restorable(tmp_path):
+    generator = random.Random(0)
+    sizes = [1, 5, APPEND_SIZE - 1, 2, APPEND_SIZE, 3 * APPEND_SIZE + 1, 1, 300_000, 900_000, 7]
+    frames = {number: generator.randbytes(size) for number, size in enumerate(sizes)}
+    contents = write_wedge_file(tmp_path / "wedge.h5", "run", range(len(sizes)), frames.items(), None)
+    assert contents.channels == []
+    assert restore_frames(tmp_path / "wedge.h5") == frames
+
+
+def test_frames_that_differ_from_the_first_image_are_masked_and_restorable(tmp_path):
+    series = SyntheticSeries(5, SHAPE)
+    payloads = [
+        b"opaque",
+        series.encode_image(1),
+        SyntheticSeries(5, (16, 16)).encode_image(2),
+        series.encode_image(3)[:-1],
+        series.encode_image(4),
+    ]
+    path = tmp_path / "wedge.h5"
+    assert write_wedge_file(path, "run", range(5), enumerate(payloads), None).image_frame_numbers == [1, 4]
+    assert restore_frames(path) == dict(enumerate(payloads))
+    with h5py.File(path) as file:
+        assert [(image == 65535).all() for image in file["/entry/data/data"]] == [True, False, True, True, False]
+
+
+def test_corrupt_frame_is_omitted_and_the_others_are_restored(tmp_path):
+    series, path = SyntheticSeries(3, SHAPE), tmp_path / "wedge.h5"
+    write_wedge_file(path, "run", range(3), [(number, series.encode_image(number)) for number in range(3)], None)
+    data = bytearray(path.read_bytes())
+    data[data.index(parse_image(series.encode_image(1)).get_channel().chunk) + 30] ^= 1
+    path.write_bytes(data)
+    assert restore_frames(path) == {0: series.encode_image(0), 2: series.encode_image(2)}
+
+
+@pytest.mark.parametrize("size", [0, 100, 5000])
+def test_truncated_file_has_no_frames(tmp_path, size):
+    path = tmp_path / "wedge.h5"
+    write_wedge_file(path, "run", range(1), [(0, b"frame")], None)
+    os.truncate(path, size)
+    assert (read_contents(path), restore_frames(path)) == (None, {})
+
+
+@pytest.mark.skipif("WEDGELINE_SAMPLES" not in os.environ, reason="WEDGELINE_SAMPLES is not set")
+def test_real_image_is_readable_and_restorable(tmp_path):
+    samples, path = Path(os.environ["WEDGELINE_SAMPLES"], "stream_v2"), tmp_path / "wedge.h5"
+    payload = (samples / "image.cbor").read_bytes()
+    write_wedge_file(path, "run", range(1), [(0, payload)], parse_start((samples / "start.cbor").read_bytes()))
+    assert restore_frames(path) == {0: payload}
+    with h5py.File(path) as file:
+        assert np.array_equal(file["/entry/data/data"][0], decode_image(payload))
+        assert file["/entry/instrument/detector/distance"][()] == pytest.approx(0.237159)
