@@ -64,7 +64,7 @@ def finish_if_last_sender(run: Run, frame_count: int, partition: Partition) -> N
 
 
 def _get_partition_indexes(frame_numbers: np.ndarray, partition: Partition) -> np.ndarray:
-    return np.remainder(frame_numbers // partition.block_size, partition.count)
+    return np.asarray(frame_numbers // partition.block_size % partition.count)
 
 
 def _get_saved_frames(status: RunStatus) -> BitMap:

@@ -1,0 +1,108 @@
+"""`wedgeline simulate`, and the synthetic processor on its runs."""
+
+import json
+import secrets
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import wedgeline
+from tests.support import run_cli
+from wedgeline.synthetic.frames import FrameSettings, FrameSource
+from wedgeline.synthetic.integration import compute_result
+
+
+@pytest.fixture
+def run_name():
+    return f"simulated-{secrets.token_hex(4)}"
+
+
+@pytest.fixture
+def simulate(shared_cluster, run_name):
+    def run_simulate(*options, **keywords):
+        arguments = "simulate", run_name, "--processor", run_name, "--json", *options
+        return run_cli(*arguments, cluster=shared_cluster, **keywords)
+
+    return run_simulate
+
+
+def assert_frames_are_synthetic(run, frame_count):
+    source = FrameSource(FrameSettings.from_metadata(run.metadata))
+    frames = [(frame.number, frame.payload) for frame in run.iter_frames(range(frame_count + 1))]
+    assert frames == [(number, source.get_frame(number)) for number in range(frame_count)]
+    assert run.get_status().frame_count == frame_count
+
+
+def test_synthetic_results_can_be_recomputed_and_share_a_run_with_a_bare_lease(cluster):
+    options = "--frames", 101, "--frame-size", "2kB", "--max-frame-size", "1MB", "--wedge-size", 10, "--hit-rate", 0.5
+    output = run_cli("simulate", "mixed", *options, "--rate", 1000, "--burst-size", 20, cluster=cluster).stdout
+    assert "saved 101 frames" in output and "run mixed is finished" in output
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.get_run("mixed")
+        assert_frames_are_synthetic(run, 101)
+        client.claim_wedge("synthetic").release()
+        run_cli("worker", "--processor", "synthetic", "--exit-when-idle", cluster=cluster)
+        status = run.wait_until_complete(timeout=60)
+        source = FrameSource(FrameSettings.from_metadata(run.metadata))
+        results = list(run.iter_results())
+    assert len(results) == 11
+    for result in results:
+        frames = [(number, source.get_frame(number)) for number in range(101)[result.wedge_index * 10 :][:10]]
+        assert result.payload == compute_result(frames, run.metadata)
+    assert status.counters["hits"] == sum(json.loads(result.payload)["hit_count"] for result in results) > 0
+
+
+def test_empty_run_is_finished(simulate, client, run_name):
+    assert json.loads(simulate("--frames", 0).stdout)["is_finished"]
+    assert client.get_run(run_name).wait_until_complete(timeout=60).wedge_count == 0
+
+
+def test_refused_frames_are_gaps_that_a_repeat_fills(simulate, client, run_name):
+    options = "--frames", 200, "--frame-size", "10kB"
+    overload = "--rate", 1000, "--burst-size", 100, "--buffer", "10kB", "--on-overflow", "refuse"
+    summary = json.loads(simulate(*options, *overload, expected_status=3).stdout)
+    run = client.get_run(run_name)
+    reported = [number for gap in summary["gaps"] for number in range(gap["first_frame"], gap["last_frame"] + 1)]
+    assert reported == [
+        number for gap in run.get_status().gaps for number in range(gap.first_frame, gap.last_frame + 1)
+    ]
+    assert summary["failed_frame_count"] == len(reported) == 200 - summary["acknowledged_frame_count"]
+
+    assert json.loads(simulate(*options).stdout)["sent_frame_count"] == len(reported)
+    assert_frames_are_synthetic(run, 200)
+
+
+def test_concurrent_partitions_create_and_finish_one_run(simulate, client, run_name):
+    options = "--frames", 100, "--frame-size", 1000, "--partition-block-size", 7, "--partition"
+    with ThreadPoolExecutor(3) as executor:
+        outputs = list(executor.map(lambda index: simulate(*options, f"{index}/3").stdout, range(3)))
+    assert [json.loads(output)["sent_frame_count"] for output in outputs] == [35, 35, 30]
+    assert_frames_are_synthetic(client.get_run(run_name), 100)
+
+
+def test_run_stays_open_until_every_partition_has_been_sent(simulate):
+    options = "--frames", 10, "--frame-size", 1, "--partition"
+    assert [json.loads(simulate(*options, share).stdout)["is_finished"] for share in ("1/2", "0/2")] == [False, True]
+
+
+def test_resuming_with_other_frames_is_refused(simulate):
+    simulate("--frames", 3, "--frame-size", 100)
+    assert "seed=0" in simulate("--frames", 3, "--frame-size", 100, "--seed", 1, expected_status=1).stderr
+    assert "finished with 3 frames" in simulate("--frames", 4, "--frame-size", 100, expected_status=2).stderr
+
+
+def test_gaps_of_a_real_run_are_not_filled(simulate, client, run_name):
+    run = client.create_run(run_name, "indexer")
+    with run.open_sender() as sender:
+        sender.send_frame(1, b"measured")
+    assert "not synthetic" in simulate("--frames", 2, "--frame-size", 100, expected_status=1).stderr
+    assert run.read_frame(0) is None
+
+
+@pytest.mark.parametrize(
+    "options",
+    [("--rate", "0"), ("--rate", "nan"), ("--frame-size", "1GB"), ("--partition", "2/2"), ("--hit-rate", "2")],
+)
+def test_invalid_option_is_a_usage_error(options):
+    result = run_cli("simulate", "run", "--frames", 1, *options, expected_status=2)
+    assert len(result.stderr.splitlines()) == 1

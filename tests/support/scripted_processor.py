@@ -1,0 +1,81 @@
+"""A processor whose behaviour is set by the run's metadata and the worker's environment.
+
+`WorkerPool` copies this file under a unique name into the working directory of its workers.
+"""
+
+import ctypes
+import multiprocessing
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+__version__ = os.environ.get("PROCESSOR_VERSION")
+
+
+def process(wedge):
+    """Perform the action for this wedge, then return its frames concatenated."""
+    action = os.environ.get("PROCESSOR_ACTION") or wedge.metadata.get("actions", {}).get(str(wedge.wedge_index))
+    if action and not Path("fixed").exists():
+        name, _, argument = action.partition(" ")
+        if (result := globals()[name](wedge, argument)) is not None:
+            return result
+    wedge.counters["frames"] += len(wedge.frame_numbers)
+    return b"".join(frame.payload for frame in wedge.iter_frames())
+
+
+def raise_error(wedge, message):
+    raise ValueError(message or f"bad geometry in wedge {wedge.wedge_index}")
+
+
+def exit_interpreter(wedge, _):
+    raise SystemExit(0)
+
+
+def exit_process(wedge, _):
+    os._exit(7)
+
+
+def crash_process(wedge, _):
+    if os.fork() == 0:
+        time.sleep(600)  # A surviving fork must not hide the crash.
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def return_text(wedge, _):
+    return "text"
+
+
+def count_fraction(wedge, _):
+    wedge.counters["score"] += 0.5
+
+
+def describe_wedge(wedge, _):
+    print("output of the processor")
+    frame_numbers = [frame.number for frame in wedge.iter_frames()]
+    fields = wedge.run_name, wedge.frame_numbers, frame_numbers, wedge.metadata["sample"], dict(wedge.attachments)
+    return bytearray(repr(fields).encode())
+
+
+def use_process_pool(wedge, _):
+    with multiprocessing.get_context("fork").Pool(2) as pool:
+        pool.apply_async(time.sleep, (600,))
+        assert pool.apply(abs, (-1,)) == 1
+
+
+def sleep_for(wedge, seconds):
+    time.sleep(float(seconds))
+
+
+def hold_gil(wedge, seconds):
+    ctypes.PyDLL(None).sleep(int(seconds))
+
+
+def wait_until_fixed(wedge, _):
+    """Start a program that ignores SIGTERM, record both pids, and wait for the file `fixed`."""
+    program = subprocess.Popen(["sh", "-c", "trap '' TERM; exec sleep 600"])
+    Path(f"pids-{os.getpid()}").write_text(f"{os.getpid()} {program.pid}")
+    Path(f"pids-{os.getpid()}").rename("pids")
+    while not Path("fixed").exists():
+        time.sleep(0.02)
