@@ -4,7 +4,7 @@ from cyclopts import App
 
 from wedgeline.cli.common import ClusterFile
 from wedgeline.cluster.registry_node import Component, serve_registry_node
-from wedgeline.config import resolve_config_path
+from wedgeline.config import load_config, resolve_config_path
 
 app = App(name="registry", help="Run or recover a registry node.")
 
@@ -21,3 +21,20 @@ def serve_registry(*, cluster: ClusterFile = None, name: str | None = None, only
         Run one of the two components. With etcd, the command exits if etcd is killed.
     """
     serve_registry_node(resolve_config_path(cluster), name, only)
+
+
+@app.command(name="recover")
+def recover_quorum(*, cluster: ClusterFile = None, name: str | None = None) -> None:
+    """Override the launch guard when a quorum is gone for good, or clear a halt after a rollback.
+
+    Writes that only the lost nodes held are lost. First make sure that those nodes are really down, and run
+    `registry serve` on every surviving node.
+
+    Parameters
+    ----------
+    name
+        The node to rebuild the quorum from. Default: the running node with the most advanced log.
+    """
+    from wedgeline.cluster.recovery import recover_registry
+
+    print(recover_registry(load_config(cluster), name))

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import shutil
+import sys
 import tempfile
 from pathlib import Path
 
@@ -16,12 +17,14 @@ ETCD_REQUIREMENT = "etcd >=3.4.16,<3.7"
 
 
 def find_etcd_binary(config: ClusterConfig) -> Path | None:
-    """Return the configured executable, or the one on PATH, or the one in the user's cache."""
+    """Return the configured executable, or the one on PATH, beside the interpreter or in the user's cache."""
     if config.etcd.binary is not None:
         if shutil.which(config.etcd.binary) is None:
             raise ConfigurationError(f"etcd.binary {config.etcd.binary} is not an executable file")
         return config.etcd.binary
-    path = shutil.which("etcd") or shutil.which(get_cache_directory() / "etcd")
+    # A service manager's PATH does not include the virtual environment.
+    candidates = ("etcd", Path(sys.executable).with_name("etcd"), get_cache_directory() / "etcd")
+    path = next(filter(None, map(shutil.which, candidates)), None)
     return Path(path).absolute() if path else None
 
 

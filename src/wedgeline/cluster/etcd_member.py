@@ -1,16 +1,22 @@
 """The command line of an etcd member, and the calls that manage membership."""
 
+import asyncio
+import contextlib
 import os
 import socket
-from collections.abc import Mapping
+import subprocess
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
 import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
+from wedgeline.cluster.tether import tether_command
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import ConfigurationError, UnavailableError
+from wedgeline.registry.etcd import load_tls_credentials
+from wedgeline.transport.connection import describe_error
 
 READ_TIMEOUT = 1.0
 CHANGE_TIMEOUT = 3.0
@@ -52,23 +58,32 @@ def get_etcd_directory(node: RegistryNodeConfig) -> Path:
     return node.data_directory / "etcd"
 
 
-def get_tls_directory(config: ClusterConfig) -> Path:
-    if config.etcd.tls_directory is None:
-        raise ConfigurationError("the cluster file has no etcd.tls_directory; use cluster.toml, not worker.toml")
-    return config.etcd.tls_directory
+def listen_on(host: str, port: int) -> socket.socket:
+    try:
+        return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
+    except OSError as error:
+        raise ConfigurationError(f"etcd cannot listen on {host}:{port}: {describe_error(error)}") from None
 
 
-def build_etcd_environment() -> dict[str, str]:
-    """etcd reads flags from `ETCD_*` variables, and would send peer traffic through `HTTPS_PROXY`."""
+@contextlib.contextmanager
+def start_etcd(command: list[str]) -> Iterator["subprocess.Popen[bytes]"]:
+    """Run etcd until the block or this process ends. It is killed, which is as safe as stopping it, and faster."""
+    # etcd reads flags from ETCD_* variables, and would send peer traffic through HTTPS_PROXY.
     environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
-    return environment | {"NO_PROXY": "*"}
+    # The subprocess support of uvloop would run the fork handlers of gRPC; `Popen` uses vfork, which does not.
+    with subprocess.Popen(tether_command(command), env=environment | {"NO_PROXY": "*"}, process_group=0) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
 
 
 def build_etcd_command(
     binary: Path, config: ClusterConfig, node: RegistryNodeConfig, names: Mapping[str, str], is_new: bool = False
 ) -> list[str]:
     """`names` gives the name of each member by peer URL. etcd ignores it, and `is_new`, if its directory has a log."""
-    tls_directory = get_tls_directory(config)
+    tls_directory = config.etcd.tls_directory
+    assert tls_directory is not None  # `load_tls_credentials` has checked.
     bind_address = str(socket.getaddrinfo(node.bind_host, None)[0][4][0])  # etcd binds to addresses only.
     flags = _FIXED_FLAGS | {
         "name": node.name,
@@ -92,8 +107,7 @@ class EtcdMember:
 
     def __init__(self, config: ClusterConfig, node: RegistryNodeConfig) -> None:
         self.node = node
-        files = [get_tls_directory(config) / name for name in ("ca.pem", "member.key", "member.pem")]
-        self._credentials = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
+        self._credentials = load_tls_credentials(config)
 
     async def call(self, service: type, method: str, request: object, timeout: float = CHANGE_TIMEOUT) -> Any:
         # A channel for each call, because a channel that has failed delays its next connection.
@@ -126,3 +140,18 @@ class EtcdMember:
 
     async def promote_learner(self, member_id: int) -> None:
         await self.call(rpc_pb2_grpc.ClusterStub, "MemberPromote", rpc_pb2.MemberPromoteRequest(ID=member_id))
+
+
+async def find_quorum(candidates: Iterable[EtcdMember]) -> tuple[EtcdMember, list[Any]] | None:
+    """Return the first of `candidates` that proves to belong to a running quorum, and the members of that quorum."""
+    tasks = {asyncio.create_task(candidate.list_members()): candidate for candidate in candidates}
+    try:
+        while tasks:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            finished = {task: tasks.pop(task) for task in done}
+            for task in [task for task in done if task.exception() is None]:
+                return finished[task], task.result()
+        return None
+    finally:
+        for task in tasks:
+            task.cancel()

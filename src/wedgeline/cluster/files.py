@@ -25,12 +25,17 @@ def lock_file(path: Path) -> Iterator[None]:
             fcntl.flock(file, fcntl.LOCK_UN)  # A forked child may share the descriptor.
 
 
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def sync_tree(directory: Path) -> None:
+    for path in [*directory.rglob("*"), directory]:
+        sync_path(path)
 
 
 def write_file(path: Path, content: str | bytes, mode: int = 0o644) -> None:
@@ -42,4 +47,4 @@ def write_file(path: Path, content: str | bytes, mode: int = 0o644) -> None:
         os.fchmod(file.fileno(), mode)
         os.fsync(file.fileno())
     os.replace(file.name, path)
-    sync_directory(path.parent)
+    sync_path(path.parent)

@@ -18,23 +18,34 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import (
     EtcdMember,
     build_etcd_command,
-    build_etcd_environment,
+    find_quorum,
     get_etcd_directory,
     get_peer_url,
+    listen_on,
+    start_etcd,
 )
-from wedgeline.cluster.files import sync_directory
+from wedgeline.cluster.files import sync_path
 from wedgeline.cluster.launch_policy import Action, MemberState, decide_launch
-from wedgeline.cluster.probes import GetGuardReport, GuardEndpoint, GuardReport, get_guard_report, probe_nodes
-from wedgeline.cluster.tether import tether_command
+from wedgeline.cluster.probes import (
+    GetGuardReport,
+    GuardEndpoint,
+    GuardReport,
+    QuorumRebuilt,
+    RebuildQuorum,
+    get_guard_report,
+    guard_request_decoder,
+    probe_nodes,
+)
+from wedgeline.cluster.quorum_rebuild import rebuild_quorum
+from wedgeline.cluster.tasks import run_until_first_ends
 from wedgeline.config import ClusterConfig, Role
-from wedgeline.errors import AuthenticationError, ConfigurationError, UnavailableError
+from wedgeline.errors import AuthenticationError, UnavailableError, WedgelineError
 from wedgeline.protocol.codec import PREFIX_SIZE, decode_length, decode_message, encode_message
+from wedgeline.protocol.messages import Failure, Message
 from wedgeline.transport.connection import describe_error
 from wedgeline.transport.listener import Listener, receive_exactly
 
@@ -42,9 +53,10 @@ logger = logging.getLogger(__name__)
 
 MIN_POLL_INTERVAL = 0.05
 MAX_POLL_INTERVAL = 1.0
+RELAUNCH_DELAY = 0.2  # For each consecutive failure.
+MAX_RELAUNCH_DELAY = 5.0
 STATUS_TIMEOUT = 0.5
 _MAX_REQUEST_SIZE = 1024
-_request_decoder = msgspec.msgpack.Decoder(GetGuardReport)
 
 
 class LaunchGuard:
@@ -59,16 +71,18 @@ class LaunchGuard:
         self._member = EtcdMember(config, self._node)
         self._version = importlib.metadata.version("wedgeline")
         self._process: subprocess.Popen[bytes] | None = None
-        self._is_running = self._has_served = self._needs_operator = False
+        self._is_rebuilding = self._has_served = self._needs_operator = False
         self._wait_reason: str | None = None
         self._failure_count = 0
+        self._launch_lock = asyncio.Lock()  # Held by whatever may start etcd or change its directory.
+        self._rebuild_requested = asyncio.Event()
         self._node.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         endpoint = GuardEndpoint.create(self._node)
         self._listener = Listener(
             endpoint.name, self._node.bind_host, endpoint.port, self._credential, self._answer_request
         )
         for port in (self._node.etcd_client_port, self._node.etcd_peer_port):
-            _check_port_is_free(self._node.bind_host, port)
+            listen_on(self._node.bind_host, port).close()
 
     async def serve_reports(self) -> None:
         await self._listener.serve_forever()
@@ -76,42 +90,40 @@ class LaunchGuard:
     async def supervise_etcd(self, exit_if_killed: bool) -> None:
         """Launch etcd whenever that is safe. With `exit_if_killed`, raise if a signal ends it."""
         while True:
-            exit_status = await self.run_etcd(await self._wait_for_launch())
-            if exit_status < 0 and exit_if_killed:
-                raise UnavailableError(f"the etcd of {self._node.name} ended with {signal.Signals(-exit_status).name}")
-            self._failure_count = 0 if self._has_served else self._failure_count + 1
-            logger.warning("etcd exited", extra={"exit_status": exit_status, "failure_count": self._failure_count})
-            await asyncio.sleep(min(self._failure_count * MIN_POLL_INTERVAL * 4, 5 * MAX_POLL_INTERVAL))
+            async with self._launch_lock:
+                await run_until_first_ends(self._launch_etcd(exit_if_killed), self._rebuild_requested.wait())
 
-    async def run_etcd(self, command: list[str]) -> int:
-        """Return the exit status. Cancellation kills etcd, which is as safe as stopping it."""
-        self._is_running, self._has_served = True, False
+    async def _launch_etcd(self, exit_if_killed: bool) -> None:
+        exit_status = await self._run_etcd(await self._wait_for_launch())
+        if exit_status < 0 and exit_if_killed:
+            raise UnavailableError(f"the etcd of {self._node.name} ended with {signal.Signals(-exit_status).name}")
+        self._failure_count = 0 if self._has_served else self._failure_count + 1
+        logger.warning("etcd exited", extra={"exit_status": exit_status, "failure_count": self._failure_count})
+        await asyncio.sleep(min(self._failure_count * RELAUNCH_DELAY, MAX_RELAUNCH_DELAY))
+
+    async def _run_etcd(self, command: list[str]) -> int:
         self._set_wait_reason(None)
-        # The subprocess support of uvloop would run the fork handlers of gRPC; `Popen` uses vfork, which does not.
-        process = subprocess.Popen(tether_command(command), env=build_etcd_environment(), start_new_session=True)
-        self._process = process
-        promotion = asyncio.create_task(self._become_voter())
-        try:
-            return await asyncio.to_thread(process.wait)
-        finally:
-            promotion.cancel()
-            process.kill()
-            process.wait()
-            self._process, self._is_running = None, False
+        with start_etcd(command) as process:
+            self._process, self._has_served = process, False
+            promotion = asyncio.create_task(self._become_voter())
+            try:
+                return await asyncio.to_thread(process.wait)
+            finally:
+                promotion.cancel()
+                self._process = None
 
-    async def find_quorum(self, peers: Iterable[EtcdMember] | None = None) -> tuple[EtcdMember, list[Any]] | None:
-        """Return a peer that belongs to a running quorum, and the members of that quorum."""
-        tasks = {asyncio.create_task(peer.list_members()): peer for peer in (self._peers if peers is None else peers)}
-        try:
-            while tasks:
-                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-                finished = {task: tasks.pop(task) for task in done}
-                for task in [task for task in done if task.exception() is None]:
-                    return finished[task], task.result()
-            return None
-        finally:
-            for task in tasks:
-                task.cancel()
+    async def _rebuild_quorum(self, seen_epoch: int) -> QuorumRebuilt:
+        self._rebuild_requested.set()
+        async with self._launch_lock:
+            self._rebuild_requested.clear()
+            logger.warning("rebuilding the quorum from this member alone, as an operator asked")
+            self._is_rebuilding = True
+            try:
+                return QuorumRebuilt(await rebuild_quorum(self._binary, self._config, self._node, seen_epoch))
+            except OSError as error:
+                raise UnavailableError(f"{self._node.name} could not rebuild the quorum: {error}") from None
+            finally:
+                self._is_rebuilding = False
 
     async def _wait_for_launch(self) -> list[str]:
         interval = MIN_POLL_INTERVAL
@@ -129,7 +141,7 @@ class LaunchGuard:
         reports = await self._get_peer_reports(include_log=False)
         # An etcd that has never had a leader accepts connections but does not answer, so a call to it would time out.
         peers = [peer for peer in self._peers if peer.node.name not in reports or reports[peer.node.name].has_served]
-        if quorum := await self.find_quorum(peers):
+        if quorum := await find_quorum(peers):
             return await self._rejoin_as_learner(*quorum, present_names=set(reports))
 
         reports = await self._get_peer_reports(include_log=True)
@@ -165,7 +177,7 @@ class LaunchGuard:
                 self._has_served = True
                 if not status.isLearner:
                     break
-                if quorum := await self.find_quorum():
+                if quorum := await find_quorum(self._peers):
                     await self._promote_if_current(quorum[0], status.header.member_id)
             await asyncio.sleep(MIN_POLL_INTERVAL)
         logger.info("etcd is a voter")
@@ -192,7 +204,7 @@ class LaunchGuard:
         shutil.rmtree(deleted_directory, ignore_errors=True)
         if directory.exists():
             directory.rename(deleted_directory)
-            sync_directory(directory.parent)
+            sync_path(directory.parent)
             shutil.rmtree(deleted_directory)
 
     def _set_wait_reason(self, reason: str | None, needs_operator: bool = False) -> None:
@@ -211,35 +223,40 @@ class LaunchGuard:
                 log = await asyncio.to_thread(read_log_summary, get_etcd_directory(self._node))
             except OSError as error:  # Not the same as an empty disk: the node counts as absent.
                 raise UnavailableError(f"cannot read {error.filename}: {describe_error(error)}") from None
-        return MemberState(log, self._is_running, self._bootstrap_marker.exists(), self._failure_count)
+        return MemberState(log, self._process is not None, self._bootstrap_marker.exists(), self._failure_count)
 
     async def _answer_request(self, tcp_socket: socket.socket, role: Role) -> None:
         if role != Role.ADMIN:
             raise AuthenticationError("the launch guard needs the admin credential")
         length = decode_length(await receive_exactly(tcp_socket, PREFIX_SIZE), _MAX_REQUEST_SIZE)
-        request = decode_message(_request_decoder, await receive_exactly(tcp_socket, length))
+        request = decode_message(guard_request_decoder, await receive_exactly(tcp_socket, length))
+        reply: Message
+        try:
+            if self._is_rebuilding:  # The node counts as absent, so that no other guard builds on its old log.
+                raise UnavailableError(f"{self._node.name} is rebuilding the quorum")
+            if isinstance(request, RebuildQuorum):
+                reply = await self._rebuild_quorum(request.seen_epoch)
+            else:
+                reply = await self._create_report(request)
+        except WedgelineError as error:
+            reply = Failure.create(error)
+        await asyncio.get_running_loop().sock_sendall(tcp_socket, encode_message(reply))
+
+    async def _create_report(self, request: GetGuardReport) -> GuardReport:
         status = None
-        if self._is_running and self._has_served and not request.include_log:
+        if self._process is not None and self._has_served and not request.include_log:
             with contextlib.suppress(UnavailableError):
                 status = await self._member.get_status(STATUS_TIMEOUT)
         self._node.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        report = GuardReport(
+        return GuardReport(
             version=self._version,
             state=await self._get_state(request.include_log),
             etcd_pid=self._process.pid if self._process else None,
             etcd_version=status.version if status else None,
-            has_served=self._is_running and self._has_served,
+            has_served=self._process is not None and self._has_served,
             is_voter=status is not None and not status.isLearner,
             is_leader=status is not None and status.leader == status.header.member_id,
             wait_reason=self._wait_reason,
             needs_operator=self._needs_operator,
             free_bytes=shutil.disk_usage(self._node.data_directory).free,
         )
-        await asyncio.get_running_loop().sock_sendall(tcp_socket, encode_message(report))
-
-
-def _check_port_is_free(host: str, port: int) -> None:
-    try:
-        socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
-    except OSError as error:
-        raise ConfigurationError(f"etcd cannot listen on {host}:{port}: {describe_error(error)}") from None

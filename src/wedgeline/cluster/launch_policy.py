@@ -15,7 +15,7 @@ from collections.abc import Mapping
 import msgspec
 
 _BOOTSTRAP_TERM = 1  # The term of the initial membership entries. The first leader has a higher one.
-RECOVERY_HINT = "run `wedgeline registry recover` on the surviving node"
+RECOVERY_HINT = "run `wedgeline registry recover`"
 
 
 class LogSummary(msgspec.Struct, frozen=True):

@@ -96,6 +96,7 @@ def _allocate_ports() -> Iterator[Iterator[int]]:
     different ports although none has bound them yet.
     """
     cursor_path = get_cache_directory() / "port-cursor"
+    cursor = random.SystemRandom().randrange(len(_PORTS))
 
     def iter_free_ports() -> Iterator[int]:
         nonlocal cursor
@@ -108,6 +109,6 @@ def _allocate_ports() -> Iterator[Iterator[int]]:
 
     with lock_file(cursor_path):
         text = cursor_path.read_text()
-        cursor = int(text) if text.isdecimal() else random.SystemRandom().randrange(len(_PORTS))
+        cursor = int(text) if text.isdecimal() else cursor
         yield iter_free_ports()
         cursor_path.write_text(str(cursor))

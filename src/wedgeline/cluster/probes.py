@@ -18,6 +18,7 @@ from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
 
 PROBE_TIMEOUT = 1.0
 LOG_READ_TIMEOUT = 10.0
+REBUILD_TIMEOUT = 600.0
 
 _Node = TypeVar("_Node", bound=NodeConfig)
 _Reply = TypeVar("_Reply")
@@ -42,6 +43,16 @@ class GuardReport(Message, frozen=True, kw_only=True):
     free_bytes: int
 
 
+class RebuildQuorum(Message, frozen=True):
+    """Reply: `QuorumRebuilt`. `seen_epoch` is the highest epoch that any other node reported."""
+
+    seen_epoch: int
+
+
+class QuorumRebuilt(Message, frozen=True):
+    epoch: int
+
+
 class GuardEndpoint(NamedTuple):
     name: str
     host: str
@@ -52,14 +63,18 @@ class GuardEndpoint(NamedTuple):
         return cls(f"{node.name} guard", node.host, node.guard_port)
 
 
-_guard_report_decoder = msgspec.msgpack.Decoder(GuardReport)
+guard_request_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(GetGuardReport | RebuildQuorum)
+_guard_reply_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(GuardReport | QuorumRebuilt | Failure)
 
 
 def get_guard_report(node: RegistryNodeConfig, credential: Credential, include_log: bool = False) -> GuardReport:
-    with contextlib.closing(Connection.open(GuardEndpoint.create(node), credential, PROBE_TIMEOUT)) as connection:
-        connection.set_timeouts(LOG_READ_TIMEOUT, PROBE_TIMEOUT)
-        connection.send_message(GetGuardReport(include_log))
-        return connection.receive_message(_guard_report_decoder)
+    reply = _call_guard(node, credential, GetGuardReport(include_log), LOG_READ_TIMEOUT)
+    return _expect_reply(node, reply, GuardReport)
+
+
+def request_quorum_rebuild(node: RegistryNodeConfig, credential: Credential, seen_epoch: int) -> int:
+    reply = _call_guard(node, credential, RebuildQuorum(seen_epoch), REBUILD_TIMEOUT)
+    return _expect_reply(node, reply, QuorumRebuilt).epoch
 
 
 def get_receiver_report(node: NodeConfig, credential: Credential) -> data.ReceiverReport:
@@ -87,6 +102,13 @@ def probe_nodes(
             with contextlib.suppress(*CONNECTION_ERRORS):
                 replies[name] = future.result()
     return replies
+
+
+def _call_guard(node: RegistryNodeConfig, credential: Credential, request: Message, timeout: float) -> object:
+    with contextlib.closing(Connection.open(GuardEndpoint.create(node), credential, PROBE_TIMEOUT)) as connection:
+        connection.set_timeouts(timeout, PROBE_TIMEOUT)
+        connection.send_message(request)
+        return connection.receive_message(_guard_reply_decoder)
 
 
 def _call_coordinator(node: NodeConfig, credential: Credential, *requests: Message) -> object:

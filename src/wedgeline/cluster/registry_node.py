@@ -12,6 +12,7 @@ import uvloop
 
 from wedgeline.cluster.etcd_binary import ensure_etcd_binary
 from wedgeline.cluster.layout import BOOTSTRAP_MARKER
+from wedgeline.cluster.tasks import run_until_first_ends
 from wedgeline.config import ClusterConfig, load_config
 from wedgeline.errors import ConfigurationError
 from wedgeline.observability import configure_logging
@@ -38,18 +39,6 @@ def resolve_node_name(config: ClusterConfig, name: str | None) -> str:
         all_names = ", ".join(node.name for node in config.registry_nodes)
         raise ConfigurationError(f"{len(names)} registry nodes are on this host; pass --name with one of {all_names}")
     return names[0]
-
-
-async def run_until_first_ends(*coroutines: Coroutine[Any, Any, object]) -> None:
-    """Run `coroutines` until one returns or raises, then cancel the others and wait for them."""
-    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
-    try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        done.pop().result()
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
 
 
 def serve_registry_node(config_path: Path, name: str | None, only: Component | None) -> None:

@@ -1,0 +1,167 @@
+"""Checks a cluster from this host: credentials, ports, versions and free space."""
+
+import importlib.metadata
+import os
+import re
+import shutil
+import socket
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from wedgeline.cluster import probes
+from wedgeline.cluster.etcd_binary import find_etcd_binary
+from wedgeline.cluster.registry_node import is_local_host
+from wedgeline.config import ClusterConfig, Credential, NodeConfig, ReceiverConfig, RegistryNodeConfig, Role
+from wedgeline.protocol.placement import ReceiverState
+from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
+from wedgeline.units import format_size
+
+MIN_REGISTRY_FREE_BYTES = 1 << 30
+SUPPORTED_ETCD_VERSIONS = ("3.4.", "3.5.", "3.6.")
+
+Level = Literal["ok", "warning", "error"]
+
+
+class Finding(msgspec.Struct, frozen=True):
+    subject: str
+    level: Level
+    detail: str
+
+
+def check_cluster(config: ClusterConfig) -> list[Finding]:
+    credential = config.load_credential()
+    checks = [
+        _check_secrets(config, credential),
+        check_layout(config),
+        *(_check_coordinator(node, credential) for node in config.registry_nodes),
+        *(_check_guard(config, node, credential) for node in config.registry_nodes if credential.role == Role.ADMIN),
+        _check_receivers(config, credential),
+    ]
+    return _run_checks(checks)
+
+
+def _run_checks(checks: list[Iterator[Finding]]) -> list[Finding]:
+    with ThreadPoolExecutor(max_workers=64) as executor:
+        return [finding for findings in executor.map(lambda check: [*check], checks) for finding in findings]
+
+
+def check_layout(config: ClusterConfig) -> Iterator[Finding]:
+    if config.receivers and len({receiver.domain for receiver in config.receivers}) < 2:
+        detail = "all receivers are in one failure domain, so no frame can be saved; add a host or set failure_domain"
+        yield Finding("layout", "error", detail)
+    hosts = [node.host for node in config.registry_nodes]
+    if (host := max(hosts, key=hosts.count)) and hosts.count(host) * 2 >= len(hosts):
+        yield Finding("layout", "warning", f"the registry stops if {host} fails; use three registry hosts")
+
+
+def _check_secrets(config: ClusterConfig, credential: Credential) -> Iterator[Finding]:
+    yield Finding("credential", "ok", f"{credential.role.name.lower()} credential in {config.credential_file}")
+    tls_directory = config.etcd.tls_directory
+    for path in [config.credential_file, *(sorted(tls_directory.glob("*.key")) if tls_directory else ())]:
+        if path.stat().st_mode & 0o007:
+            yield Finding("credential", "error", f"every user can access {path}; run chmod 600 on it")
+
+
+def _check_coordinator(node: RegistryNodeConfig, credential: Credential) -> Iterator[Finding]:
+    subject = f"{node.name} coordinator"
+    try:
+        pong = probes.ping_coordinator(node, credential)
+    except CONNECTION_ERRORS as error:
+        yield _describe_unreachable(subject, node.host, node.port, error)
+    else:
+        yield Finding(subject, "ok", f"active in epoch {pong.epoch}" if pong.is_active else pong.detail or "standby")
+
+
+def _check_guard(config: ClusterConfig, node: RegistryNodeConfig, credential: Credential) -> Iterator[Finding]:
+    subject = f"{node.name} etcd"
+    try:
+        report = probes.get_guard_report(node, credential)
+    except CONNECTION_ERRORS as error:
+        yield _describe_unreachable(subject, node.host, node.guard_port, error)
+        if is_local_host(node.host):
+            ports = [node.guard_port, node.etcd_client_port, node.etcd_peer_port]
+            yield from _check_stopped_node(subject, node, ports, [node.data_directory])
+            yield _check_etcd_binary(config, subject)
+        return
+    yield from _check_version(subject, report.version)
+    if report.free_bytes < MIN_REGISTRY_FREE_BYTES:
+        yield Finding(subject, "error", f"only {format_size(report.free_bytes)} is free in {node.data_directory}")
+    if not report.is_voter:
+        yield Finding(subject, "error", report.wait_reason or "etcd runs, but is not a voter in a quorum")
+        return
+    for port in (node.etcd_client_port, node.etcd_peer_port):
+        try:
+            socket.create_connection((node.host, port), probes.PROBE_TIMEOUT).close()
+        except OSError as error:
+            yield _describe_unreachable(subject, node.host, port, error)
+    role = "leader" if report.is_leader else "follower"
+    yield Finding(subject, "ok", f"{role}, etcd {report.etcd_version}, {format_size(report.free_bytes)} free")
+
+
+def _check_etcd_binary(config: ClusterConfig, subject: str) -> Finding:
+    binary = find_etcd_binary(config)
+    if binary is None:
+        return Finding(subject, "warning", "this host has no etcd; the first start downloads it from conda-forge")
+    match = re.search(r"\d+\.\d+\.\d+", subprocess.run([binary, "--version"], capture_output=True, text=True).stdout)
+    if match is None or not match[0].startswith(SUPPORTED_ETCD_VERSIONS):
+        return Finding(subject, "error", f"{binary} is not etcd 3.4, 3.5 or 3.6; set etcd.binary")
+    return Finding(subject, "ok", f"{binary} is etcd {match[0]}")
+
+
+def _check_receivers(config: ClusterConfig, credential: Credential) -> Iterator[Finding]:
+    """The worker's file names no receivers, so those that the registry knows are checked too."""
+    statuses = probes.probe_nodes(probes.get_cluster_status, config.registry_nodes, credential)
+    nodes: dict[str, NodeConfig] = {receiver.name: receiver for receiver in config.receivers}
+    if not statuses:
+        yield Finding("registry", "error", "no coordinator is active")
+    for receiver in (receiver for status in statuses.values() for receiver in status.receivers):
+        nodes.setdefault(receiver.name, NodeConfig(name=receiver.name, host=receiver.host, port=receiver.port))
+        if receiver.state == ReceiverState.RETIRED:
+            del nodes[receiver.name]
+    yield from _run_checks([_check_receiver(node, credential) for node in nodes.values()])
+
+
+def _check_receiver(node: NodeConfig, credential: Credential) -> Iterator[Finding]:
+    try:
+        report = probes.get_receiver_report(node, credential)
+    except CONNECTION_ERRORS as error:
+        yield _describe_unreachable(node.name, node.host, node.port, error)
+        if isinstance(node, ReceiverConfig) and is_local_host(node.host):
+            yield from _check_stopped_node(node.name, node, [node.port], node.data_directories)
+        return
+    yield from _check_version(node.name, report.version)
+    if problem := report.health.problem or (None if report.is_serving else "it has not reached the registry"):
+        yield Finding(node.name, "error", problem)
+    else:
+        yield Finding(node.name, "ok", f"serving, {format_size(report.health.free_bytes)} free")
+
+
+def _check_stopped_node(subject: str, node: NodeConfig, ports: list[int], directories: list[Path]) -> Iterator[Finding]:
+    """Report what would keep a node of this host from starting."""
+    for port in ports:
+        try:
+            family = socket.AF_INET6 if ":" in node.bind_host else socket.AF_INET
+            socket.create_server((node.bind_host, port), family=family).close()
+        except OSError as error:
+            yield Finding(subject, "error", f"cannot listen on {node.bind_host}:{port}: {describe_error(error)}")
+    for directory in directories:
+        existing_path = next(path for path in (directory, *directory.parents) if os.path.exists(path))
+        if existing_path.is_dir() and os.access(existing_path, os.W_OK):
+            yield Finding(subject, "ok", f"{format_size(shutil.disk_usage(existing_path).free)} free for {directory}")
+        else:
+            yield Finding(subject, "error", f"{existing_path} is not a writable directory")
+
+
+def _check_version(subject: str, version: str) -> Iterator[Finding]:
+    if version != (own_version := importlib.metadata.version("wedgeline")):
+        yield Finding(subject, "warning", f"runs wedgeline {version}, but this host has {own_version}")
+
+
+def _describe_unreachable(subject: str, host: str, port: int, error: BaseException) -> Finding:
+    hint = "; start the node, or open the port in the firewall" if isinstance(error, OSError) else ""
+    return Finding(subject, "error", f"{host}:{port}: {describe_error(error)}{hint}")

@@ -1,0 +1,61 @@
+"""The operator's override, for a registry that has lost its quorum for good or has halted after a rollback."""
+
+import asyncio
+import functools
+
+from wedgeline.cluster import probes
+from wedgeline.cluster.etcd_member import EtcdMember, find_quorum, get_peer_url
+from wedgeline.cluster.quorum_rebuild import raise_epoch_past
+from wedgeline.config import ClusterConfig
+from wedgeline.errors import UnavailableError
+
+ELECTION_WAIT = 3.0  # Seconds that a registry between two leaders gets to show that it has a quorum.
+
+
+def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
+    """Rebuild the quorum if none runs, raise the epoch and clear a halt. Return a sentence that says what was done.
+
+    The quorum is rebuilt from `node_name`, or if that is None, from the most advanced log among the nodes that answer.
+    """
+    credential = config.load_credential()
+    members = [EtcdMember(config, node) for node in config.registry_nodes]
+    candidates = config.registry_nodes if node_name is None else [config.get_registry_node(node_name)]
+    has_quorum = asyncio.run(_wait_for_quorum(members))
+    receiver_reports = probes.probe_nodes(probes.get_receiver_report, config.receivers, credential)
+    pongs = probes.probe_nodes(probes.ping_coordinator, config.registry_nodes, credential)
+    seen_epochs = [report.seen_position.epoch for report in receiver_reports.values()]
+    seen_epoch = max([0, *seen_epochs, *(pong.epoch for pong in pongs.values())])
+    evidence = f"{len(receiver_reports)} of {len(config.receivers)} receivers answered"
+    if has_quorum:
+        epoch = asyncio.run(raise_epoch_past(config, seen_epoch))
+        return f"etcd has a quorum. Cleared any halt and raised the epoch to {epoch} ({evidence})."
+
+    reports = probes.probe_nodes(functools.partial(probes.get_guard_report, include_log=True), candidates, credential)
+    positions = {
+        node: log.position
+        for node in candidates
+        if node.name in reports
+        and (log := reports[node.name].state.log)
+        and log.configurations
+        and log.configurations[-1].get(get_peer_url(node)) == log.member_id
+    }
+    if not positions:
+        raise UnavailableError(
+            f"no running node among {', '.join(node.name for node in candidates)} has the log of a voter; "
+            "run `wedgeline registry serve` on the surviving nodes first"
+        )
+    survivor = max(positions, key=positions.__getitem__)
+    epoch = probes.request_quorum_rebuild(survivor, credential, seen_epoch)
+    return (
+        f"Rebuilt the registry from {survivor.name} and raised the epoch to {epoch} ({evidence}). "
+        "Start the other registry nodes now: until they have joined, the registry has one copy."
+    )
+
+
+async def _wait_for_quorum(members: list[EtcdMember]) -> bool:
+    deadline = asyncio.get_running_loop().time() + ELECTION_WAIT
+    while not await find_quorum(members):
+        if asyncio.get_running_loop().time() > deadline:
+            return False
+        await asyncio.sleep(0.2)
+    return True

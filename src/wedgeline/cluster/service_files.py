@@ -1,0 +1,67 @@
+"""systemd user units and a Slurm script for a cluster directory."""
+
+import shlex
+import sys
+from pathlib import Path
+
+from wedgeline.cluster.files import write_file
+from wedgeline.cluster.layout import CONFIG_FILE, WORKER_CONFIG_FILE
+
+_UNIT = """\
+[Unit]
+Description=wedgeline {description}
+StartLimitIntervalSec=0
+
+[Service]
+ExecStart={command}
+Restart=always
+RestartSec=1
+KillMode=mixed
+UMask=0077
+
+[Install]
+WantedBy=default.target
+"""
+
+_SBATCH_SCRIPT = """\
+#!/bin/bash
+# Usage: sbatch [--array=1-40] worker.sbatch --processor package.module:function
+#SBATCH --job-name=wedgeline-worker
+#SBATCH --nodes=1
+#SBATCH --ntasks=1
+#SBATCH --cpus-per-task=5
+#SBATCH --requeue
+#SBATCH --open-mode=append
+#SBATCH --signal=B:TERM@60
+
+# With exec, the worker itself gets Slurm's SIGTERM, at pre-emption or 60 s before the time limit. It then finishes or
+# releases its wedges and exits. A SIGKILL is safe too.
+exec {command} --slots "${{SLURM_CPUS_PER_TASK:-1}}" "$@"
+"""
+
+
+def write_service_files(directory: Path) -> None:
+    """The files name this interpreter and `directory`, so both must have the same path on every host."""
+
+    def build_command(config_file: str, *arguments: str) -> list[str]:
+        return [sys.executable, "-m", "wedgeline", *arguments, "--cluster", str(directory / config_file)]
+
+    worker_command = build_command(WORKER_CONFIG_FILE, "worker")
+    for role, description, command, instance_option in (
+        ("registry", "registry node %i", build_command(CONFIG_FILE, "registry", "serve"), "--name %i"),
+        ("receiver", "receiver %i", build_command(CONFIG_FILE, "receiver", "serve"), "--name %i"),
+        ("worker", "worker for processor %i", worker_command, "--processor %i"),
+    ):
+        command_line = " ".join([*map(_quote_unit_argument, command), instance_option])
+        unit = _UNIT.format(description=description, command=command_line)
+        write_file(directory / "systemd" / f"wedgeline-{role}@.service", unit)
+    write_file(directory / "worker.sbatch", _SBATCH_SCRIPT.format(command=shlex.join(worker_command)), 0o755)
+
+
+def _quote_unit_argument(argument: str) -> str:
+    escapes = {"\\": "\\\\", '"': '\\"', "\n": "\\n", "%": "%%", "$": "$$"}
+    return (
+        argument
+        if shlex.quote(argument) == argument and "%" not in argument
+        else f'"{argument.translate(str.maketrans(escapes))}"'
+    )
