@@ -1,0 +1,40 @@
+PYTHON ?= python3
+BIN := .venv/bin
+# Each test process runs a cluster of about ten processes.
+TEST_PROCESSES ?= $(shell n=$$(( $$(nproc) / 4 )); echo $$(( n < 2 ? 2 : n )))
+
+.PHONY: demo install test lint benchmark lock
+
+demo: install
+	$(BIN)/wedgeline demo
+
+install: .venv/installed
+
+.venv/installed: pyproject.toml requirements.txt
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --require-hashes -r requirements.txt
+	$(BIN)/pip install --quiet --no-deps --no-build-isolation --editable .
+	touch $@
+
+.venv/installed-dev: .venv/installed requirements-dev.txt
+	$(BIN)/pip install --quiet --require-hashes -r requirements-dev.txt
+	touch $@
+
+test: .venv/installed-dev
+	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal
+
+lint: .venv/installed-dev
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+benchmark: install
+	$(BIN)/python -m benchmarks.suite
+
+# Needs uv. The files hold versions and hashes, and no URL.
+EXPORT := uv export --quiet --no-header --no-annotate --no-emit-project --group build --extra gateway --extra hdf5
+lock:
+	$(EXPORT) --output-file requirements.txt
+	$(EXPORT) --extra dev --output-file requirements-dev.txt
+	rm uv.lock

@@ -1,0 +1,96 @@
+"""A temporary cluster, and one measured stream of synthetic frames into it."""
+
+import contextlib
+import itertools
+import math
+import os
+import random
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import wedgeline
+from wedgeline.cluster.local import LocalCluster
+from wedgeline.synthetic.detector import Detector, DetectorSummary, Schedule
+from wedgeline.synthetic.frames import FrameSettings, FrameSource
+from wedgeline.synthetic.integration import IntegrationSettings
+
+NO_INTEGRATION_COST = IntegrationSettings(frame_seconds=0, hit_seconds=0)
+
+_run_indexes = itertools.count()
+
+
+def list_pids(cluster, role):
+    return [node.pid for node in cluster.get_nodes() if node.role == role and node.pid]
+
+
+def get_cpu_seconds(pids):
+    fields = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids]
+    return sum(int(row[11]) + int(row[12]) for row in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def get_memory_bytes(pid, field="VmHWM"):
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) * 1024 for line in lines if line.startswith(field))
+
+
+@contextlib.contextmanager
+def start_cluster(directory, receiver_count=6, worker_count=0, receiver_command=None, **settings):
+    """Yield (cluster, client) once the receivers have faulted their pools in. Delete the data afterwards."""
+    with tempfile.TemporaryDirectory(dir=directory, prefix="wedgeline-benchmark-") as path:
+        cluster = LocalCluster.create(path, receiver_count, worker_count, **settings)
+        cluster.receiver_command = receiver_command or cluster.receiver_command
+        with cluster, wedgeline.connect(cluster.config_path) as client:
+            pool_size, deadline = cluster.config.receivers[0].buffer_pool, time.monotonic() + 60
+            for pid in list_pids(cluster, "receiver"):
+                while get_memory_bytes(pid) < pool_size and time.monotonic() < deadline:
+                    time.sleep(0.1)
+            yield cluster, client
+    os.sync()
+
+
+@dataclass
+class Stream:
+    """A run, and the detector that fills it."""
+
+    run: wedgeline.Run
+    detector: Detector
+    summary: DetectorSummary | None = None
+    resent_bytes: int = 0
+
+    @classmethod
+    def create(
+        cls,
+        client,
+        frame_count,
+        frame_size=9_000_000,
+        rate=math.inf,
+        max_frame_size=None,
+        burst_size=1,
+        integration=NO_INTEGRATION_COST,
+        **run_options,
+    ):
+        index = next(_run_indexes)
+        frames = FrameSettings(frame_size=frame_size, max_frame_size=max_frame_size, seed=index)
+        metadata = frames.to_metadata() | integration.to_metadata()
+        run = client.create_run(f"benchmark-{index}", **{"processor": "synthetic", **run_options}, metadata=metadata)
+        return cls(run, Detector(FrameSource(frames), range(frame_count), Schedule(rate, burst_size)))
+
+    def send_frames(self, **sender_options):
+        """Stream every frame and finish the run. The registry must agree with what the sender was told."""
+        with contextlib.suppress(wedgeline.UnsavedFramesError), self.run.open_sender(**sender_options) as sender:
+            self.summary = self.detector.stream_frames(sender)
+            self.resent_bytes = sender.get_status().resent_bytes
+        self.run.finish(self.summary.sent_frame_count)
+        status = self.run.get_status()
+        gap_numbers = [number for gap in status.gaps for number in range(gap.first_frame, gap.last_frame + 1)]
+        assert gap_numbers == list(self.detector.failed_frames), "the gaps are not the failed frames"
+        assert status.saved_frame_count == self.summary.acknowledged_frame_count
+        return self.summary
+
+    def check_frames(self, sample_count=50):
+        frame_count = self.summary.sent_frame_count
+        for number in random.Random(0).sample(range(frame_count), min(sample_count, frame_count)):
+            expected = None if number in self.detector.failed_frames else bytes(self.detector.source.get_frame(number))
+            assert self.run.read_frame(number) == expected, f"frame {number} differs"
