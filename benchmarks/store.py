@@ -25,7 +25,7 @@ from wedgeline.storage import files, layout
 from wedgeline.storage.store import EntryLocation, Store
 
 SERIES = Series(1, 1 << 32)
-IN_FLIGHT_BYTES = 64 << 20
+POOL_SIZE = 64 << 20
 
 app = cyclopts.App(help=__doc__)
 
@@ -43,15 +43,20 @@ def open_store(directory):
     return Store([directory], result_reserve=0, capacity=None, on_change=lambda *_: None)
 
 
-def create_entry(workload):
-    """Return a buffer of random records, and its table."""
+def create_entries(workload, page_advice=MADV_HUGEPAGE):
+    """Return a pool of (buffer of random records, table), cut from one mapping."""
     record_count, record_size = workload
-    buffer = files.allocate_buffer(layout.get_entry_size(record_count, record_count * record_size))
-    buffer.obj.madvise(MADV_HUGEPAGE)
-    buffer[:] = os.urandom(len(buffer))
-    payload = buffer[layout.get_payload_offset(record_count) :]
-    rows = [(0, record_size, compute_checksum(payload[i * record_size :][:record_size])) for i in range(record_count)]
-    return buffer, np.array(rows, ROW_FIELDS)
+    entry_size = layout.get_entry_size(record_count, record_count * record_size)
+    pool = files.allocate_buffer(POOL_SIZE)
+    pool.obj.madvise(page_advice)
+    pool[:] = np.random.default_rng().bytes(POOL_SIZE)
+    entries = []
+    for index in range(min(64, POOL_SIZE // entry_size)):
+        buffer = pool[index * entry_size :][:entry_size]
+        offsets = [layout.get_payload_offset(record_count) + row * record_size for row in range(record_count)]
+        rows = [(0, record_size, compute_checksum(buffer[offset:][:record_size])) for offset in offsets]
+        entries.append((buffer, np.array(rows, ROW_FIELDS)))
+    return entries
 
 
 def append_entries(store, entries, entry_count):
@@ -80,9 +85,9 @@ def time_section(barrier, section):
     return timing
 
 
-def write_store(directory, byte_count, barrier, workload, should_verify=True):
+def write_store(directory, byte_count, barrier, workload, should_verify=True, page_advice=MADV_HUGEPAGE):
     payload_size = workload.record_count * workload.record_size
-    entries = [create_entry(workload) for _ in range(min(64, IN_FLIGHT_BYTES // payload_size))]
+    entries = create_entries(workload, page_advice)
     entry_count = byte_count // payload_size
     store = open_store(directory)
     timing = time_section(barrier, lambda: append_entries(store, entries, entry_count))
@@ -93,20 +98,21 @@ def write_store(directory, byte_count, barrier, workload, should_verify=True):
     return entry_count * payload_size, *timing
 
 
-def write_raw(directory, byte_count, barrier, is_overwrite=False):
+def write_raw(directory, byte_count, barrier, is_overwrite=False, buffer_count=None):
     """The roofline: 9 MB O_DIRECT writes to one file, each followed by fdatasync."""
-    buffer, _ = create_entry(LARGE_FRAMES)
-    block_count = byte_count // len(buffer)
+    buffers = [buffer for buffer, _ in create_entries(LARGE_FRAMES)][:buffer_count]
+    block_size = len(buffers[0])
+    block_count = byte_count // block_size
 
     def write_blocks():
         for index in range(block_count):
-            os.pwrite(descriptor, buffer, index * len(buffer))
+            os.pwrite(descriptor, buffers[index % len(buffers)], index * block_size)
             os.fdatasync(descriptor)
 
     with files.open_descriptor(directory / "raw", os.O_CREAT | os.O_WRONLY | os.O_DIRECT) as descriptor:
         if is_overwrite:
             write_blocks()
-        return block_count * len(buffer), *time_section(barrier, write_blocks)
+        return block_count * block_size, *time_section(barrier, write_blocks)
 
 
 def measure_rate(write, directory, processes, gigabytes):
@@ -143,6 +149,7 @@ def compare_rates(writers, directory, processes, gigabytes, repeats):
 def benchmark_append(directory: Path, *, processes: int = 6, gigabytes: float = 6, repeats: int = 3):
     writers = {
         "raw disk": write_raw,
+        "raw disk, one reused buffer": partial(write_raw, buffer_count=1),
         "store, 1 x 9 MB": partial(write_store, workload=LARGE_FRAMES),
         "store, 64 x 20 kB": partial(write_store, workload=SMALL_FRAMES),
     }
@@ -150,7 +157,7 @@ def benchmark_append(directory: Path, *, processes: int = 6, gigabytes: float = 
 
 
 def fill_and_exit(directory, workload, entry_count):
-    append_entries(open_store(directory), [create_entry(workload) for _ in range(64)], entry_count)
+    append_entries(open_store(directory), create_entries(workload), entry_count)
     os._exit(0)  # As in a crash: the last segments stay open.
 
 

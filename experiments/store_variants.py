@@ -6,6 +6,7 @@ python -m experiments.store_variants DIRECTORY VARIANT... [--small-frames] [--pr
 import os
 from contextlib import ExitStack
 from functools import partial
+from mmap import MADV_NOHUGEPAGE
 from pathlib import Path
 from unittest.mock import patch
 
@@ -38,10 +39,11 @@ def write_variant(name, workload, *arguments):
 def compare_variants(
     directory: Path, *names: str, small_frames: bool = False, processes: int = 6, gigabytes: float = 3, repeats: int = 3
 ):
-    """`names` are keys of VARIANTS, or raw-overwrite: the raw disk on blocks that were written before."""
+    """`names` are keys of VARIANTS, raw-overwrite (blocks written before) or small-pages (no huge pages)."""
     workload = SMALL_FRAMES if small_frames else LARGE_FRAMES
     writers = {name: partial(write_variant, name, workload) for name in VARIANTS}
     writers |= {"raw": write_raw, "raw-overwrite": partial(write_raw, is_overwrite=True)}
+    writers["small-pages"] = partial(write_store, workload=workload, should_verify=False, page_advice=MADV_NOHUGEPAGE)
     compare_rates({name: writers[name] for name in ("raw", *names)}, directory, processes, gigabytes, repeats)
 
 
