@@ -21,7 +21,9 @@ def create_range(start: int, stop: int) -> BitMap:
 
 
 def convert_to_bitmap(numbers: NDArray[np.integer]) -> BitMap:
-    return BitMap(array.array("I", numbers.astype(np.uint32).tobytes()))
+    bitmap = BitMap(array.array("I", numbers.astype(np.uint32).tobytes()))
+    bitmap.run_optimize()
+    return bitmap
 
 
 def convert_to_array(numbers: BitMap) -> NDArray[np.int64]:
@@ -64,9 +66,7 @@ def find_full_blocks(numbers: BitMap, block_size: int) -> BitMap:
         starts, length = starts & starts.shift(-step), length + step
     if not starts:
         return BitMap()
-    indexes = convert_to_bitmap(convert_to_array(_select_periodic(starts, block_size, 0, 1)) // block_size)
-    indexes.run_optimize()
-    return indexes
+    return convert_to_bitmap(convert_to_array(_select_periodic(starts, block_size, 0, 1)) // block_size)
 
 
 def _select_periodic(numbers: BitMap, period: int, offset: int, length: int) -> BitMap:

@@ -29,7 +29,7 @@ CHUNK_SIZE = 2048  # Rows in one array.
 LOG_MERGE_COUNT = 64
 LOG_RECORD_SIZE = 256 << 10
 MAX_REASON_COUNT = 64
-MAX_GAP_TEXT_SIZE = 4 << 20  # Characters of the reasons in one list of gaps.
+MAX_GAP_TEXT_SIZE = 12 << 20  # Bytes of the reasons in one list of gaps. Reasons are truncated to fit.
 
 OTHER_REASON = "the sender reported a failure"
 PENDING_REASON = "not saved yet; a sender is open"
@@ -133,17 +133,20 @@ class GapClass(NamedTuple):
     def create(cls, reason: str, is_pending: bool, frames: BitMap) -> "GapClass":
         return cls(reason, is_pending, frames, *bitmaps.find_range_bounds(frames))
 
-    def iter_gaps(self, first_frame: int) -> Iterator[Gap]:
+    def iter_gaps(self, first_frame: int, reason_size: int) -> Iterator[Gap]:
+        reason = self.reason.encode()[:reason_size].decode(errors="ignore")
         firsts: Iterable[int] = self.firsts.iter_equal_or_larger(first_frame)
         if first_frame in self.frames and first_frame not in self.firsts:
             firsts = itertools.chain([first_frame], firsts)
         for first, last in zip(firsts, self.lasts.iter_equal_or_larger(first_frame), strict=True):
-            yield Gap(first, last, self.reason, self.is_pending)
+            yield Gap(first, last, reason, self.is_pending)
 
 
 def list_gaps(gap_classes: list[GapClass], first_frame: int, limit: int) -> list[Gap]:
-    limit = min([limit, *[MAX_GAP_TEXT_SIZE // max(len(gap_class.reason), 1) for gap_class in gap_classes]])
-    streams = [gap_class.iter_gaps(first_frame) for gap_class in gap_classes]
+    gap_count = min(limit, sum(len(gap_class.firsts) for gap_class in gap_classes))
+    if not gap_count:
+        return []
+    streams = [gap_class.iter_gaps(first_frame, MAX_GAP_TEXT_SIZE // gap_count) for gap_class in gap_classes]
     return list(itertools.islice(heapq.merge(*streams, key=lambda gap: gap.first_frame), limit))
 
 

@@ -57,6 +57,8 @@ class StateMachine:
         self._epochs: dict[int, schema.EpochRecord] = {}
         self._client_ids: dict[int, str] = {}  # By connection id.
         self._grace_deadlines: dict[str, float] = {}  # Of disconnected clients.
+        self._shared_position = Position()
+        self._shared_outcomes: dict[control.Request, control.Reply | Topic] = {}
         self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
         catalog, queries = Catalog(state, sessions, scheduler), RunQueries(state)
         overview = Overview(
@@ -243,7 +245,7 @@ class StateMachine:
         try:
             if self.held_answer_sizes[call.connection_id] > MAX_HELD_ANSWER_SIZE:
                 raise UnavailableError(f"this connection has over {MAX_HELD_ANSWER_SIZE} bytes of pending answers")
-            outcome = self._handlers[type(call.request)](call, call.request)
+            outcome = self._compute_outcome(call)
         except ArchiveMissError:
             outcome = Topic(TopicKind.ARCHIVE)
         except WedgelineError as error:
@@ -255,6 +257,21 @@ class StateMachine:
             outcome = Failure.create(InvalidRequestError(f"this client has {MAX_PARKED_CALL_COUNT} waiting calls"))
         parked.remove_call(call)
         self._send_answer(call.connection_id, call.call_id, outcome)
+
+    def _compute_outcome(self, call: PendingCall) -> control.Reply | Topic:
+        """Equal status requests in one batch share a reply.
+
+        That is linearizable: a change that the reply misses is in the same batch, so nobody has been told of it yet.
+        """
+        request, handler = call.request, self._handlers[type(call.request)]
+        is_status = isinstance(request, control.GetRunStatus | control.GetClusterStatus)
+        if not is_status or getattr(request, "wait_seconds", 0):
+            return handler(call, request)
+        if self._shared_position != self.state.batches.position:
+            self._shared_position, self._shared_outcomes = self.state.batches.position, {}
+        if request not in self._shared_outcomes:
+            self._shared_outcomes[request] = handler(call, request)
+        return self._shared_outcomes[request]
 
     def _send_answer(self, connection_id: int, call_id: int, reply: control.Reply) -> None:
         state = self.state

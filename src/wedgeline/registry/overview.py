@@ -25,6 +25,7 @@ FAILING_WEDGE_LIMIT = 10
 SLOW_SEALING_SECONDS = 5.0
 LOW_SPACE_SECONDS = 600.0
 PERSISTENT_FAILURE_COUNT = 3
+IDLE_BACKLOG_SECONDS = 30.0
 
 
 def count_records(inventory: Inventory) -> int:
@@ -77,7 +78,11 @@ class Overview:
             problems=[],
             uncounted_record_count=count_records(locations.unsettled),
         )
-        status.problems = [*self._iter_node_problems(status), *self._iter_data_problems(status)]
+        status.problems = [
+            *self._iter_node_problems(status),
+            *self._iter_data_problems(status),
+            *self._iter_run_problems(status),
+        ]
         return control.ClusterStatusReply(status)
 
     def _compute_free_frame_bytes(self) -> int:
@@ -129,7 +134,10 @@ class Overview:
                 yield f"receiver {name} is down; restart it, or use `wedgeline drain {name} --dead` if it is gone"
             elif receiver.health and receiver.health.problem and receiver.is_staying:
                 yield f"receiver {name}: {receiver.health.problem}"
-        if status.seconds_until_full is not None and status.seconds_until_full < LOW_SPACE_SECONDS:
+        is_known = not any(receiver.is_awaited for receiver in self._state.locations.receivers.values())
+        if is_known and not status.free_frame_bytes:
+            yield "fewer than two failure domains can store frames; restart or add a receiver, or delete a run"
+        elif is_known and status.seconds_until_full is not None and status.seconds_until_full < LOW_SPACE_SECONDS:
             yield f"the receivers are full in {status.seconds_until_full:.0f} s; delete a run or add a receiver"
 
     def _iter_data_problems(self, status: ClusterStatus) -> Iterator[str]:
@@ -153,6 +161,17 @@ class Overview:
                     if names
                     else "some need a second copy; free space or add a receiver"
                 )
+
+    def _iter_run_problems(self, status: ClusterStatus) -> Iterator[str]:
         for run in status.runs:
+            idle_seconds = self._state.clock.service - self._state.runs_by_name[run.name].idle_start_time
+            is_idle = run.backlog_wedge_count > run.failing_wedge_count and idle_seconds >= IDLE_BACKLOG_SECONDS
+            # A claim that waits while wedges are ready has another fingerprint.
+            if is_idle and run.worker_count == self._state.parked.count_claims(run.processor):
+                pin = "" if run.fingerprint is None else f" with the fingerprint {run.fingerprint!r:.200}"
+                yield (
+                    f"run {run.name} has {run.backlog_wedge_count} wedges that no worker takes; "
+                    f"start a worker for processor {run.processor!r}{pin}"
+                )
             if any(wedge.failure_count >= PERSISTENT_FAILURE_COUNT for wedge in run.failing_wedges):
                 yield f"run {run.name} has {run.failing_wedge_count} failing wedges; see `wedgeline status {run.name}`"

@@ -216,6 +216,7 @@ class Scheduler:
         if not client_leases:
             del self._leases_by_client[lease.terms.client_id]
         lease.run.leased.remove(lease.wedge.wedge_index)
+        lease.run.idle_start_time = self._state.clock.service
         lease.wedge.lease = None
 
     def _revoke_lease(self, lease: Lease, kind: str, failure_reason: str | None) -> None:

@@ -67,6 +67,7 @@ class State:
         frame_set = self.frame_sets[record.info.frame_set_id]
         run = self.runs[record.run_id] = self.runs_by_name[record.info.name] = Run(record, frame_set, self.archive)
         frame_set.run_ids.append(run.run_id)
+        run.idle_start_time = self.clock.service
         for pointer in run.info.attachments.values():
             self.locations.require_object(pointer, self.batches.position)
         if frame_set.saved:
@@ -127,6 +128,8 @@ class State:
     def release_wedges(self, frame_set: FrameSet, first_frame: int, last_frame: int) -> None:
         for run_id in frame_set.run_ids:
             run = self.runs[run_id]
+            if not run.backlog_wedge_count:
+                run.idle_start_time = self.clock.service
             if wedge_count := run.discover_wedges(first_frame, last_frame):
                 run.full_rate.add_amount(self.clock.monotonic, wedge_count)
                 self.announce_run(run)

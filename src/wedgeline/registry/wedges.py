@@ -50,6 +50,7 @@ class Run:
         self.parts: list[ArchivePart] = []
         self.is_packed = False
         self.watermark = 0
+        self.idle_start_time = 0.0  # Service time at which a lease last ended, or the backlog began.
         self.counters: dict[str, int] = {}
         self.mean_wedge_seconds: float | None = None
         self.full_rate, self.completion_rate = RateMeter(), RateMeter()

@@ -216,3 +216,14 @@ def test_invalid_commit_keeps_the_lease(worker):
     with pytest.raises(InvalidRequestError, match="counter name"):
         worker.commit_result(grant, counters={"not a name": 1})
     assert worker.commit_result(grant) == control.Done()
+
+
+def test_backlog_that_no_worker_takes_is_a_problem(harness, admin, worker):
+    worker.commit_result(worker.claim_wedge(fingerprint="v1"))
+    worker.send(worker.format_claim(fingerprint="v2", wait_seconds=100))
+    assert admin.get_cluster_status().problems == []
+    harness.advance_time(31)
+    (problem,) = admin.get_cluster_status().problems
+    assert "2 wedges that no worker takes" in problem
+    worker.claim_wedge(fingerprint="v1")
+    assert admin.get_cluster_status().problems == []

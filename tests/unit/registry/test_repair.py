@@ -156,3 +156,12 @@ def test_drain_waits_for_a_result_that_is_stored_but_not_committed(harness, admi
     admin.call(commit)
     harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
     assert harness.list_holders(commit.result.series, commit.result.row[0]) == [0, 1, 2]
+
+
+def test_one_failure_domain_with_space_is_a_problem(harness, admin):
+    for receiver in harness.receivers[:2]:
+        receiver.free_bytes = 0
+    harness.advance_time(0.5)
+    status = admin.get_cluster_status()
+    assert status.free_frame_bytes == 0
+    assert "fewer than two failure domains" in status.problems[0]

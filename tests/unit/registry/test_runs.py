@@ -199,3 +199,11 @@ def test_reads_far_past_the_end_are_empty(admin, run):
     assert admin.call(control.GetResult(run.run_id, index)).results == []
     assert admin.call(control.ListResults(run.run_id, index)).results == []
     assert admin.call(control.GetWedgeHistory(run.run_id, index)).events == []
+
+
+def test_page_of_gaps_is_full_however_long_their_reason(admin, run):
+    failure = control.FailedFrames(BitMap(range(0, 200_000, 2)).serialize(), "é" * 4096)
+    admin.report_frames(admin.open_session(run), failures=[failure])
+    gaps = admin.call(control.GetGaps(run.run_id, 0, 100_000)).gaps
+    assert (len(gaps), gaps[-1].last_frame) == (100_000, 99_999)
+    assert admin.get_status(run).gaps[0].reason == failure.reason
