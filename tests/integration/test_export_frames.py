@@ -18,6 +18,7 @@ from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
 from wedgeline.errors import StorageError
 from wedgeline.export import wedges
 from wedgeline.export.directory import ExportDirectory
+from wedgeline.export.master import get_gap_frames
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.formats.wedge_file import iter_intact_frames
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
@@ -269,22 +270,26 @@ def test_killed_export_leaves_no_process_and_resumes(client, shared_cluster, exp
 
 def test_lost_frames_are_listed_and_exported_copies_of_them_are_kept(create_cluster, tmp_path):
     cluster = create_cluster(cluster_settings={"repair_delay": "1h"})
-    frames = {number: random.Random(number).randbytes(4 << 20) for number in range(8)}
+    frames = {number: random.Random(number).randbytes(600_000) for number in range(12)}  # One stripe each.
+
+    def get_lost_frames():
+        status = run.get_status()
+        is_settled = status.under_replicated_frame_count + status.lost_frame_count == len(frames)
+        return is_settled and set(get_gap_frames(status.lost_frames))
+
     with wedgeline.connect(cluster.config_path) as client:
-        run = create_run(client, range(7), 8, frames.get, wedge_size=8, attachments={})
+        run = create_run(client, range(6), 12, frames.get, wedge_size=12, attachments={})
         export_run(cluster, run, tmp_path / "early", "--allow-incomplete", expected_status=3)
-        send_frames(run, [7], frames.get)
+        send_frames(run, range(6, 12), frames.get)
         for name in ("receiver-0", "receiver-1"):
             cluster.signal_node(name, signal.SIGKILL)
-        wait_until(lambda: (status := run.get_status()).under_replicated_frame_count == 8 and status.lost_frames)
-        lost_frames = {
-            number for gap in run.get_status().lost_frames for number in range(gap.first_frame, gap.last_frame + 1)
-        }
+        lost_frames = wait_until(get_lost_frames)
+        assert min(lost_frames) < 6 <= max(lost_frames)
         assert "no reachable copy" in export_run(cluster, run, tmp_path / "late", expected_status=1)
-        export_run(cluster, run, tmp_path / "late", "--allow-incomplete", expected_status=3)
-        export_run(cluster, run, tmp_path / "early", "--allow-incomplete", expected_status=3 * (7 in lost_frames))
+        for name in ("early", "late"):
+            export_run(cluster, run, tmp_path / name, "--allow-incomplete", expected_status=3)
     assert restore_frames(tmp_path / "late").keys() == frames.keys() - lost_frames
-    assert restore_frames(tmp_path / "early").keys() == frames.keys() - (lost_frames & {7})
+    assert restore_frames(tmp_path / "early").keys() == frames.keys() - (lost_frames - set(range(6)))
 
 
 def test_missing_extra_is_one_line():
