@@ -7,8 +7,8 @@ from cyclopts import App
 
 import wedgeline
 from wedgeline.cli.common import EXIT_GAPS, ClusterFile, JsonFlag, print_json
+from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
-from wedgeline.cli.simulate import _parse_partition
 from wedgeline.client.run import format_gaps
 from wedgeline.export.intervals import format_intervals
 from wedgeline.export.results import INDEX_SUFFIX, ResultFormat, export_results
@@ -88,7 +88,7 @@ def write_frames(
     """
     from wedgeline.export.frames import export_frames  # Needs the hdf5 extra.
 
-    wedge_partition = _parse_partition(partition, 1)
+    wedge_partition = parse_partition(partition)
     with wedgeline.connect(cluster) as client, show_progress("wedges") as report_progress:
         export = export_frames(client, run, directory, follow, allow_incomplete, wedge_partition, jobs, report_progress)
     if json:

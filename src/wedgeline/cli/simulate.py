@@ -1,9 +1,9 @@
 """`wedgeline simulate`."""
 
 import math
-import re
 import signal
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Annotated
 
@@ -11,13 +11,13 @@ import msgspec
 from cyclopts import Parameter
 
 from wedgeline.cli.common import EXIT_GAPS, SIZE, ClusterFile, Duration, JsonFlag, Size, print_json
+from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
 from wedgeline.cli.terminal import escape_text
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, connect
 from wedgeline.client.sender import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 from wedgeline.errors import InvalidRequestError, UnsavedFramesError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
-from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.synthetic.detector import Detector, DetectorSummary, Schedule
 from wedgeline.synthetic.frames import FrameSettings, FrameSource
@@ -26,6 +26,7 @@ from wedgeline.synthetic.runs import create_or_resume_run, finish_if_last_sender
 from wedgeline.units import format_duration, format_size
 
 PROGRESS_INTERVAL = 0.2
+STALL_WARNING_INTERVAL = 5.0
 REPORTED_EMISSION_DELAY = 1.0
 _DEFAULT_INTEGRATION = IntegrationSettings()
 
@@ -101,7 +102,7 @@ def simulate_detector(
     integration = IntegrationSettings(
         hit_rate=hit_rate, frame_seconds=frame_cost, hit_seconds=hit_cost, sleep_seconds=frame_sleep
     )
-    share = _parse_partition(partition, partition_block_size)
+    share = parse_partition(partition, partition_block_size)
     if stream_v2 is not None:
         if share.count > 1 or burst_size > 1 or max_frame_size is not None:
             raise InvalidRequestError("--partition, --burst-size and --max-frame-size do not apply to --stream-v2")
@@ -134,19 +135,20 @@ def simulate_detector(
     return EXIT_GAPS if problem else 0
 
 
-def _parse_partition(text: str, block_size: int) -> Partition:
-    match = re.fullmatch(r"([0-9]{1,9})/([0-9]{1,9})", text)
-    if match is None:
-        raise InvalidRequestError(f"--partition is {text!r}, expected I/N, such as 0/4")
-    return Partition(int(match[1]), int(match[2]), block_size)
-
-
 def _stream_with_progress(detector: Detector, sender: Sender) -> DetectorSummary:
     with ThreadPoolExecutor(1) as executor, show_progress("frames") as report_progress:
         streaming = executor.submit(detector.stream_frames, sender)
+        acknowledged_count, warning_time = 0, time.monotonic() + STALL_WARNING_INTERVAL
         try:
             while not wait([streaming], PROGRESS_INTERVAL).done:
-                report_progress(detector.acknowledged_frame_count, len(detector.frame_numbers))
+                status = sender.get_status()
+                if status.acknowledged_frame_count > acknowledged_count or status.problem is None:
+                    warning_time = time.monotonic() + STALL_WARNING_INTERVAL
+                elif time.monotonic() > warning_time:
+                    warning_time += STALL_WARNING_INTERVAL
+                    print(f"warning: no frame is being acknowledged: {escape_text(status.problem)}", file=sys.stderr)
+                acknowledged_count = status.acknowledged_frame_count
+                report_progress(acknowledged_count, len(detector.frame_numbers))
         finally:
             detector.stop()
         return streaming.result()

@@ -14,7 +14,6 @@ from wedgeline.cli.common import ClusterFile, Duration
 from wedgeline.cli.terminal import escape_text
 from wedgeline.client.client import DEFAULT_LEASE_DURATION, connect
 from wedgeline.errors import InvalidRequestError, WedgelineError
-from wedgeline.observability import configure_logging
 from wedgeline.protocol.limits import validate_range
 from wedgeline.synthetic.integration import SYNTHETIC_PROCESSOR
 from wedgeline.units import format_duration, format_size
@@ -99,7 +98,6 @@ def run_worker(
     if try_target is not None:
         _print_trial(settings, cluster, try_target)
         return
-    configure_logging(settings.name)
     supervise_worker(settings, cluster, metrics_host, metrics_port)
 
 

@@ -35,7 +35,8 @@ def load_processor(setup: messages.Setup) -> tuple[Processor, str]:
 
         scratch_directory = Path(os.fsdecode(setup.scratch_directory)) if setup.scratch_directory else None
         processor = create_command_processor(settings.command, settings.output_format, scratch_directory)
-        return processor, _add_version(settings.command, settings.version)
+        name = f"{settings.command} (format {settings.output_format})" if settings.output_format else settings.command
+        return processor, _add_version(name, settings.version)
     module_name, _, function_name = settings.target.partition(":")
     sys.path.insert(0, os.getcwd())
     module = importlib.import_module(module_name)
@@ -127,9 +128,11 @@ def _answer_job(connection: Connection, runner: JobRunner, job: messages.Job) ->
         connection.send_message(reply, [result])
 
 
-def main() -> None:
-    connection = Connection(socket.socket(fileno=int(sys.argv.pop())))
+def run_child(socket_descriptor: int) -> None:
+    connection = Connection(socket.socket(fileno=socket_descriptor))
     connection.socket.set_inheritable(False)
+    sys.stdout = sys.stderr  # Line-buffered, so that a kill loses no output.
+    del sys.argv[1:]
     faulthandler.enable()
     # Slurm and systemd send SIGTERM to every process of a job, and the supervisor decides whether the wedge finishes.
     # Unlike SIG_IGN, a handler is not inherited by an external program.
@@ -143,4 +146,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    run_child(int(sys.argv[1]))

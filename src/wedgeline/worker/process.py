@@ -11,8 +11,8 @@ import os
 import select
 import signal
 import socket
-import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -22,6 +22,7 @@ from wedgeline.config import Credential, Role
 from wedgeline.errors import ConfigurationError, ProtocolError
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
+from wedgeline.worker.child import run_child
 from wedgeline.worker.scratch import create_scratch_directory
 
 TRANSFER_TIMEOUT = 30.0  # For a child that stops in the middle of a message.
@@ -35,11 +36,40 @@ class Output:
     counters: dict[str, int]
 
 
+def _fork_child(socket_descriptor: int, pipe_descriptor: int) -> int:
+    if pid := os.fork():
+        return pid
+    try:
+        os.setsid()
+        os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        os.dup2(2, 1)
+        for descriptor in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, socket_descriptor, pipe_descriptor}:
+            with contextlib.suppress(OSError):  # One was that of the directory listing.
+                os.close(descriptor)
+        os.set_inheritable(pipe_descriptor, True)
+        run_child(socket_descriptor)
+    finally:
+        os._exit(1)
+
+
+def _spawn_child(socket_descriptor: int, pipe_descriptor: int) -> int:
+    new_descriptor = max(socket_descriptor, pipe_descriptor) + 1
+    file_actions = [
+        (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
+        (os.POSIX_SPAWN_DUP2, 2, 1),
+        (os.POSIX_SPAWN_DUP2, socket_descriptor, new_descriptor),
+        (os.POSIX_SPAWN_DUP2, pipe_descriptor, new_descriptor + 1),
+    ]
+    arguments = [sys.executable, "-P", "-m", run_child.__module__, str(new_descriptor)]
+    return os.posix_spawn(sys.executable, arguments, os.environ, file_actions=file_actions, setsid=True)
+
+
 class ChildProcess:
     """Starts at construction. Only one thread at a time may use it. It is not usable after `close`."""
 
     def __init__(self, processor: messages.ProcessorSettings, credential: Credential, scratch_parent: Path) -> None:
         self._processor = processor
+        self._exit_status: int | None = None
         with contextlib.ExitStack() as resources:
             scratch_directory = None
             if isinstance(processor, messages.CommandProcessor):
@@ -56,25 +86,25 @@ class ChildProcess:
         read_end, write_end = os.pipe()
         resources.callback(os.close, write_end)
         try:
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", "-u", "-m", "wedgeline.worker.child", str(child_socket.fileno())],
-                stdin=subprocess.DEVNULL,
-                stdout=sys.stderr,
-                pass_fds=(child_socket.fileno(), read_end),
-                start_new_session=True,
-            )
-            resources.callback(self._process.wait)
-            resources.callback(os.killpg, self._process.pid, signal.SIGKILL)  # Unreaped, so the id is not reused.
-            fcntl.fcntl(read_end, fcntl.F_SETOWN, -self._process.pid)
+            # A fork saves a second round of imports, but is safe only before the supervisor has threads.
+            start_process = _fork_child if threading.active_count() == 1 else _spawn_child
+            self._pid = start_process(child_socket.fileno(), read_end)
+            resources.callback(self._kill_process_group)
+            fcntl.fcntl(read_end, fcntl.F_SETOWN, -self._pid)
             fcntl.fcntl(read_end, fcntl.F_SETSIG, signal.SIGKILL)
             fcntl.fcntl(read_end, fcntl.F_SETFL, os.O_ASYNC)
         finally:
             os.close(read_end)
 
+    def _kill_process_group(self) -> None:
+        os.kill(self._pid, signal.SIGKILL)
+        with contextlib.suppress(ProcessLookupError):  # The child had not created its group yet.
+            os.killpg(self._pid, signal.SIGKILL)
+        self._exit_status = os.waitstatus_to_exitcode(os.waitpid(self._pid, 0)[1])
+
     def is_alive(self) -> bool:
-        if self._process.returncode is not None:
-            return False
-        return os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None
+        """Does not reap the child, so that its pid is not reused before the group is killed."""
+        return self._exit_status is None and not os.waitid(os.P_PID, self._pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
 
     def close(self) -> None:
         """Kill the process group and remove its scratch directory. Safe to repeat."""
@@ -126,7 +156,7 @@ class ChildProcess:
         while self.is_alive() and time.monotonic() < deadline:
             time.sleep(0.001)
         self.close()
-        status = self._process.returncode
+        status = self._exit_status or 0
         if status >= 0:
             return f"the processor exited with status {status}"
         hint = ", possibly for lack of memory" if -status == signal.SIGKILL else ""

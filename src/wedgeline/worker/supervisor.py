@@ -14,7 +14,7 @@ from pathlib import Path
 from wedgeline.client.client import Client
 from wedgeline.config import load_config
 from wedgeline.errors import ConfigurationError
-from wedgeline.observability import start_metrics_server
+from wedgeline.observability import configure_logging, start_metrics_server
 from wedgeline.protocol import control
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import WorkerSettings
@@ -38,6 +38,7 @@ def supervise_worker(
     start_child = partial(ChildProcess, settings.processor, config.load_credential(), settings.scratch_directory)
     with contextlib.ExitStack() as stack:
         children = [stack.enter_context(contextlib.closing(start_child())) for _ in range(settings.slot_count)]
+        configure_logging(settings.name)  # After the forks: a processor configures its own logging.
         client = stack.enter_context(Client(config))
         context = WorkerContext(settings, client, _receive_fingerprint(children), start_child)
         client.registry.get_membership()

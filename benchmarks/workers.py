@@ -1,0 +1,214 @@
+"""Worker start time, memory, result latency, claiming ahead, and many workers on one host.
+
+python -m benchmarks.workers [MEASUREMENT ...]
+"""
+
+import argparse
+import contextlib
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.harness import Stream, get_cpu_seconds, get_memory_bytes, start_cluster
+from wedgeline.protocol.records import compute_checksum
+from wedgeline.synthetic.detector import Detector, Schedule
+from wedgeline.synthetic.frames import FrameSettings, FrameSource
+from wedgeline.synthetic.integration import IntegrationSettings, compute_result, integrate_wedge
+
+
+class Worker(subprocess.Popen):
+    def __init__(self, cluster, *options, processor="synthetic", module="wedgeline"):
+        self.log_path = Path(tempfile.mkdtemp(dir=cluster.directory)) / "worker.log"
+        command = [sys.executable, "-m", module, "worker", "--cluster", cluster.worker_config_path]
+        self.start_time = time.monotonic()
+        with self.log_path.open("w") as log:
+            super().__init__([*command, "--processor", processor, *options], stderr=log)
+
+    def __exit__(self, *exception_info):
+        self.terminate()
+        self.wait()
+
+    def wait_for_events(self, name, count=1):
+        while True:
+            records = map(json.loads, self.log_path.read_text().split("\n")[:-1])
+            if len(events := [record for record in records if record.get("event") == name]) >= count:
+                return events
+            assert self.poll() is None, self.log_path.read_text()
+            time.sleep(0.05)
+
+    def get_event_times(self, name, wedge_count):
+        times = {event["wedge"]: event["monotonic_time"] for event in self.wait_for_events(name, wedge_count)}
+        return np.array([times[index] for index in range(wedge_count)])
+
+    def list_pids(self):
+        return [self.pid, *map(int, Path(f"/proc/{self.pid}/task/{self.pid}/children").read_text().split())]
+
+
+def check_results(stream):
+    stream.run.wait_until_complete(timeout=120)
+    for result in stream.run.iter_results():
+        numbers = stream.detector.frame_numbers[result.wedge_index * stream.run.wedge_size :][: stream.run.wedge_size]
+        frames = ((number, stream.detector.source.get_frame(number)) for number in numbers)
+        assert result.payload == compute_result(frames, stream.run.metadata), f"wedge {result.wedge_index} differs"
+
+
+def describe_milliseconds(seconds):
+    return dict(
+        zip(("p50", "p99", "max"), np.percentile(np.array(seconds) * 1000, [50, 99, 100]).round(1), strict=True)
+    )
+
+
+def measure_start(cluster, client):
+    """From the start of the process to its first grant."""
+    seconds = []
+    for _ in range(10):
+        stream = Stream.create(client, 1, 1000)
+        stream.send_frames()
+        with Worker(cluster) as worker:
+            seconds.append(worker.wait_for_events("granted")[0]["monotonic_time"] - worker.start_time)
+            check_results(stream)
+    return {"milliseconds": describe_milliseconds(seconds)}
+
+
+def measure_memory(cluster, client):
+    """Peak resident memory of one slot on wedges of 900 MB."""
+    stream = Stream.create(client, 300)
+    stream.send_frames()
+    with Worker(cluster) as worker:
+        commits = worker.wait_for_events("commit_accepted", 3)
+        supervisor, child = (get_memory_bytes(pid) // 10**6 for pid in worker.list_pids())
+    check_results(stream)
+    stream.run.delete(force=True)
+    rates = [round(0.9 / commit["seconds"], 2) for commit in commits]
+    return {"supervisor_megabytes": supervisor, "child_megabytes": child, "gigabytes_per_second": rates}
+
+
+def integrate_and_time(wedge):
+    start_time = time.monotonic()
+    result = integrate_wedge(wedge)
+    wedge.counters["microseconds"] = round((time.monotonic() - start_time) * 1e6)
+    return result
+
+
+def measure_latency(cluster, client):
+    """From the last acknowledgment of a wedge to its result at a reader, less the processor. 8 slots, 70% busy."""
+    processor, wedge_size, rate = "benchmarks.workers:integrate_and_time", 20, 1000
+    cost = IntegrationSettings(frame_seconds=0, hit_seconds=0, sleep_seconds=0.0053)
+    stream = Stream.create(client, 10_000, 100_000, rate, integration=cost, processor=processor, wedge_size=wedge_size)
+    with Worker(cluster, "--slots", "8", processor=processor) as worker, ThreadPoolExecutor(1) as executor:
+        worker.wait_for_events("no_work")
+        sending = executor.submit(stream.send_frames)
+        results = {result.wedge_index: (time.monotonic(), result) for result in stream.run.iter_results(follow=True)}
+        sending.result()
+        grant_times, output_times, commit_times = (
+            worker.get_event_times(name, len(results)) for name in ("granted", "commit_started", "commit_accepted")
+        )
+    check_results(stream)
+    detector = stream.detector
+    frame_times = detector.start_time + np.arange(len(detector.latencies)) / rate + detector.latencies
+    saved_times = frame_times.reshape(-1, wedge_size).max(axis=1)
+    indexes = range(len(saved_times))
+    processor_seconds = np.array([results[index][1].counters["microseconds"] / 1e6 for index in indexes])
+    visible_times = np.array([results[index][0] for index in indexes])
+    return {
+        "busy_fraction": round(processor_seconds.sum() / 8 / stream.summary.elapsed_seconds, 2),
+        "until_grant_milliseconds": describe_milliseconds(grant_times - saved_times),
+        "supervisor_milliseconds": describe_milliseconds(output_times - grant_times - processor_seconds),
+        "commit_milliseconds": describe_milliseconds(commit_times - output_times),
+        "reader_milliseconds": describe_milliseconds(visible_times - commit_times),
+        "milliseconds": describe_milliseconds(visible_times - saved_times - processor_seconds),
+    }
+
+
+def measure_claim_ahead(cluster, client):
+    """Wedges per second of one slot on a backlog, with the commit in the background and in line, alternately."""
+    rates = {}
+    for processor_milliseconds, wedge_count in ((0, 150), (50, 30)):
+        cost = IntegrationSettings(frame_seconds=0, hit_seconds=0, sleep_seconds=processor_milliseconds / 10_000)
+        for module in ["wedgeline", "experiments.serial_commit_worker"] * 3:
+            stream = Stream.create(client, wedge_count * 10, 20_000, integration=cost, wedge_size=10)
+            stream.send_frames()
+            with Worker(cluster, module=module) as worker:
+                stream.run.wait_until_complete(timeout=120)
+                times = [event["monotonic_time"] for event in worker.wait_for_events("commit_accepted", wedge_count)]
+            check_results(stream)
+            rate = round((wedge_count - 1) / (times[-1] - times[0]), 1)
+            rates.setdefault(f"{module}, {processor_milliseconds} ms", []).append(rate)
+    return rates
+
+
+def measure_many_workers(cluster, client, worker_count=200):
+    """Start `worker_count` workers at once, then give each about three wedges of one second."""
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(Worker(cluster)) for _ in range(worker_count)]
+        ready_time = max(worker.wait_for_events("started")[0]["monotonic_time"] for worker in workers)
+        pids = [pid for worker in workers for pid in worker.list_pids()]
+        start_cpu_seconds = get_cpu_seconds(pids)
+        time.sleep(5)
+        idle_core_count = (get_cpu_seconds(pids) - start_cpu_seconds) / 5
+        cost = IntegrationSettings(sleep_seconds=0.1)
+        stream = Stream.create(client, worker_count * 30, 20_000, integration=cost, wedge_size=10)
+        start_time = time.monotonic()
+        stream.send_frames()
+        stream.run.wait_until_complete(timeout=120)
+        drain_seconds = time.monotonic() - start_time
+        anonymous_bytes = sum(get_memory_bytes(pid, "RssAnon") for pid in pids)
+        for worker in workers:
+            worker.terminate()
+    check_results(stream)
+    assert {worker.returncode for worker in workers} == {0}
+    return {
+        "all_started_seconds": round(ready_time - workers[0].start_time, 1),
+        "start_cpu_seconds_each": round(start_cpu_seconds / worker_count, 2),
+        "idle_core_count": round(idle_core_count, 2),
+        "drain_seconds": round(drain_seconds, 1),
+        "anonymous_megabytes_each": anonymous_bytes // worker_count // 10**6,
+    }
+
+
+def measure_detector(cluster, client):
+    """The detector alone, into a sender that acknowledges at once; and 24 million frames checked for repeats."""
+
+    class ImmediateSender:
+        acknowledged = Future()
+        acknowledged.set_result(None)
+
+        def send_frame(self, number, payload):
+            return self.acknowledged
+
+    source = FrameSource(FrameSettings(frame_size=2000, max_frame_size=36_000_000))
+    summary = Detector(source, range(1_000_000), Schedule()).stream_frames(ImmediateSender())
+    frames = map(FrameSource(FrameSettings(frame_size=16)).get_frame, range(24_000_000))
+    checksums = np.sort(np.fromiter(map(compute_checksum, frames), np.uint64))
+    assert np.diff(checksums).all(), "two frames are equal"
+    return {"frames_per_second": round(summary.frames_per_second)}
+
+
+MEASUREMENTS = {
+    "start": measure_start,
+    "memory": measure_memory,
+    "latency": measure_latency,
+    "claim-ahead": measure_claim_ahead,
+    "many-workers": measure_many_workers,
+    "detector": measure_detector,
+}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("measurements", nargs="*", default=list(MEASUREMENTS), help=", ".join(MEASUREMENTS))
+    parser.add_argument("--directory", default=tempfile.gettempdir())
+    arguments = parser.parse_args()
+    with start_cluster(arguments.directory, receiver_settings={"buffer_pool": "256MiB"}) as (cluster, client):
+        for name in arguments.measurements:
+            print(json.dumps({name: MEASUREMENTS[name](cluster, client)}), flush=True)
+
+
+if __name__ == "__main__":
+    main()
