@@ -28,7 +28,7 @@ COMMANDS = {
     "drain": ("maintenance:drain_receiver", "Move a receiver's copies away so that it can be retired."),
     "export": ("export:app", "Write frames as NXmx, or results in wedge order."),
     "dashboard": ("dashboard:serve_dashboard", "Serve a live read-only web page."),
-    "qualify": ("qualify:run_qualification", "Run a fault scenario and check every promise."),
+    "qualify": ("qualify:app", "Run a fault scenario and check every promise."),
 }
 
 

@@ -1,16 +1,9 @@
 """Frames that travel together."""
 
 import threading
-from concurrent.futures import Future
 
+from wedgeline.client.future import FrameFuture
 from wedgeline.protocol.records import Payload, Row, compute_checksum
-
-
-class FrameFuture(Future[None]):
-    """Resolved at the acknowledgment of one frame."""
-
-    def cancel(self) -> bool:
-        return False
 
 
 class FrameBatch:

@@ -10,7 +10,8 @@ from typing import Literal, Self
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.client.batch import FrameBatch, FrameFuture
+from wedgeline.client.batch import FrameBatch
+from wedgeline.client.future import FrameFuture, resolve_futures
 from wedgeline.client.records import get_byte_view
 from wedgeline.client.registry_connection import RegistryConnection
 from wedgeline.client.replicator import Outcome, Replicator
@@ -35,7 +36,7 @@ MAX_UNREPORTED_FRAME_COUNT = 1 << 22  # Bounds memory during a registry outage: 
 BATCH_DELAY = 0.004  # How long a batch of small frames waits for the rest of its stripe while others are in flight.
 
 OverflowPolicy = Literal["block", "refuse"]
-_Resolution = tuple[FrameFuture, WedgelineError | None]
+_Resolution = tuple[list[FrameFuture], WedgelineError | None]
 
 
 class SenderStatus(msgspec.Struct, frozen=True):
@@ -65,7 +66,8 @@ class Sender:
         validate_range("timeout", timeout, 0.1, 1e9)
         self._run_name, self._partition = run.name, partition
         self._buffer_bytes, self._is_blocking = buffer_bytes, on_overflow == "block"
-        self._lock = threading.Condition()
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
         self._unresolved: dict[FrameBatch, None] = {}  # Every batch that has an unresolved future, oldest first.
         self._pending: dict[int, FrameBatch] = {}  # By frame number.
         self._filling: dict[tuple[int, int], tuple[FrameBatch, float]] = {}  # By stripe, with the creation time.
@@ -76,7 +78,7 @@ class Sender:
         self._first_error: WedgelineError | None = None
         self._is_closed = False
         membership = registry.get_membership(timeout)
-        self._session = SenderSession(registry, run, partition, timeout, self._lock)
+        self._session = SenderSession(registry, run, partition, timeout, self._changed)
         self._replicator = Replicator(run, membership, registry.credential, timeout, self._settle, self._mark_sealed)
         self._session.start(self)
         threading.Thread(target=self._submit_late_batches, name="wedgeline-batches", daemon=True).start()
@@ -98,25 +100,12 @@ class Sender:
         A mutable `payload` is copied. With `copy=False` it is not, and must stay unchanged until the future is done.
         """
         number, payload = self._validate_frame(frame_number, payload, copy)
-        future, size = FrameFuture(), len(payload)
-        pinned_row = None
-        while True:
-            resolutions: list[_Resolution] = []
-            with self._lock:
-                if self._is_blocking and not self._has_space(size):
-                    self._lock.wait_for(lambda: self._has_space(size) or self._is_closed or self._session.fatal_error)
-                if self._is_closed:
-                    raise InvalidRequestError("the sender is closed")
-                if self._admit_frame(number, payload, future, pinned_row, resolutions):
-                    break
-            try:
-                pinned_row = self._session.load_page(number)
-            except WedgelineError as error:
-                with self._lock:
-                    resolutions = [(future, self._record_failure([number], error))]
-                break
-        if resolutions:
-            _resolve_futures(resolutions)
+        future: FrameFuture = FrameFuture()
+        with self._lock:
+            if self._has_space(len(payload)) and self._is_new_frame(number):
+                self._buffer_frame(number, payload, future)
+                return future
+        self._send_exceptional_frame(number, payload, future)
         return future
 
     def send_frames(self, first_frame: int, payloads: Iterable[Payload], copy: bool = True) -> list[Future[None]]:
@@ -138,7 +127,7 @@ class Sender:
             if self._is_closed:
                 return
             self._is_closed = True
-            self._lock.notify_all()
+            self._changed.notify_all()
         try:
             self.flush()
             self._session.wait_until_ended()
@@ -187,13 +176,17 @@ class Sender:
             number = operator.index(frame_number)
         except TypeError:
             raise InvalidRequestError(f"frame_number is {frame_number!r}, expected an integer") from None
-        validate_range("frame_number", number, 0, MAX_FRAME_COUNT - 1)
+        if type(payload) is memoryview:
+            is_bytes = type(payload.obj) is bytes and payload.format == "B" and payload.strides == (1,)
+        else:
+            is_bytes = type(payload) is bytes
+        view = payload if is_bytes else get_byte_view("payload", payload)
+        if not (0 <= number < MAX_FRAME_COUNT and 0 < len(view) <= MAX_FRAME_SIZE):
+            validate_range("frame_number", number, 0, MAX_FRAME_COUNT - 1)
+            validate_range("the size of a frame", len(view), 1, MAX_FRAME_SIZE)
         if self._partition.count > 1 and number not in self._partition:
             raise InvalidRequestError(f"frame {number} is outside this sender's {self._partition}")
-        view = payload if type(payload) is bytes else get_byte_view("payload", payload)
-        validate_range("the size of a frame", len(view), 1, MAX_FRAME_SIZE)
-        is_mutable = isinstance(view, memoryview) and type(view.obj) is not bytes
-        return number, bytes(view) if copy and is_mutable else view
+        return number, bytes(view) if copy and not is_bytes else view
 
     def _has_space(self, size: int) -> bool:
         return (
@@ -201,6 +194,34 @@ class Sender:
             and (self._buffered_bytes + size <= self._buffer_bytes or not self._buffered_bytes)
             and self._session.unreported_frame_count < MAX_UNREPORTED_FRAME_COUNT
         )
+
+    def _is_new_frame(self, number: int) -> bool:
+        """Return whether `_admit_frame` would do nothing but buffer the frame. This is the path of nearly all."""
+        session = self._session
+        is_open = session.frame_count is None and session.session_id is not None and not self._is_closed
+        return is_open and number not in self._pending and not session.is_pinned(number)
+
+    def _send_exceptional_frame(self, number: int, payload: Payload, future: FrameFuture) -> None:
+        pinned_row, size = None, len(payload)
+        resolutions: list[_Resolution] = []
+        while True:
+            with self._lock:
+                if self._is_blocking:
+                    self._changed.wait_for(
+                        lambda: self._has_space(size) or self._is_closed or self._session.fatal_error
+                    )
+                if self._is_closed:
+                    raise InvalidRequestError("the sender is closed")
+                if self._admit_frame(number, payload, future, pinned_row, resolutions):
+                    break
+            try:
+                pinned_row = self._session.load_page(number)
+            except WedgelineError as error:
+                with self._lock:
+                    resolutions.append(([future], self._record_failure([number], error)))
+                break
+        for resolution in resolutions:
+            resolve_futures(*resolution)
 
     def _admit_frame(
         self,
@@ -224,14 +245,14 @@ class Sender:
         if pinned_row is not None and pinned_row != (number, len(payload), compute_checksum(payload)):
             error = FrameConflictError(f"frame {number} of run {self._run_name} was already sent with different bytes")
         elif pinned_row is not None and number in session.saved_frames and number not in session.lost_frames:
-            resolutions.append((future, None))
+            resolutions.append(([future], None))
             return True
         elif session.frame_count is not None and number >= session.frame_count:
             error = FrameRefusedError(f"run {self._run_name} is finished with {session.frame_count} frames")
         elif not error and not is_buffered and not self._has_space(len(payload)):
             error = FrameRefusedError(f"the sender's buffer is full: {self._describe_problems()}")
         if error is not None:
-            resolutions.append((future, self._record_failure([number], error)))
+            resolutions.append(([future], self._record_failure([number], error)))
         elif twin_batch is not None:
             twin_batch.duplicates.append((twin_batch.numbers.index(number), future))
             self._buffered_frame_count += 1
@@ -304,12 +325,13 @@ class Sender:
                     self._acknowledged_frame_count += len(batch.numbers)
                 else:
                     self._record_failure(batch.numbers, error, batch.get_rows() if was_sent else ())
-            self._lock.notify_all()
-        resolutions = [(future, error) for batch, error, _ in outcomes for future in batch.list_futures()]
+            self._changed.notify_all()
+        resolutions = [(batch.list_futures(), error) for batch, error, _ in outcomes]
         self._resolve_batches([outcome[0] for outcome in outcomes], resolutions)
 
     def _resolve_batches(self, batches: list[FrameBatch], resolutions: list[_Resolution]) -> None:
-        _resolve_futures(resolutions)  # Outside the lock, because it runs the caller's callbacks.
+        for resolution in resolutions:
+            resolve_futures(*resolution)  # Outside the lock, because it runs the caller's callbacks.
         with self._lock:
             for batch in batches:
                 del self._unresolved[batch]
@@ -340,8 +362,8 @@ class Sender:
             for batch in batches:
                 self._release_batch(batch)
                 self._record_failure(batch.numbers, error)
-            self._lock.notify_all()
-        self._resolve_batches(batches, [(future, error) for batch in batches for future in batch.list_futures()])
+            self._changed.notify_all()
+        self._resolve_batches(batches, [(batch.list_futures(), error) for batch in batches])
 
     def resume_frames(self, session_id: int, missing_frames: BitMap) -> None:
         """Admit the suspended frames again: since they were sent, they may have been adopted or written by others."""
@@ -363,16 +385,8 @@ class Sender:
                             number = batch.numbers[index]
                             pinned_row = pinned_rows.get(number)
                             self._admit_frame(number, batch.payloads[index], future, pinned_row, resolutions, True)
-                    self._lock.notify_all()
+                    self._changed.notify_all()
                     break
             for number in unknown_numbers:
                 pinned_rows[number] = self._session.find_pinned_row(number) or self._session.load_page(number)
         self._resolve_batches(batches, resolutions)
-
-
-def _resolve_futures(resolutions: Iterable[_Resolution]) -> None:
-    for future, error in resolutions:
-        if error is None:
-            future.set_result(None)
-        else:
-            future.set_exception(type(error)(*error.args))  # A shared instance would accumulate tracebacks.

@@ -9,7 +9,7 @@ import msgspec
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_PARTITION_COUNT, validate_range
 
 # (exclusive limit on frame size, frames per stripe). Larger frames have a stripe each.
-STRIPE_SIZES = ((8 << 10, 512), (64 << 10, 64), (512 << 10, 8))
+STRIPE_SIZES = ((8 << 10, 1024), (32 << 10, 256), (128 << 10, 64), (512 << 10, 16))
 
 
 class ReceiverState(enum.StrEnum):

@@ -15,6 +15,7 @@ A result's object id is the token of its lease.
 Because an address fixes the content, a bitmap of numbers per (collection_id, origin) is an exact inventory.
 """
 
+import itertools
 import struct
 from collections.abc import Iterable, Iterator
 from typing import Annotated, NamedTuple
@@ -40,7 +41,7 @@ Row = tuple[int, int, int]
 
 
 def pack_rows(rows: Iterable[Row]) -> bytes:
-    return b"".join([ROW.pack(*row) for row in rows])
+    return b"".join(itertools.starmap(ROW.pack, rows))
 
 
 def unpack_rows(table: bytes) -> list[Row]:

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import resource
 import socket
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 from wedgeline.config import Credential, Role
 from wedgeline.errors import ConfigurationError
@@ -17,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 HANDSHAKE_TIMEOUT = 5.0
 MAX_HANDSHAKE_COUNT = 2048
+ACCEPT_BURST_SIZE = 64
 
 ConnectionHandler = Callable[[socket.socket, Role], Awaitable[None]]
 
@@ -54,9 +57,9 @@ class Listener:
     async def serve_forever(self) -> None:
         loop = asyncio.get_running_loop()
         try:
-            while True:
+            for accepted_count in itertools.count():
                 try:
-                    tcp_socket, address = await loop.sock_accept(self._socket)
+                    tcp_socket, address = await self._accept_connection(accepted_count % ACCEPT_BURST_SIZE > 0)
                 except OSError as error:
                     logger.warning("accept failed", extra={"error": describe_error(error)})
                     await asyncio.sleep(0.1)
@@ -68,6 +71,16 @@ class Listener:
                 task.add_done_callback(self._tasks.discard)
         finally:
             self._socket.close()
+
+    async def _accept_connection(self, may_skip_loop: bool) -> tuple[socket.socket, Any]:
+        """`sock_accept` takes a turn of the loop, which on a busy server would throttle a burst of connections."""
+        if may_skip_loop:
+            with contextlib.suppress(BlockingIOError):
+                tcp_socket, address = self._socket.accept()
+                tcp_socket.setblocking(False)
+                return tcp_socket, address
+        await asyncio.sleep(0)
+        return await asyncio.get_running_loop().sock_accept(self._socket)
 
     def _evict_oldest_handshake(self) -> None:
         """Make room, so that idle unauthenticated connections cannot lock out a real client."""

@@ -1,0 +1,125 @@
+"""Senders that crash, pause, resume or outlive the registry."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+import wedgeline
+from tests.support import wait_until
+
+# Sends the frame numbers that it reads from stdin, and prints each outcome.
+SENDER_PROGRAM = """
+import sys, wedgeline
+with wedgeline.connect(sys.argv[1]) as client, client.get_run("run").open_sender(timeout=120) as sender:
+    print("open", flush=True)
+    for line in sys.stdin:
+        print(type(sender.send_frame(int(line), b"frame %d" % int(line)).exception()).__name__, flush=True)
+"""
+
+
+@contextlib.contextmanager
+def start_sender(cluster):
+    command = [sys.executable, "-c", SENDER_PROGRAM, cluster.config_path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline() == "open\n"
+            yield process
+        finally:
+            process.kill()
+
+
+def send_frame(process, number):
+    print(number, file=process.stdin, flush=True)
+    return process.stdout.readline().strip()
+
+
+def signal_coordinators(cluster, signal_number):
+    for index in range(3):
+        cluster.signal_node(f"coordinator-{index}", signal_number)
+
+
+@pytest.mark.parametrize("is_receiver_down", [False, True])
+def test_acknowledged_frames_of_a_crashed_sender_are_adopted(cluster, is_receiver_down):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run", wedge_size=5)
+        with start_sender(cluster) as process:
+            signal_coordinators(cluster, signal.SIGKILL)  # No report can reach the registry.
+            assert [send_frame(process, number) for number in range(7)] == ["NoneType"] * 7
+        if is_receiver_down:
+            cluster.signal_node("receiver-0", signal.SIGKILL)
+        for index in range(3):
+            cluster.start_node(f"coordinator-{index}")
+        lease = client.claim_wedge("run", timeout=120)
+        assert [frame.payload for frame in lease.iter_frames()] == [b"frame %d" % number for number in range(5)]
+        with pytest.raises(wedgeline.UnsavedFramesError), run.open_sender(timeout=120) as sender:
+            futures = sender.send_frames(5, [b"frame 5", b"other bytes", b"frame 7"])
+        assert [type(future.exception()) for future in futures] == [
+            type(None),
+            wedgeline.FrameConflictError,
+            type(None),
+        ]
+        assert run.get_status().saved_frame_count == 8
+
+
+def test_paused_sender_wakes_and_continues_in_a_new_session(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run")
+        with start_sender(cluster) as process:
+            assert send_frame(process, 0) == "NoneType"
+            os.kill(process.pid, signal.SIGSTOP)
+            wait_until(lambda: run.get_status().sender_count == 0)
+            with run.open_sender() as substitute:
+                substitute.send_frames(1, [b"frame 1", b"other bytes"])
+            os.kill(process.pid, signal.SIGCONT)
+            assert [send_frame(process, number) for number in (2, 1, 3)] == [
+                "FrameConflictError",
+                "NoneType",
+                "NoneType",
+            ]
+            wait_until(lambda: run.get_status().saved_frame_count == 4)
+        assert [frame.payload for frame in run.iter_frames(range(9))] == [
+            b"frame 0",
+            b"frame 1",
+            b"other bytes",
+            b"frame 3",
+        ]
+
+
+def test_paused_sender_cannot_write_while_another_holds_its_partition(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run")
+        with start_sender(cluster) as process:
+            os.kill(process.pid, signal.SIGSTOP)
+            wait_until(lambda: run.get_status().sender_count == 0)
+            with run.open_sender():
+                os.kill(process.pid, signal.SIGCONT)
+                assert send_frame(process, 0) == "PartitionHeldError"
+        assert run.read_frame(0) is None
+
+
+def test_ingest_continues_while_the_registry_is_down(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run")
+        with run.open_sender(timeout=120) as sender:
+            signal_coordinators(cluster, signal.SIGSTOP)
+            for future in sender.send_frames(0, [b"frame %d" % number for number in range(300)]):
+                future.result(60)
+            signal_coordinators(cluster, signal.SIGCONT)
+        assert run.get_status().backlog_wedge_count == 3
+
+
+def test_changed_zero_copy_payload_is_never_stored_under_the_wrong_checksum(client):
+    run = client.create_run("zero-copy", processor="zero-copy")
+    buffer = bytearray(2_000_000)
+    with contextlib.suppress(wedgeline.UnsavedFramesError), run.open_sender() as sender:
+        futures = []
+        for number in range(20):
+            futures.append(sender.send_frame(number, buffer, copy=False))
+            while not futures[-1].done():
+                buffer[-1] = (buffer[-1] + 1) % 256
+    for number, future in enumerate(futures):
+        assert (run.read_frame(number) is None) == isinstance(future.exception(), wedgeline.InvalidRequestError)

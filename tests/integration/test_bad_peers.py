@@ -1,0 +1,144 @@
+"""Wrong credentials, invalid bytes and stalled peers, against the sockets of a local cluster."""
+
+import contextlib
+import os
+import random
+import secrets
+import socket
+
+import msgspec
+import pytest
+
+import wedgeline
+from tests.support import wait_until
+from wedgeline.client.connection_pool import receive_reply
+from wedgeline.config import Credential, Role
+from wedgeline.errors import AuthenticationError, WedgelineError
+from wedgeline.protocol import data
+from wedgeline.protocol.codec import encode_message
+from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, compute_checksum, pack_rows
+from wedgeline.transport.connection import Connection
+
+SERIES = Series(1, 1 << 60)
+
+
+def check_cluster_works(client):
+    name = f"run-{secrets.token_hex(4)}"
+    run = client.create_run(name, processor=name, wedge_size=6)
+    payloads = [os.urandom(3_000_000) for _ in range(6)]
+    with run.open_sender(timeout=120) as sender:
+        sender.send_frames(0, payloads)
+    lease = client.claim_wedge(name, timeout=60, lease_duration=120)
+    assert [frame.payload for frame in lease.iter_frames()] == payloads
+    lease.commit(b"result")
+    assert all(receiver.is_up for receiver in client.get_status().receivers)
+    return run
+
+
+def open_connection(cluster, role=Role.ADMIN):
+    config = cluster.config
+    return contextlib.closing(Connection.open(config.receivers[0], config.load_credential().derive(role), 30))
+
+
+def test_wrong_secret_is_refused(shared_cluster, tmp_path):
+    (tmp_path / "wrong.key").write_text(Credential(Role.ADMIN, bytes(32)).format_file())
+    config = msgspec.structs.replace(shared_cluster.config, credential_file=tmp_path / "wrong.key")
+    with wedgeline.Client(config) as client, pytest.raises(AuthenticationError, match="another secret"):
+        client.list_runs()
+    with pytest.raises(AuthenticationError):
+        Connection.open(config.receivers[0], config.load_credential(), 30)
+
+
+def test_address_of_another_receiver_is_refused(shared_cluster):
+    first, second = shared_cluster.config.receivers[:2]
+    with pytest.raises(AuthenticationError, match="another name"):
+        Connection.open(msgspec.structs.replace(first, port=second.port), shared_cluster.config.load_credential(), 30)
+
+
+def test_worker_credential_cannot_write_frames_finish_or_delete(shared_cluster, client):
+    name = check_cluster_works(client).name
+    with wedgeline.connect(shared_cluster.worker_config_path) as worker:
+        run = worker.get_run(name)
+        assert run.get_result(0).payload == b"result"
+        for operation in (run.open_sender, run.finish, lambda: run.delete(force=True), lambda: run.reprocess("x")):
+            with pytest.raises(AuthenticationError):
+                operation()
+    with open_connection(shared_cluster, Role.WORKER) as connection, pytest.raises(AuthenticationError):
+        connection.send_message(data.OpenWriteStream())
+        receive_reply(connection, data.Credit)
+
+
+def test_batch_with_a_wrong_checksum_is_not_acknowledged(shared_cluster):
+    with open_connection(shared_cluster) as connection:
+        connection.send_message(data.OpenWriteStream(is_copy=True))
+        connection.send_message(data.WriteBatch(1, SERIES, pack_rows([(0, 4, compute_checksum(b"sent"))])), [b"lost"])
+        assert "does not match its checksum" in receive_reply(connection, data.CopyOutcome).failure.message
+
+
+@pytest.mark.parametrize(
+    ("message", "expected"),
+    [
+        (b"\xff\xff\xff\x7f", "message length"),
+        (encode_message({"type": "Unknown"}), "invalid message"),
+        (encode_message(data.ReadRecords(1, None, b"short")), "record table"),
+        (encode_message(data.ReadRecords(1, None, pack_rows([(0, 2**31, 0)]))), "size of a batch"),
+        (encode_message(data.WriteObject(ObjectPointer(1, 1, 2**40, bytes(8)))), "out of range"),
+        (encode_message(data.DescribeRecords(RecordSet(SERIES, b"not a bitmap"))), "bitmap"),
+    ],
+)
+def test_invalid_request_gets_an_error(shared_cluster, message, expected):
+    with open_connection(shared_cluster) as connection, pytest.raises(WedgelineError, match=expected):
+        connection.socket.sendall(message)
+        receive_reply(connection, data.Records)
+
+
+def test_random_bytes_kill_no_node(cluster):
+    generator, config = random.Random(0), cluster.config
+    pids = [node.pid for node in cluster.get_nodes()]
+    table = pack_rows([(0, 100, 0), (1, 5, 1)])
+    valid_messages = [
+        encode_message(data.ReadRecords(1, None, table)),
+        encode_message(data.OpenWriteStream()) + encode_message(data.WriteBatch(1, SERIES, table, "receiver-1")),
+        encode_message(data.WriteObject(ObjectPointer.create(1, 1, b"abc"))),
+    ]
+    for node in [*config.receivers, *config.registry_nodes] * 40:
+        message = bytearray(generator.choice(valid_messages) + generator.randbytes(200))
+        for _ in range(generator.randrange(4)):
+            message[generator.randrange(80)] = generator.randrange(256)
+        with socket.create_connection((node.host, node.port), 30) as unauthenticated:
+            unauthenticated.sendall(message)
+        with contextlib.closing(Connection.open(node, config.load_credential(), 30)) as connection:
+            connection.socket.sendall(message)
+    with wedgeline.connect(cluster.config_path) as client:
+        check_cluster_works(client)
+    assert [node.pid for node in cluster.get_nodes()] == pids
+    assert not any("Traceback" in path.read_text() for path in (cluster.directory / "logs").iterdir())
+
+
+def test_stalled_peers_hold_no_buffer_and_starve_nobody(cluster):
+    receiver = cluster.config.receivers[0]
+    with wedgeline.connect(cluster.config_path) as client, contextlib.ExitStack() as stack:
+        run = check_cluster_works(client)
+        table = pack_rows((f.number, len(f.payload), compute_checksum(f.payload)) for f in run.iter_frames(range(6)))
+        for _ in range(300):
+            stack.enter_context(socket.create_connection((receiver.host, receiver.port)))
+        writers = [stack.enter_context(open_connection(cluster)) for _ in range(4)]
+        for writer in writers:  # Together they claim more than the ingest pool, and send one byte each.
+            writer.send_message(data.OpenWriteStream())
+            writer.send_message(data.WriteBatch(1, SERIES, pack_rows([(0, 18_000_000, 0)])), [b"x"])
+        for _ in range(4):  # These never read their replies.
+            reader = stack.enter_context(open_connection(cluster, Role.WORKER))
+            reader.send_message(data.ReadRecords(run.info.frame_set_id, None, table))
+        check_cluster_works(client)
+        for writer in writers:
+            with pytest.raises(ConnectionError):
+                wait_for_close(writer)
+        with open_connection(cluster) as writer:
+            writer.send_message(data.OpenWriteStream())
+            pool_share = receiver.buffer_pool * 10 // 16 // 2
+            wait_until(lambda: receive_reply(writer, data.Credit).byte_count == pool_share)
+
+
+def wait_for_close(connection):
+    while True:
+        receive_reply(connection, data.Credit)
