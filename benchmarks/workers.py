@@ -65,15 +65,15 @@ def describe_milliseconds(seconds):
 
 
 def measure_start(cluster, client):
-    """From the start of the process to its first grant."""
-    seconds = []
-    for _ in range(10):
+    """From the start of the process to its first grant, with a forked and with a spawned child, alternately."""
+    seconds = {"wedgeline": [], "experiments.spawned_child_worker": []}
+    for module in list(seconds) * 8:
         stream = Stream.create(client, 1, 1000)
         stream.send_frames()
-        with Worker(cluster) as worker:
-            seconds.append(worker.wait_for_events("granted")[0]["monotonic_time"] - worker.start_time)
+        with Worker(cluster, module=module) as worker:
+            seconds[module].append(worker.wait_for_events("granted")[0]["monotonic_time"] - worker.start_time)
             check_results(stream)
-    return {"milliseconds": describe_milliseconds(seconds)}
+    return {f"{module}, milliseconds": describe_milliseconds(values) for module, values in seconds.items()}
 
 
 def measure_memory(cluster, client):

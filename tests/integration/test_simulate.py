@@ -5,9 +5,11 @@ import secrets
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import zmq
 
 import wedgeline
 from tests.support import run_cli
+from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.synthetic.frames import FrameSettings, FrameSource
 from wedgeline.synthetic.integration import compute_result
 
@@ -97,6 +99,17 @@ def test_gaps_of_a_real_run_are_not_filled(simulate, client, run_name):
         sender.send_frame(1, b"measured")
     assert "not synthetic" in simulate("--frames", 2, "--frame-size", 100, expected_status=1).stderr
     assert run.read_frame(0) is None
+
+
+def test_stream_v2_series_needs_no_cluster():
+    endpoint = f"ipc://@wedgeline-test-{secrets.token_hex(8)}"
+    with zmq.Context() as context, context.socket(zmq.PULL) as consumer:
+        consumer.rcvtimeo, consumer.linger = 60_000, 0
+        consumer.connect(endpoint)
+        report = json.loads(run_cli("simulate", "--frames", 3, "--stream-v2", endpoint, "--json").stdout)
+        _start, *images, _end = (consumer.recv() for _ in range(5))
+    assert report["sent_frame_count"] == 3
+    assert [parse_image(image).image_id for image in images] == [0, 1, 2]
 
 
 @pytest.mark.parametrize(

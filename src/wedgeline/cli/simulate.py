@@ -3,7 +3,6 @@
 import math
 import signal
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Annotated
 
@@ -26,7 +25,6 @@ from wedgeline.synthetic.runs import create_or_resume_run, finish_if_last_sender
 from wedgeline.units import format_duration, format_size
 
 PROGRESS_INTERVAL = 0.2
-STALL_WARNING_INTERVAL = 5.0
 REPORTED_EMISSION_DELAY = 1.0
 _DEFAULT_INTEGRATION = IntegrationSettings()
 
@@ -138,17 +136,9 @@ def simulate_detector(
 def _stream_with_progress(detector: Detector, sender: Sender) -> DetectorSummary:
     with ThreadPoolExecutor(1) as executor, show_progress("frames") as report_progress:
         streaming = executor.submit(detector.stream_frames, sender)
-        acknowledged_count, warning_time = 0, time.monotonic() + STALL_WARNING_INTERVAL
         try:
             while not wait([streaming], PROGRESS_INTERVAL).done:
-                status = sender.get_status()
-                if status.acknowledged_frame_count > acknowledged_count or status.problem is None:
-                    warning_time = time.monotonic() + STALL_WARNING_INTERVAL
-                elif time.monotonic() > warning_time:
-                    warning_time += STALL_WARNING_INTERVAL
-                    print(f"warning: no frame is being acknowledged: {escape_text(status.problem)}", file=sys.stderr)
-                acknowledged_count = status.acknowledged_frame_count
-                report_progress(acknowledged_count, len(detector.frame_numbers))
+                report_progress(detector.acknowledged_frame_count, len(detector.frame_numbers))
         finally:
             detector.stop()
         return streaming.result()
