@@ -1,7 +1,6 @@
 """Text for a terminal. Names and reasons come from users, so they carry neither markup nor escape codes."""
 
 import datetime
-import sys
 from collections.abc import Iterable, Sequence
 
 
@@ -18,7 +17,7 @@ def format_time(unix_time: float, timespec: str = "seconds") -> str:
 
 def print_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
     """Print one line for each row, with aligned columns. Unlike a rich table, it is fast for a million rows."""
-    columns = [list(map(escape_text, column)) for column in zip(header, *rows, strict=True)]
+    table = [header, *rows]
+    columns = [[escape_text(row[index]) for row in table] for index in range(len(header))]
     template = "".join(f"%-{max(map(len, column))}s  " for column in columns[:-1]) + "%s"
-    sys.stdout.writelines((template % row).rstrip() + "\n" for row in zip(*columns, strict=True))
-    sys.stdout.flush()
+    print("\n".join((template % row).rstrip() for row in zip(*columns, strict=True)), flush=True)

@@ -79,8 +79,10 @@ def _assess_progress(run: RunStatus) -> tuple[str, str, Level]:
     if run.is_drained:
         value = "Complete" if run.is_complete else "Finished with gaps"
         return value, f"{format_count(run.completed_wedge_count, 'wedge')} done", Level.GOOD
-    if _count_waiting_wedges(run) and not run.worker_count:
-        return "No workers", f"{backlog}; start workers for processor {run.processor}", Level.CRITICAL
+    if _count_waiting_wedges(run) and not run.leased_wedge_count and not run.completed_wedges_per_second:
+        if not run.worker_count:
+            return "No workers", f"{backlog}; start workers for processor {run.processor}", Level.CRITICAL
+        return "Not served", f"{backlog}; the workers serve other runs or have another fingerprint", Level.WARNING
     if _is_ingesting(run):
         direction = _get_backlog_direction(run)
         if direction > 0:
@@ -98,6 +100,8 @@ def _assess_progress(run: RunStatus) -> tuple[str, str, Level]:
 def assess_run(run: RunStatus) -> Indicator:
     """Return the state of the run in a few words. Missing frames and failing wedges raise the level."""
     value, detail, level = _assess_progress(run)
+    if level == Level.GOOD and not run.is_drained and (count_failed_frames(run) or run.failing_wedge_count):
+        value += ", with gaps" if count_failed_frames(run) else ", with failures"
     for count, noun, condition in (
         (count_failed_frames(run), "frame", "missing"),
         (run.failing_wedge_count, "wedge", "failing"),
@@ -120,11 +124,11 @@ def _describe_ingest(run: RunStatus) -> Indicator:
 
 def _describe_backlog(run: RunStatus) -> Indicator:
     direction = _get_backlog_direction(run)
-    detail = "steady" if run.backlog_wedge_count else "none"
+    trend = "steady"
     if direction:
-        detail = f"{'grows' if direction > 0 else 'shrinks'} by {abs(run.backlog_wedges_per_second) * 60:,.0f} a minute"
+        trend = f"{'up' if direction > 0 else 'down'} {abs(run.backlog_wedges_per_second) * 60:,.0f} a minute"
     level = Level.WARNING if direction > 0 else Level.NEUTRAL
-    return Indicator("Backlog", format_count(run.backlog_wedge_count, "wedge"), detail, level)
+    return Indicator("Backlog", f"{run.backlog_wedge_count:,}", f"wedges, {trend}", level)
 
 
 def _describe_workers(run: RunStatus) -> Indicator:
@@ -181,8 +185,11 @@ def describe_replication(cluster: ClusterStatus) -> Indicator:
     if cluster.lost_record_count:
         detail = f"{format_count(cluster.lost_record_count, 'record')} with no reachable copy"
         return Indicator("Copies", "unreachable", detail, Level.CRITICAL)
+    if not cluster.under_replicated_record_count and cluster.uncounted_record_count:
+        detail = f"{format_count(cluster.uncounted_record_count, 'record')} too recent to count"
+        return Indicator("Copies", "no repair due", detail, Level.GOOD)
     if not cluster.under_replicated_record_count:
-        return Indicator("Copies", "two of each", "no repair needed", Level.GOOD)
+        return Indicator("Copies", "no repair due", "two of every record", Level.GOOD)
     detail = f"{format_count(cluster.under_replicated_record_count, 'record')} with one copy"
     detail += f", {format_size(cluster.repair_bytes)}"
     if cluster.repair_eta_seconds is None:
@@ -206,17 +213,19 @@ def _describe_receiver(receiver: ReceiverStatus) -> Indicator:
     return Indicator(name, "up", detail, Level.GOOD)
 
 
+def _describe_registry_node(cluster: ClusterStatus, name: str) -> Indicator:
+    detail = f"active coordinator, epoch {cluster.epoch}" if name == cluster.coordinator else "etcd member"
+    if cluster.registry_nodes[name]:
+        return Indicator(name, "up", detail, Level.GOOD)
+    return Indicator(name, "etcd down", detail, Level.CRITICAL)
+
+
 def list_node_indicators(cluster: ClusterStatus) -> list[Indicator]:
+    """Return the nodes that need attention first, so that they are visible without scrolling."""
     receivers = sorted(cluster.receivers, key=lambda receiver: (len(receiver.name), receiver.name))
-    return [_describe_receiver(receiver) for receiver in receivers] + [
-        Indicator(
-            name,
-            "up" if is_up else "etcd down",
-            f"registry, active in epoch {cluster.epoch}" if name == cluster.coordinator else "registry",
-            Level.GOOD if is_up else Level.CRITICAL,
-        )
-        for name, is_up in sorted(cluster.registry_nodes.items())
-    ]
+    nodes = [_describe_receiver(receiver) for receiver in receivers]
+    nodes += [_describe_registry_node(cluster, name) for name in sorted(cluster.registry_nodes)]
+    return sorted(nodes, key=lambda node: node.level not in (Level.WARNING, Level.CRITICAL))
 
 
 def describe_run_details(run: RunStatus) -> str:

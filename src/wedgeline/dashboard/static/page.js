@@ -38,6 +38,12 @@ function createRow({ label, value, detail, level }, tag = "div", attributes = {}
   return createElement(tag, { class: "row", "data-level": level, ...attributes }, ...cells);
 }
 
+/** The registry puts commands between backticks. */
+function createProblemItem(problem) {
+  const parts = problem.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+  return createElement("li", {}, ...parts);
+}
+
 function createRunRow({ isShown, ...indicator }) {
   const href = `?${new URLSearchParams({ run: indicator.label })}`;
   return createRow(indicator, "a", isShown ? { href, "aria-current": "page" } : { href });
@@ -133,7 +139,7 @@ function renderRun(latestRun, space) {
 
 function renderCluster(cluster) {
   getElement("problems").hidden = !cluster.problems.length;
-  renderChildren("problems", cluster.problems, (problems) => problems.map(wrapInItem));
+  renderChildren("problems", cluster.problems, (problems) => problems.map(createProblemItem));
   renderChildren("nodes", cluster.nodes, (nodes) => nodes.map((node) => wrapInItem(createRow(node))));
   renderChildren("replication", cluster.replication, (indicator) => [createRow(indicator)]);
   const runs = cluster.runs.map(({ label, value, level }) => ({ label, value, level, isShown: label === run.name }));

@@ -10,6 +10,7 @@ const URGENCY = STATES.map((name) => ["expected", "done", "filling", "ready", "l
 const MIN_CELL_PIXELS = 4;
 const MAX_CELL_REM = 2.5;
 const ZOOMED_WEDGE_COUNT = 5000;
+const MAX_RING_COUNT = 20;
 
 const getStyle = () => getComputedStyle(document.documentElement);
 const getColor = (name) => getStyle().getPropertyValue(`--${name}`);
@@ -20,7 +21,7 @@ export function createSymbol(name, size) {
   const context = canvas.getContext("2d");
   const middle = size / 2;
   context.fillStyle = context.strokeStyle = getColor(name);
-  context.lineWidth = Math.max(1, Math.round(size / (name === "gap" ? 5 : 8)));
+  context.lineWidth = Math.max(1, Math.round(size / 8));
   if (name === "filling") {
     context.strokeRect(context.lineWidth / 2, context.lineWidth / 2, size - context.lineWidth, size - context.lineWidth);
   } else if (name === "leased") {
@@ -29,6 +30,8 @@ export function createSymbol(name, size) {
   } else if (name === "failing") {
     context.fill(new Path2D(`M${middle} 0L${size} ${size}H0z`));
   } else if (name === "gap") {
+    context.fillRect(0, 0, size, size);
+    context.globalCompositeOperation = "destination-out";
     context.stroke(new Path2D(`M0 0L${size} ${size}M${size} 0L0 ${size}`));
   } else {
     context.fillRect(0, 0, size, size);
@@ -155,7 +158,7 @@ export class WedgeMap {
     const grid = computeGrid(stop - start, width, height, minCellSize, Math.round(MAX_CELL_REM * rem));
     this.#grid = { ...grid, start, stop, left, top: margin };
 
-    const labelStep = this.wedgesPerRow * Math.ceil((2.5 * rem) / grid.cellSize);
+    const labelStep = this.wedgesPerRow * [1, 2, 5, 10, 20, Infinity].find((count) => count * grid.cellSize >= 2 * rem);
     for (let index = start; index < stop; index += labelStep) {
       context.fillText(formatNumber(index), left - margin, this.#locateCell(index)[1] + grid.cellSize / 2);
     }
@@ -166,11 +169,11 @@ export class WedgeMap {
     const { start, stop, cellSize, groupSize } = this.#grid;
     const size = cellSize - Math.max(1, Math.round(cellSize / 8));
     const symbols = STATES.map((name) => createSymbol(name, size));
-    const failingCells = [];
+    const faultCells = { gap: [], failing: [] };
     for (let first = start; first < stop; first += groupSize) {
       const state = this.getState(this.#findMostUrgent(first));
       context.drawImage(symbols[state], ...this.#locateCell(first));
-      if (STATES[state] === "failing") failingCells.push(first);
+      faultCells[STATES[state]]?.push(first);
     }
     const drawRing = (wedgeIndex, radius, color) => {
       const [x, y] = this.#locateCell(wedgeIndex);
@@ -180,8 +183,11 @@ export class WedgeMap {
       Object.assign(context, { strokeStyle: getColor(color), lineWidth: 0.14 * rem }).stroke();
     };
     const radius = 0.7 * size + 0.25 * rem;
-    // A few failing wedges need a ring to be seen from a distance. Many are obvious, and rings would hide them.
-    if (failingCells.length <= 50) for (const index of failingCells) drawRing(index, radius, "failing");
+    // A few faults need a ring to be seen from a distance. Many are obvious, and rings would hide them.
+    for (const [name, cells] of Object.entries(faultCells)) {
+      const starts = cells.filter((first, index) => cells[index - 1] !== first - groupSize); // Of adjacent cells.
+      if (starts.length <= MAX_RING_COUNT) for (const first of starts) drawRing(first, radius, name);
+    }
     const selected = this.selectedIndex;
     if (selected !== null && selected >= start && selected < stop) drawRing(selected, radius + 0.25 * rem, "text");
   }

@@ -1,0 +1,228 @@
+"""`wedgeline dashboard` on a local cluster, through HTTP and in Chromium."""
+
+import contextlib
+import http.client
+import json
+import re
+import shutil
+import socket
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+import wedgeline
+from tests.support import run_cli
+from tests.support.monitoring import (
+    HOSTILE_TEXT,
+    claim_wedge,
+    create_mixed_run,
+    create_unique_run,
+    send_frames,
+    start_command,
+)
+from wedgeline.dashboard.monitor import POLL_INTERVAL, StatusMonitor
+from wedgeline.dashboard.server import DashboardServer
+from wedgeline.protocol.control import WedgeHistory
+from wedgeline.protocol.status import WedgeEvent
+
+# Playwright itself disables background networking, component updates and sync.
+CHROMIUM_FLAGS = ["--disable-gpu", "--disable-quic"]
+FIND_COLOR_SCRIPT = """(state) => {
+  const canvas = document.getElementById("map");
+  const color = getComputedStyle(canvas).getPropertyValue(`--${state}`);
+  const expected = [1, 3, 5].map((start) => parseInt(color.slice(start, start + 2), 16));
+  const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+  const sum = { x: 0, y: 0, count: 0 };
+  for (let pixel = 0; pixel < data.length / 4; pixel++) {
+    if (expected.every((value, channel) => data[4 * pixel + channel] === value)) {
+      sum.x += pixel % canvas.width;
+      sum.y += Math.floor(pixel / canvas.width);
+      sum.count += 1;
+    }
+  }
+  return sum.count ? { x: sum.x / sum.count, y: sum.y / sum.count } : null;
+}"""
+
+expect.set_options(timeout=60_000)
+
+
+@contextlib.contextmanager
+def start_dashboard(cluster, *options, port=0):
+    """Yield the URL of a dashboard that has only the worker credential."""
+    arguments = ("dashboard", "--port", port, *options)
+    with start_command(*arguments, config_path=cluster.worker_config_path, stderr=subprocess.DEVNULL) as process:
+        yield process.stdout.readline().strip()
+
+
+@contextlib.contextmanager
+def serve_in_process(client):
+    with StatusMonitor(client, 60) as monitor, DashboardServer(monitor, "127.0.0.1", 0) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield server.url
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture(scope="module")
+def url(shared_cluster):
+    with start_dashboard(shared_cluster, "--allow-host", "beamline.test") as url:
+        yield url
+
+
+@pytest.fixture
+def page():
+    """A page on which a script error or a violation of the content security policy fails the test."""
+    executable = shutil.which("chromium")
+    if executable is None:
+        pytest.skip("chromium is not on PATH")
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=executable, args=CHROMIUM_FLAGS)
+        page = browser.new_page(viewport={"width": 1920, "height": 1080})
+        script_errors, messages = [], []
+        page.on("pageerror", lambda error: script_errors.append(error))
+        page.on("console", lambda message: messages.append(message))
+        yield page
+        browser.close()
+    assert script_errors == []
+    # Chromium logs each failed API request, which is expected for a deleted run or during an outage.
+    assert [message.text for message in messages if "/api/" not in message.location["url"]] == []
+
+
+def send_request(url, path, method="GET", headers=None):
+    with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=60)) as connection:
+        connection.request(method, path, headers=headers or {})
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def click_state(page, state):
+    """Click the middle of the pixels of the map that have the color of `state`."""
+    position = page.wait_for_function(FIND_COLOR_SCRIPT, arg=state, polling=200).json_value()
+    page.locator("#map").click(position=position)
+
+
+def test_server_listens_on_loopback_and_checks_the_host_header(url):
+    assert urlsplit(url).hostname == "127.0.0.1"
+    for path in ("/", "/api/snapshot"):
+        assert send_request(url, path, headers={"Host": "other.test"})[0] == 403
+        assert send_request(url, path, headers={"Host": "beamline.test:8750"})[0] == 200
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "expected_status"),
+    [
+        ("POST", "/api/snapshot", 501),
+        ("GET", "/../server.py", 404),
+        ("GET", "/api/snapshot?run=%3Cb%3E", 400),
+        ("GET", "/api/history?run=absent&wedge=0", 404),
+        ("GET", "/api/history?run=absent&wedge=-1", 400),
+        ("GET", "/api/history?run=absent&wedge=x", 400),
+        ("GET", "/api/history", 400),
+    ],
+)
+def test_bad_request_is_refused(url, method, path, expected_status):
+    assert send_request(url, path, method)[0] == expected_status
+
+
+def test_port_in_use_is_a_one_line_error(shared_cluster):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        result = run_cli("dashboard", "--port", listener.getsockname()[1], cluster=shared_cluster, expected_status=1)
+    (line,) = result.stderr.splitlines()
+    assert "--port" in line
+
+
+def test_viewers_share_one_poll(client, monkeypatch):
+    run = create_unique_run(client)
+    requests, call_registry = [], client.registry.call
+    monkeypatch.setattr(
+        client.registry, "call", lambda request, *rest: requests.append(request) or call_registry(request, *rest)
+    )
+    start_time = time.monotonic()
+    with serve_in_process(client) as url, ThreadPoolExecutor(20) as executor:
+        responses = list(executor.map(send_request, [url] * 400, [f"/api/snapshot?run={run.name}"] * 400))
+    assert json.loads(responses[-1][1])["run"]["name"] == run.name
+    poll_count = 1 + (time.monotonic() - start_time) / POLL_INTERVAL
+    assert len(requests) <= 7 * poll_count  # The cluster, and three requests each for the named and the current run.
+
+
+def test_page_shows_every_state_and_the_history_of_a_wedge(page, url, client):
+    mixed_run = create_mixed_run(client)
+    page.goto(f"{url}?run={mixed_run.name}")
+    expected_legend = ["done2", "leased1", "ready2", "filling1", "failing1", "gap1", "expected2"]
+    expect(page.locator("#legend li")).to_have_text(expected_legend)
+    expect(page.locator("#tile-hit_rate .value")).to_have_text("25.0%")
+    expect(page.locator("#tile-backlog .value")).to_have_text("4")
+    expect(page.locator("#nodes .value")).to_have_text(["up"] * 6)
+
+    click_state(page, "failing")
+    expect(page.locator("#wedge-summary")).to_have_text("failing, frames 30 to 39")
+    expect(page.locator("#history .value")).to_have_text(["failed", "granted"])
+    assert page.locator("#history pre").text_content() == HOSTILE_TEXT
+    assert page.locator("main img").count() == 0
+
+    page.keyboard.press("ArrowLeft")
+    expect(page.locator("#history .value")).to_have_text(["granted"])
+    mixed_run.leases[2].commit(b"")
+    expect(page.locator("#history .value")).to_have_text(["committed", "granted"])
+    expect(page.locator("#legend [data-state=done] b")).to_have_text("3")
+
+    page.get_by_role("button", name="Frames 52-54 missing").click()
+    expect(page.locator("#wedge-summary")).to_have_text("gap, frames 50 to 59")
+    mixed_run.run.delete(force=True)
+    expect(page.locator("#verdict-value")).to_have_text("Run not available")
+
+
+def test_page_finds_one_leased_wedge_among_240000(page, url, client):
+    run = create_unique_run(client, wedge_size=1, expected_frame_count=240_000)
+    send_frames(run, [0])
+    claim_wedge(client, run).commit(b"")
+    with run.open_sender() as sender:  # While the sender is open, the frames in between are not gaps.
+        sender.send_frame(123_457, b"frame")
+        lease = claim_wedge(client, run)
+        page.goto(f"{url}?run={run.name}")
+        expect(page.locator("#map-scale")).to_contain_text("most urgent")
+        click_state(page, "leased")
+        expect(page.locator("#wedge-index")).to_have_value("123457")
+        expect(page.locator("#history .token")).to_have_text(f"token {lease.token}")
+
+        page.get_by_role("button", name="Zoom to selection").click()
+        expect(page.locator("#map-scale")).to_have_text("Wedges 121,000 to 125,999")
+        page.locator("#wedge-index").fill("0")
+        page.keyboard.press("Enter")
+        expect(page.locator("#history .value")).to_have_text(["committed", "granted"])
+
+
+def test_page_does_not_round_a_token(page, client, monkeypatch):
+    token = 2**62 + 1
+    event = WedgeEvent("granted", 0.0, token, "worker")
+    monkeypatch.setattr(wedgeline.Run, "get_wedge_history", lambda *_: WedgeHistory([event]))
+    run = create_unique_run(client, expected_frame_count=10)
+    with serve_in_process(client) as url:
+        page.goto(f"{url}?run={run.name}")
+        click_state(page, "expected")
+        expect(page.locator("#history .token")).to_have_text(f"token {token}")
+
+
+def test_page_survives_outages_and_says_that_it_is_stale(page, cluster):
+    banner = page.locator("#stale")
+    with start_dashboard(cluster, "--timeout", "1s") as url:
+        page.goto(url)
+        expect(page.locator("#verdict-value")).to_have_text("No runs")
+        with wedgeline.connect(cluster.config_path) as client:
+            run = create_unique_run(client)
+        expect(page.locator("#run-name")).to_have_text(run.name)
+
+        cluster.stop()
+        expect(banner).to_have_text(re.compile("Stale data from .*the registry did not answer"))
+        expect(page.locator("#run-name")).to_have_text(run.name)
+        cluster.start()
+        expect(banner).to_be_hidden()
+    expect(banner).to_contain_text("the dashboard server does not answer")
+    with start_dashboard(cluster, port=urlsplit(url).port):
+        expect(banner).to_be_hidden()

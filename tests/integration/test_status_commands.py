@@ -1,0 +1,135 @@
+"""`status`, `gaps` and `history` on a local cluster."""
+
+import json
+import os
+import pty
+import signal
+
+import msgspec
+import pytest
+
+import wedgeline
+from tests.support import run_cli, wait_until
+from tests.support.monitoring import (
+    HOSTILE_TEXT,
+    claim_wedge,
+    create_mixed_run,
+    create_unique_run,
+    read_until,
+    run_json_command,
+    send_frames,
+    start_command,
+)
+
+ESCAPED_TEXT = "[bold red]markup[/x] \\x1b[2J\\x07"
+
+
+@pytest.fixture
+def mixed_run(client):
+    return create_mixed_run(client)
+
+
+def test_status_json_has_the_fields_of_the_library(shared_cluster, mixed_run):
+    output = run_cli("status", mixed_run.name, "--json", cluster=shared_cluster.worker_config_path).stdout
+    status = msgspec.json.decode(output, type=wedgeline.RunStatus)
+    assert (status.watermark, status.wedge_count, status.completed_wedge_count) == (2, 8, 2)
+    assert (status.saved_frame_count, status.backlog_wedge_count, status.counters) == (72, 4, {"hits": 5})
+    assert [(gap.first_frame, gap.last_frame) for gap in status.gaps] == [(52, 54)]
+    assert [(wedge.wedge_index, wedge.reason) for wedge in status.failing_wedges] == [(3, HOSTILE_TEXT)]
+
+    output = run_cli("status", "--json", cluster=shared_cluster).stdout
+    cluster_status = msgspec.json.decode(output, type=wedgeline.ClusterStatus)
+    assert [receiver.is_up for receiver in cluster_status.receivers] == [True] * 3
+    assert mixed_run.name in [run.name for run in cluster_status.runs]
+
+
+def test_status_text_shows_the_figures_and_escapes_user_text(shared_cluster, mixed_run):
+    output = run_cli("status", mixed_run.name, cluster=shared_cluster).stdout
+    for expected in ("25.0%", "Backlog", "52-54", "wedge 3", "receiver-2", "Disks full in", ESCAPED_TEXT):
+        assert expected in output
+    assert "\x1b" not in output
+
+
+def test_history_lists_each_event_with_its_exact_token(shared_cluster, mixed_run):
+    events = run_json_command("history", mixed_run.name, 0, cluster=shared_cluster)["events"]
+    token = mixed_run.leases[0].token
+    assert [(event["kind"], event["token"]) for event in events] == [("granted", token), ("committed", token)]
+
+    _, granted, failed = run_cli("history", mixed_run.name, 3, cluster=shared_cluster).stdout.splitlines()
+    assert "granted" in granted
+    assert str(mixed_run.leases[3].token) in failed
+    assert failed.count(ESCAPED_TEXT) == 2
+    assert "has not been granted" in run_cli("history", mixed_run.name, 4, cluster=shared_cluster).stdout
+    assert "no wedge 10" in run_cli("history", mixed_run.name, 10, cluster=shared_cluster, expected_status=2).stderr
+
+
+def test_exit_status_is_3_only_for_a_finished_run_with_gaps(shared_cluster, client):
+    run = create_unique_run(client)
+    send_frames(run, [0, 1, 3])
+    run_cli("gaps", run.name, cluster=shared_cluster)
+    run.finish(10)
+    run_cli("status", run.name, cluster=shared_cluster, expected_status=3)
+    lines = run_cli("gaps", run.name, cluster=shared_cluster, expected_status=3).stdout.splitlines()
+    assert [line.split()[:2] for line in lines[1:]] == [["2", "missing"], ["4-9", "missing"]]
+    send_frames(run, [2, *range(4, 10)])
+    assert run_json_command("gaps", run.name, cluster=shared_cluster) == {"gaps": [], "lost_frames": []}
+
+
+def test_gaps_lists_more_than_one_page(shared_cluster, client):
+    run = create_unique_run(client, wedge_size=100)
+    send_frames(run, range(0, 110_000, 2), size=4)
+    run.finish(110_000)
+    gaps = run_json_command("gaps", run.name, cluster=shared_cluster, expected_status=3)["gaps"]
+    assert [gap["first_frame"] for gap in gaps] == list(range(1, 110_000, 2))
+
+
+@pytest.mark.parametrize("arguments", [["status"], ["status", "--watch"], ["gaps"], ["history", "--wedge", 0]])
+def test_unknown_run_is_a_one_line_error(shared_cluster, arguments):
+    result = run_cli(*arguments, "--run", "absent", cluster=shared_cluster, expected_status=1)
+    (line,) = result.stderr.splitlines()
+    assert "absent" in line
+
+
+def test_watch_redraws_a_terminal_and_ends_when_the_run_is_drained(shared_cluster, client):
+    run = create_unique_run(client)
+    send_frames(run, range(20))
+    run.finish()
+    leases = [claim_wedge(client, run) for _ in range(2)]
+    leases[0].commit(b"")
+    controller, terminal = pty.openpty()
+    options = {"stdout": terminal, "env": os.environ | {"TERM": "xterm", "COLUMNS": "120", "LINES": "200"}}
+    with (
+        start_command("status", run.name, "--watch", config_path=shared_cluster.config_path, **options) as process,
+        open(controller, encoding="utf-8") as screen,
+    ):
+        os.close(terminal)
+        read_until(screen, "Draining")
+        assert "leased 1" in read_until(screen, "done 1")
+        leases[1].commit(b"")
+        read_until(screen, "Complete")
+        assert process.wait(60) == 0
+
+
+def test_check_fails_while_a_receiver_is_down(cluster):
+    def run_check():
+        return run_cli("status", "--check", cluster=cluster, expected_status=None)
+
+    wait_until(lambda: run_check().returncode == 0)
+    cluster.signal_node("receiver-1", signal.SIGKILL)
+    wait_until(lambda: run_check().returncode == 1)
+    assert "receiver-1 is down" in run_check().stderr
+    cluster.start_node("receiver-1")
+    wait_until(lambda: run_check().returncode == 0)
+
+
+def test_commands_fail_on_a_stopped_cluster_and_watch_survives(cluster):
+    with start_command("status", "--watch", "--json", "--timeout", "1s", config_path=cluster.config_path) as watch:
+        first_epoch = json.loads(read_until(watch.stdout, "registry_id"))["epoch"]
+        cluster.stop()
+        read_until(watch.stdout, "STALE: no data since")
+        for arguments in (["status", "--check"], ["gaps", "a"], ["history", "a", 0], ["run", "list"]):
+            result = run_cli(*arguments, "--timeout", "500ms", cluster=cluster, expected_status=1)
+            (line,) = result.stderr.splitlines()
+            assert "the registry did not answer within 0.5 s" in line
+        cluster.start()
+        assert json.loads(read_until(watch.stdout, "registry_id"))["epoch"] > first_epoch
