@@ -9,6 +9,7 @@ import math
 import struct
 from dataclasses import dataclass, field
 from datetime import datetime
+from functools import cached_property
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
@@ -22,7 +23,7 @@ if TYPE_CHECKING:
 
 START_ATTACHMENT = "start.cbor"
 MAX_ARRAY_SIZE = 1 << 30  # Bytes after decompression.
-DATE_TAG = 0
+MAX_UNIQUE_ID_LENGTH = 1024
 ARRAY_TAG = 40
 SELF_DESCRIBED_TAG = 55799
 COMPRESSION_TAG = 56500
@@ -135,8 +136,12 @@ class StartMessage(msgspec.Struct, frozen=True):
 class ImageMessage:
     series: SeriesKey
     image_id: int
-    channels: dict[str, PixelData]  # In the order of the message; never empty.
     fields: dict[str, Any] = field(repr=False)
+
+    @cached_property
+    def channels(self) -> dict[str, PixelData]:
+        """In the order of the message; never empty. Parsed on use, so that the gateway stores unknown encodings too."""
+        return {name: _parse_pixel_data(name, item) for name, item in self.fields["data"].items()}
 
     def get_channel(self, channel: str | None = None) -> PixelData:
         """Return the named channel, or the first one for None."""
@@ -218,10 +223,11 @@ def parse_message(payload: Payload) -> StartMessage | ImageMessage | EndMessage:
     series = SeriesKey(fields.get("series_unique_id"), fields.get("series_id"))
     if not isinstance(series.series_unique_id, str | None) or not isinstance(series.series_id, int | None):
         raise ProtocolError("series_unique_id is not a text string, or series_id is not an integer")
+    if len(series.series_unique_id or "") > MAX_UNIQUE_ID_LENGTH:
+        raise ProtocolError(f"series_unique_id is longer than {MAX_UNIQUE_ID_LENGTH} characters")
     match fields:
         case {"type": "image", "image_id": int(image_id), "data": dict(data)} if image_id >= 0 and data:
-            channels = {name: _parse_pixel_data(name, item) for name, item in data.items()}
-            return ImageMessage(series, image_id, channels, fields)
+            return ImageMessage(series, image_id, fields)
         case {"type": "image"}:
             raise ProtocolError("the image message has no valid image_id or no data")
         case {"type": "start"}:

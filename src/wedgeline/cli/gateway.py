@@ -1,0 +1,107 @@
+"""`wedgeline gateway`."""
+
+import logging
+import signal
+from pathlib import Path
+from typing import Annotated
+
+from cyclopts import Parameter
+
+from wedgeline.cli.common import EXIT_GAPS, ClusterFile, Duration, Size
+from wedgeline.client.client import DEFAULT_WEDGE_SIZE, Client
+from wedgeline.config import Role, load_config
+from wedgeline.errors import AuthenticationError, InvalidRequestError, UnavailableError
+from wedgeline.gateway import settings as defaults
+from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.observability import configure_logging, start_metrics_server
+from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_range
+
+logger = logging.getLogger(__name__)
+
+STARTUP_TIMEOUT = 2.0
+
+
+def _read_attachments(arguments: list[str]) -> dict[str, bytes]:
+    attachments = {}
+    for argument in arguments:
+        name, _, path = argument.partition("=")
+        if not path or name in attachments:
+            raise InvalidRequestError(f"--attach is {argument!r}, expected NAME=FILE with a NAME that is used once")
+        validate_range(f"the size of {path!r}", Path(path).stat().st_size, 0, MAX_OBJECT_SIZE)
+        attachments[name] = Path(path).read_bytes()
+    return attachments
+
+
+def run_gateway(
+    endpoints: list[str],
+    /,
+    *,
+    processor: str,
+    name: str = defaults.DEFAULT_NAME_TEMPLATE,
+    wedge_size: int = DEFAULT_WEDGE_SIZE,
+    attach: Annotated[list[str] | None, Parameter(negative_iterable=())] = None,
+    buffer: Size = defaults.DEFAULT_BUFFER_BYTES,
+    reorder_timeout: Duration = defaults.DEFAULT_REORDER_TIMEOUT,
+    silence_timeout: Duration = defaults.DEFAULT_SILENCE_TIMEOUT,
+    shutdown_timeout: Duration = defaults.DEFAULT_SHUTDOWN_TIMEOUT,
+    metrics_host: str = "127.0.0.1",
+    metrics_port: int | None = None,
+    cluster: ClusterFile = None,
+) -> int | None:
+    """Store a DECTRIS Stream V2 stream, one run per series, until SIGTERM or SIGINT.
+
+    Parameters
+    ----------
+    endpoints
+        The detector's PUSH sockets, such as tcp://HOST:31001.
+    processor
+        The processor that the runs name.
+    name
+        Template of the run names. Fields: {date}, {time}, {series_id}, {series_unique_id}, {detector}, {user_data}.
+    wedge_size
+        Frames in a wedge.
+    attach
+        NAME=FILE: an attachment for every run, read once at the start. Repeatable.
+    buffer
+        Memory for messages that are not yet acknowledged. Images that do not fit become gaps.
+    reorder_timeout
+        How long an image may precede the start message, or follow the end message, and still be part of the same run.
+    silence_timeout
+        Finish a run that has images but no end message after this long without a message.
+    shutdown_timeout
+        How long to keep saving buffered frames after SIGTERM.
+    metrics_host
+        The address of the Prometheus endpoint.
+    metrics_port
+        Serve Prometheus metrics on this port.
+    """
+    from wedgeline.gateway.service import Gateway  # Needs the optional dependencies.
+
+    settings = GatewaySettings(
+        endpoints=endpoints,
+        processor=processor,
+        name_template=name,
+        wedge_size=wedge_size,
+        attachments=_read_attachments(attach or []),
+        buffer_bytes=buffer,
+        reorder_timeout=reorder_timeout,
+        silence_timeout=silence_timeout,
+        shutdown_timeout=shutdown_timeout,
+    )
+    if metrics_port is not None:
+        validate_range("--metrics-port", metrics_port, 1, 65535)
+    config = load_config(cluster)
+    if config.load_credential().role != Role.ADMIN:
+        raise AuthenticationError("the worker credential cannot create runs; use the administrator's cluster file")
+    configure_logging("gateway")
+    with Client(config) as client:
+        try:
+            client.registry.get_membership(STARTUP_TIMEOUT)
+        except UnavailableError as error:
+            logger.warning("series are buffered until the registry answers", extra={"error": str(error)})
+        gateway = Gateway(client, settings)
+        start_metrics_server(metrics_host, metrics_port, gateway.get_metrics)
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            signal.signal(signal_number, lambda *_: gateway.stop())
+        gateway.serve()
+    return EXIT_GAPS if gateway.get_metrics()["gateway_dropped_frames_total"] else None

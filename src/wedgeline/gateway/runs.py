@@ -1,0 +1,174 @@
+"""The runs that hold one series.
+
+A series normally has one run, whose frame numbers are the image ids. A finished run accepts no frame past its frame
+count, so such images go to a continuation run, whose frame 0 is the image `first_image_id`. The metadata of the runs
+is the only record of this chain, so it survives a restart of the gateway.
+"""
+
+import contextlib
+import itertools
+import logging
+import secrets
+from dataclasses import dataclass
+from typing import Any
+
+from wedgeline.client.client import Client
+from wedgeline.client.run import Run
+from wedgeline.client.sender import Sender
+from wedgeline.errors import ProtocolError, RunExistsError, WedgelineError
+from wedgeline.formats.stream_v2 import START_ATTACHMENT, Payload, parse_image
+from wedgeline.gateway.series import Image, Series
+from wedgeline.gateway.settings import GatewaySettings, format_run_name
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
+
+logger = logging.getLogger(__name__)
+
+SOURCE = "stream-v2"
+NO_TIMEOUT = 1e9  # A detector never resends, so a buffered frame waits out any outage.
+
+
+@dataclass(slots=True)
+class RunPart:
+    run: Run
+    first_image_id: int
+    frame_count: int | None = None  # Set if the run is finished.
+    sender: Sender | None = None
+
+    @property
+    def image_ids(self) -> range:
+        stop = MAX_FRAME_COUNT if self.frame_count is None else self.first_image_id + self.frame_count
+        return range(self.first_image_id, stop)
+
+
+class SeriesRuns:
+    """Used by one thread. Every method blocks for as long as the registry is down."""
+
+    def __init__(self, client: Client, settings: GatewaySettings, series: Series) -> None:
+        self._client, self._settings, self._series = client, settings, series
+        self.parts: list[RunPart] = []
+
+    def find_earlier_runs(self, image: Image | None) -> None:
+        """Adopt the newest chain of runs with the ids of this series, unless `image` shows that the ids were reused."""
+        identity = {"source": SOURCE, **self._series.key._asdict()}
+        originals: dict[int, Run] = {}  # A run that reprocesses another inherits its metadata and frame set.
+        for run in self._client.list_runs(NO_TIMEOUT):
+            if identity.items() <= run.metadata.items():
+                originals.setdefault(run.info.frame_set_id, run)
+        runs = list(originals.values())
+        runs = [run for run in runs if run.metadata.get("chain_id") == runs[-1].metadata.get("chain_id")]
+        if [run.metadata.get("part") for run in runs] != list(range(1, len(runs) + 1)):
+            return  # A part was deleted.
+        self.parts = [RunPart(run, run.metadata["first_image_id"]) for run in runs]
+        self.refresh_frame_counts()
+        if image is not None and not all(_is_same_series(part, image) for part in self.parts):
+            self.parts = []
+
+    def refresh_frame_counts(self) -> None:
+        for part in self.parts:
+            if part.frame_count is None:
+                part.frame_count = part.run.get_status(0, NO_TIMEOUT).frame_count
+
+    def open_part(self, image_id: int) -> tuple[RunPart, Sender]:
+        """Return the run for `image_id`, which is created if necessary, and its sender."""
+        part = next((part for part in self.parts if image_id in part.image_ids), None) or self._create_part()
+        if part.sender is None:
+            part.sender = part.run.open_sender(self._settings.buffer_bytes, "block", timeout=NO_TIMEOUT)
+        return part, part.sender
+
+    def close_senders(self, only_finished_runs: bool = False) -> None:
+        """Wait until every frame is acknowledged or has failed. Failures are on the futures of the frames."""
+        for part in self.parts:
+            if part.sender is not None and not (only_finished_runs and part.frame_count is None):
+                with contextlib.suppress(WedgelineError):
+                    part.sender.close()
+                part.sender = None
+
+    def finish_open_run(self, reason: str) -> None:
+        """Finish at the highest image that arrived. The images after it were either lost or never taken."""
+        if not self.parts or self.parts[-1].frame_count is not None:
+            return
+        run, first_image_id, series = self.parts[-1].run, self.parts[-1].first_image_id, self._series
+        status = run.get_status(0, NO_TIMEOUT)
+        saved_count, expected_count = status.saved_frame_count, status.expected_frame_count
+        if expected_count is None:
+            reason += f"; saved {saved_count} frames, and the expected count is unknown"
+        else:
+            reason += f"; saved {saved_count} of {expected_count} expected frames"
+        if START_ATTACHMENT not in run.attachments:
+            reason += "; the start message is missing"
+        frame_count = None
+        if drop_count := series.dropped_ids.range_cardinality(first_image_id, MAX_FRAME_COUNT):
+            reason += f"; {drop_count} were dropped because the gateway's buffer was full"
+            frame_count = max(series.dropped_ids.max() + 1 - first_image_id, saved_count + status.missing_frame_count)
+        run.finish(frame_count, reason, timeout=None)
+        status = run.get_status(0, NO_TIMEOUT)
+        logger.log(
+            logging.WARNING if status.missing_frame_count or saved_count != expected_count else logging.INFO,
+            "finished a run",
+            extra={
+                "event": "run_finished",
+                "run": run.name,
+                "reason": reason,
+                "saved_frame_count": status.saved_frame_count,
+                "missing_frame_count": status.missing_frame_count,
+                "expected_frame_count": expected_count,
+            },
+        )
+
+    def _create_part(self) -> RunPart:
+        attachments: dict[str, Payload]
+        metadata: dict[str, Any]
+        if self.parts:
+            first_run, first_image_id = self.parts[0].run, self.parts[-1].image_ids.stop
+            base_name = f"{first_run.name.encode()[:112].decode(errors='ignore')}-part{len(self.parts) + 1}"
+            processor, wedge_size, attachments = first_run.processor, first_run.wedge_size, dict(first_run.attachments)
+            metadata = first_run.metadata | {"continues": self.parts[-1].run.name}
+        else:
+            series, settings, first_image_id = self._series, self._settings, 0
+            base_name = format_run_name(settings.name_template, series.key, series.start, series.arrival_time)
+            processor, wedge_size, attachments = settings.processor, settings.wedge_size, dict(settings.attachments)
+            metadata = _describe_series(series)
+            if series.start_payload is not None:
+                attachments[START_ATTACHMENT] = series.start_payload
+        metadata |= {"part": len(self.parts) + 1, "first_image_id": first_image_id}
+        armed_count = metadata["number_of_images"]
+        is_count_valid = armed_count is not None and 0 <= armed_count <= MAX_FRAME_COUNT
+        expected_count = max(armed_count - first_image_id, 0) if is_count_valid else None
+        for attempt in itertools.count(1):
+            name = base_name if attempt == 1 else f"{base_name}.{attempt}"
+            with contextlib.suppress(RunExistsError):
+                run = self._client.create_run(name, processor, wedge_size, metadata, attachments, expected_count, None)
+                break
+        logger.info("created a run", extra={"event": "run_created", "run": run.name, **metadata})
+        self.parts.append(RunPart(run, first_image_id))
+        return self.parts[-1]
+
+
+def _describe_series(series: Series) -> dict[str, Any]:
+    return {
+        "source": SOURCE,
+        **series.key._asdict(),
+        "chain_id": secrets.token_hex(8),
+        "start_message": "missing" if series.start is None else START_ATTACHMENT,
+        "number_of_images": series.start and series.start.number_of_images,
+    }
+
+
+def _get_series_date(payload: Payload) -> object:
+    try:
+        return parse_image(payload).fields.get("series_date")
+    except ProtocolError:
+        return None
+
+
+def _is_same_series(part: RunPart, image: Image) -> bool:
+    image_id, payload = image
+    if image_id in part.image_ids and (saved_payload := part.run.read_frame(image_id - part.first_image_id)):
+        return saved_payload == bytes(payload)
+    gaps = part.run.get_status(100, NO_TIMEOUT).gaps
+    frame_number = 0
+    for gap in gaps:
+        if gap.first_frame == frame_number:
+            frame_number = gap.last_frame + 1
+    saved_payload = part.run.read_frame(frame_number) if frame_number < MAX_FRAME_COUNT else None
+    return saved_payload is None or _get_series_date(saved_payload) == _get_series_date(payload)

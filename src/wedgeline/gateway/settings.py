@@ -1,0 +1,81 @@
+"""What the operator chooses, validated before the first message so that no series can fail on it."""
+
+import re
+import string
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import datetime
+
+from wedgeline.client.client import DEFAULT_WEDGE_SIZE
+from wedgeline.errors import InvalidRequestError
+from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, StartMessage
+from wedgeline.protocol import limits
+from wedgeline.protocol.limits import validate_name, validate_range
+
+DEFAULT_NAME_TEMPLATE = "{date}-series-{series_id}"
+DEFAULT_BUFFER_BYTES = 4 << 30
+DEFAULT_REORDER_TIMEOUT = 1.0
+DEFAULT_SILENCE_TIMEOUT = 300.0
+DEFAULT_SHUTDOWN_TIMEOUT = 60.0
+MAX_ENDPOINT_COUNT = 64
+MAX_BASE_NAME_LENGTH = limits.MAX_NAME_LENGTH - 24  # The rest is for the suffixes that make a name unique.
+NAME_FIELDS = ("date", "time", "series_id", "series_unique_id", "detector", "user_data")
+
+
+@dataclass(frozen=True, kw_only=True)
+class GatewaySettings:
+    endpoints: Sequence[str]
+    processor: str
+    name_template: str = DEFAULT_NAME_TEMPLATE
+    wedge_size: int = DEFAULT_WEDGE_SIZE
+    attachments: Mapping[str, bytes] = field(default_factory=dict)
+    buffer_bytes: int = DEFAULT_BUFFER_BYTES
+    reorder_timeout: float = DEFAULT_REORDER_TIMEOUT
+    silence_timeout: float = DEFAULT_SILENCE_TIMEOUT
+    shutdown_timeout: float = DEFAULT_SHUTDOWN_TIMEOUT
+
+    def __post_init__(self) -> None:
+        validate_range("the number of endpoints", len(self.endpoints), 1, MAX_ENDPOINT_COUNT)
+        if len(set(self.endpoints)) < len(self.endpoints):
+            raise InvalidRequestError("an endpoint is listed twice; list each once")
+        validate_range("the length of processor", len(self.processor), 1, 256)
+        validate_range("wedge_size", self.wedge_size, 1, limits.MAX_WEDGE_SIZE)
+        validate_range("the size of the buffer", self.buffer_bytes, 1 << 20, 1 << 50)
+        validate_range("reorder_timeout", self.reorder_timeout, 0.01, 3600)
+        validate_range("silence_timeout", self.silence_timeout, 0.01, 1e9)
+        validate_range("the number of attachments", len(self.attachments), 0, limits.MAX_ATTACHMENT_COUNT - 1)
+        for name, payload in self.attachments.items():
+            validate_name("attachment name", name)
+            validate_range(f"the size of attachment {name}", len(payload), 0, limits.MAX_OBJECT_SIZE)
+        if START_ATTACHMENT in self.attachments:
+            raise InvalidRequestError(f"the attachment name {START_ATTACHMENT} is reserved; choose another")
+        _validate_template(self.name_template)
+
+
+def _validate_template(template: str) -> None:
+    try:
+        names = {name for _, name, _, _ in string.Formatter().parse(template) if name is not None}
+        if unknown_names := names.difference(NAME_FIELDS):
+            raise ValueError(f"{{{min(unknown_names)}}} is not one of the fields {', '.join(NAME_FIELDS)}")
+        example = template.format_map(dict.fromkeys(NAME_FIELDS, "1"))
+    except (ValueError, LookupError) as error:
+        raise InvalidRequestError(f"the name template {template!r:.200} is invalid: {error}") from None
+    validate_name("the run name from the template", example)
+
+
+def format_run_name(template: str, key: SeriesKey, start: StartMessage | None, arrival_time: datetime) -> str:
+    """Return a valid run name, whatever the detector sent. It is not necessarily unused."""
+    user_data = start and start.fields.get("user_data")
+    values = {
+        "date": f"{arrival_time:%Y%m%d}",
+        "time": f"{arrival_time:%H%M%S}",
+        "series_id": key.series_id,
+        "series_unique_id": key.series_unique_id,
+        "detector": start and start.detector_serial_number,
+        "user_data": user_data if isinstance(user_data, str) else None,
+    }
+    texts = {
+        name: "unknown" if value in (None, "") else str(value)[:MAX_BASE_NAME_LENGTH] for name, value in values.items()
+    }
+    name = re.sub(r"^\W|[^\w.+-]", "_", template.format_map(texts))
+    return name.encode()[:MAX_BASE_NAME_LENGTH].decode(errors="ignore")

@@ -1,0 +1,163 @@
+"""The gateway while the cluster fails."""
+
+import signal
+from pathlib import Path
+
+import pytest
+
+import wedgeline
+from tests.support import wait_until
+from tests.support.gateway import Detector, assert_images, create_series, list_gaps, manage_gateways
+from wedgeline.protocol import data
+from wedgeline.protocol.codec import encode_message
+from wedgeline.protocol.records import Series, compute_checksum, pack_rows
+from wedgeline.transport.connection import Connection
+
+LARGE_IMAGES = {"shape": (512, 512), "compression": None}  # 524 kB each.
+
+
+@pytest.fixture
+def detector():
+    with Detector() as detector:
+        yield detector
+
+
+@pytest.fixture
+def start_gateway(detector, tmp_path):
+    with manage_gateways(tmp_path) as start:
+        yield lambda cluster, *arguments: start(cluster, detector.endpoint, *arguments)
+
+
+def signal_nodes(cluster, role, signal_number):
+    for node in cluster.get_nodes():
+        if node.role == role:
+            cluster.signal_node(node.name, signal_number)
+
+
+def get_peak_memory(gateway):
+    lines = Path(f"/proc/{gateway.process.pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) * 1024 for line in lines if line.startswith("VmHWM"))
+
+
+def test_series_that_start_during_a_registry_outage_are_buffered(cluster, start_gateway, detector):
+    signal_nodes(cluster, "coordinator", signal.SIGSTOP)
+    gateway = start_gateway(cluster)
+    series_list = [create_series(frame_count, series_id=frame_count) for frame_count in (150, 1)]
+    for series in series_list:
+        detector.send_series(series)
+    assert "waiting for the cluster" in gateway.wait_for_events("stalled")[0]["problem"]
+    assert not gateway.list_events("run_created")
+    signal_nodes(cluster, "coordinator", signal.SIGCONT)
+    with wedgeline.connect(cluster.config_path) as client:
+        runs = gateway.wait_for_finished_runs(client, 2)
+        assert len(runs) == 2
+        for series in series_list:
+            assert_images(runs[str(series.series_id)], series, range(series.frame_count))
+    gateway.stop()
+
+
+@pytest.mark.parametrize("role", ["receiver", "coordinator"])
+def test_overflow_becomes_gaps_and_memory_stays_bounded(cluster, start_gateway, detector, role):
+    gateway, series = start_gateway(cluster, "--buffer", "32MiB"), create_series(1000, **LARGE_IMAGES)
+    following = create_series(0, series_id=2)
+    memory_before = get_peak_memory(gateway)
+    if role == "receiver":
+        detector.send_messages(series.encode_start(pixel_mask=None))
+        gateway.wait_for_events("run_created")
+    signal_nodes(cluster, role, signal.SIGSTOP)
+    if role == "coordinator":
+        detector.send_messages(series.encode_start(pixel_mask=None))
+    detector.send_messages(*map(series.encode_image, range(1000)), series.encode_end())
+    detector.send_series(following)
+    detector.send_messages(b"a malformed message, whose report shows that the gateway has read the others")
+    gateway.wait_for_events("rejected_message")
+    assert get_peak_memory(gateway) - memory_before < 48 << 20
+    signal_nodes(cluster, role, signal.SIGCONT)
+    with wedgeline.connect(cluster.config_path) as client:
+        runs = gateway.wait_for_finished_runs(client, 2)
+        status = runs["1"].get_status()
+        assert 40 < status.saved_frame_count < 64 and status.frame_count == 1000
+        assert list_gaps(runs["1"]) == [(status.saved_frame_count, 999)]
+        assert "buffer was full" in status.finish_reason
+        assert_images(runs["1"], series, range(status.saved_frame_count))
+        assert runs["2"].metadata["start_message"] == "start.cbor"
+    gateway.stop(expected_status=3)
+    assert sum(event["frame_count"] for event in gateway.list_events("overflow")) == status.missing_frame_count
+
+
+def test_no_gap_when_a_receiver_and_the_coordinator_are_killed(cluster, start_gateway, detector):
+    gateway, series = start_gateway(cluster), create_series(600, shape=(256, 256))
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(200)))
+    gateway.wait_for_events("run_created")
+    leader = next(node for node in cluster.get_nodes() if node.role == "coordinator" and node.is_leader)
+    for name, image_ids in [("receiver-0", range(200, 400)), (leader.name, range(400, 600))]:
+        cluster.signal_node(name, signal.SIGKILL)
+        detector.send_images(series, image_ids)
+    detector.send_messages(series.encode_end())
+    with wedgeline.connect(cluster.config_path) as client:
+        assert_images(gateway.wait_for_finished_runs(client, 1)["1"], series, range(600))
+
+
+def test_sigterm_during_an_outage_lists_the_unsaved_frames(cluster, start_gateway, detector):
+    gateway = start_gateway(cluster, "--shutdown-timeout", "1s")
+    signal_nodes(cluster, "coordinator", signal.SIGSTOP)
+    detector.send_series(create_series(12))
+    gateway.wait_for_events("stalled")
+    gateway.stop(expected_status=1)
+    signal_nodes(cluster, "coordinator", signal.SIGCONT)
+    assert gateway.list_events("unsaved")[0]["image_ids"] == "0-11"
+    assert "error: 12 frames of 1 series were not saved" in gateway.log_path.read_text()
+
+
+def open_write_stream(client, receiver):
+    connection = Connection.open(receiver, client.registry.credential)
+    connection.set_timeouts(60, 60)
+    connection.send_message(data.OpenWriteStream())
+    return connection, connection.receive_message(data.data_reply_decoder).byte_count
+
+
+def get_credit(client, receiver):
+    connection, credit = open_write_stream(client, receiver)
+    connection.close()
+    return credit
+
+
+def test_credit_returns_after_torn_frames(cluster, start_gateway, detector):
+    with wedgeline.connect(cluster.config_path) as client:
+        receivers, payload = client.registry.get_membership().receivers, bytes(4 << 20)
+        run = client.create_run("torn", processor="unused")
+        initial_credit = wait_until(lambda: get_credit(client, receivers[0]))
+        table = pack_rows([(0, len(payload), compute_checksum(payload))])
+        batch = data.WriteBatch(1, Series(run.info.frame_set_id, run.info.run_id + 1000), table, receivers[1].name)
+        for _ in range(40):  # Their buffers add up to more than twice the pool.
+            connection, _ = open_write_stream(client, receivers[0])
+            connection.socket.sendall(encode_message(batch) + payload[: len(payload) // 2])
+            connection.close()
+        wait_until(lambda: get_credit(client, receivers[0]) == initial_credit)
+        assert client.records.connections.run_exchange(receivers[0], 60, get_written_bytes) < len(payload) // 2
+        cluster.signal_node(receivers[2].name, signal.SIGKILL)  # Every frame now needs both of the other receivers.
+        gateway, series = start_gateway(cluster), create_series(150, **LARGE_IMAGES)
+        detector.send_series(series)
+        assert_images(gateway.wait_for_finished_runs(client, 1)["1"], series, range(150))
+
+
+def get_written_bytes(connection):
+    connection.send_message(data.GetReceiverReport())
+    return connection.receive_message(data.data_reply_decoder).health.written_bytes
+
+
+def test_full_disk_gives_no_acknowledgment_and_a_plain_message(create_cluster, start_gateway, detector):
+    cluster = create_cluster(receiver_count=2, receiver_settings={"capacity": "96MiB", "result_reserve": "16MiB"})
+    gateway = start_gateway(cluster)
+    first, second = (create_series(100, series_id=index, **LARGE_IMAGES) for index in (1, 2))
+    with wedgeline.connect(cluster.config_path) as client:
+        detector.send_series(first)
+        first_run = gateway.wait_for_finished_runs(client, 1)["1"]
+        detector.send_series(second)
+        assert gateway.wait_for_events("run_too_large")[0]["series_id"] == 2
+        wait_until(lambda: any("disk is full" in event["problem"] for event in gateway.list_events("stalled")))
+        status = client.get_run(f"{gateway.prefix}-2").get_status()
+        assert status.saved_frame_count < 100 and not status.is_finished
+        first_run.delete(force=True)
+        assert_images(gateway.wait_for_finished_runs(client, 2)["2"], second, range(100))
+    gateway.stop()

@@ -1,0 +1,294 @@
+"""The gateway as a process, between a scripted detector and a real cluster."""
+
+import itertools
+import secrets
+import socket
+import urllib.request
+
+import numpy as np
+import pytest
+
+from tests.support import run_cli, wait_until
+from tests.support.gateway import Detector, assert_images, create_series, list_gaps, manage_gateways, read_sample
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.synthetic.stream_v2 import emit_series
+
+
+@pytest.fixture
+def detector():
+    with Detector() as detector:
+        yield detector
+
+
+@pytest.fixture
+def start_gateway(shared_cluster, detector, tmp_path):
+    with manage_gateways(tmp_path) as start:
+        yield lambda *arguments, **options: start(shared_cluster, detector.endpoint, *arguments, **options)
+
+
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]
+
+
+def wait_for_saved_frames(gateway, client, frame_count):
+    gateway.wait_for_events("run_created")
+    run = gateway.list_runs(client)[0]
+    wait_until(lambda: run.get_status().saved_frame_count == frame_count)
+    return run
+
+
+def test_series_becomes_a_run_that_workers_can_decode(start_gateway, detector, client, tmp_path):
+    (tmp_path / "detector.geom").write_bytes(b"clen = 0.12\n")
+    port = find_free_port()
+    gateway = start_gateway("--wedge-size", 8, "--attach", f"geometry={tmp_path}/detector.geom", "--metrics-port", port)
+    series = create_series(20, shape=(512, 512), channels=("threshold_1", "threshold_2"))
+    detector.send_series(series)
+    run = gateway.wait_for_finished_runs(client, 1)["1"]
+    assert_images(run, series, range(20))
+    assert dict(run.attachments) == {"geometry": b"clen = 0.12\n", START_ATTACHMENT: series.encode_start()}
+    status = run.get_status()
+    assert (status.frame_count, status.expected_frame_count, status.wedge_count, status.gaps) == (20, 20, 3, [])
+    assert status.finish_reason == "the detector sent the end message; saved 20 of 20 expected frames"
+    frame = next(client.claim_wedge(run.processor, timeout=60).iter_frames())
+    np.testing.assert_array_equal(frame.to_array("threshold_2"), series.compute_image(frame.number, 1))
+
+    def read_metrics():
+        return urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics").read().decode()
+
+    wait_until(lambda: "wedgeline_gateway_buffered_bytes 0.0" in read_metrics())
+    assert "wedgeline_gateway_saved_frames_total 20.0" in read_metrics()
+    gateway.stop()
+
+
+def test_frames_just_before_start_and_just_after_end_are_kept(start_gateway, detector, client):
+    gateway, series = start_gateway("--reorder-timeout", "3s"), create_series(10)
+    images = [series.encode_image(image_id) for image_id in range(10)]
+    detector.send_messages(*images[:2], series.encode_start(), *images[2:8], series.encode_end(), *images[8:])
+    (run,) = gateway.wait_for_finished_runs(client, 1).values()
+    assert_images(run, series, range(10))
+    assert run.attachments[START_ATTACHMENT] == series.encode_start()
+    assert run.get_status().frame_count == 10
+
+
+def test_leftovers_of_an_old_series_never_enter_the_new_run(start_gateway, detector, client):
+    gateway = start_gateway()
+    old, new = (create_series(10, series_id=index, series_unique_id="reused", seed=index) for index in (1, 2))
+    detector.send_messages(new.encode_start(), new.encode_image(0), old.encode_image(1), old.encode_image(2))
+    detector.send_messages(old.encode_end())
+    assert gateway.wait_for_events("missing_start")[0]["series_id"] == 1
+    gateway.wait_for_events("run_finished")
+    detector.send_images(new, range(1, 10))
+    detector.send_messages(new.encode_end())
+    runs = gateway.wait_for_finished_runs(client, 2)
+    assert_images(runs["2"], new, range(10))
+    assert_images(runs["1"], old, [1, 2])
+
+
+def test_frames_without_a_start_message_are_saved(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(10)
+    detector.send_images(series, range(3, 10))
+    detector.send_messages(series.encode_end())
+    run = gateway.wait_for_finished_runs(client, 1)["1"]
+    assert_images(run, series, range(3, 10))
+    assert list_gaps(run) == [(0, 2)]
+    assert run.metadata["start_message"] == "missing" and not run.attachments
+    assert "the start message is missing" in run.get_status().finish_reason
+
+
+def test_abort_and_rearm_with_malformed_messages(start_gateway, detector, client):
+    gateway = start_gateway()
+    aborted, second = create_series(1000, series_id=1), create_series(6, series_id=2)
+    detector.send_series(aborted, range(4))
+    detector.send_messages(aborted.encode_end(), second.encode_start(), second.encode_image(0))
+    malformed = [b"", b'{"htype": "dheader-1.0"}', second.encode_image(1)[:-5], second.encode_image(1 << 40)]
+    detector.send_messages(*malformed)
+    detector.send_images(second, range(1, 6))
+    detector.send_messages(second.encode_end())
+    runs = gateway.wait_for_finished_runs(client, 2)
+    gateway.stop()
+    assert_images(runs["1"], aborted, range(4))
+    assert_images(runs["2"], second, range(6))
+    assert sum(event["message_count"] for event in gateway.list_events("rejected_message")) == len(malformed)
+    assert len(gateway.list_runs(client)) == 2
+
+
+@pytest.mark.parametrize("reason", ["no message arrived for 2 s", "another series started"])
+def test_frames_after_the_run_was_closed_are_saved(start_gateway, detector, client, reason):
+    gateway = start_gateway(*(["--silence-timeout", "2s"] if reason.startswith("no") else []))
+    series = create_series(20)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, [0, 1, 3, 4]))
+    if reason.startswith("another"):
+        detector.send_messages(create_series(5, series_id=2).encode_start())
+    run = gateway.wait_for_finished_runs(client, 1)["1"]
+    assert run.get_status().finish_reason.startswith(reason)
+    assert list_gaps(run) == [(2, 2)]
+    detector.send_messages(*map(series.encode_image, [5, 2, 6, 7]), series.encode_end())
+    continuation = gateway.wait_for_finished_runs(client, 2)["1-part2"]
+    assert_images(run, series, range(5))
+    assert_images(continuation, series, range(5, 8))
+    assert list_gaps(run) == list_gaps(continuation) == []
+    assert continuation.metadata["continues"] == run.name
+    assert continuation.attachments[START_ATTACHMENT] == series.encode_start()
+    assert continuation.get_status().expected_frame_count == 15
+    assert gateway.list_events("late_frames")
+
+
+def test_late_frame_lets_its_finished_run_complete(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(3)
+    detector.send_series(series, [0, 2])
+    run = gateway.wait_for_finished_runs(client, 1)["1"]
+    detector.send_images(series, [1])
+    client.claim_wedge(run.processor, timeout=60).commit(b"result")
+    assert run.wait_until_complete(timeout=60).is_complete
+
+
+def test_early_stop_reports_expected_against_received(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(1000)
+    detector.send_series(series, range(37))
+    status = gateway.wait_for_finished_runs(client, 1)["1"].get_status()
+    assert (status.expected_frame_count, status.saved_frame_count, status.frame_count) == (1000, 37, 37)
+    assert status.finish_reason.endswith("saved 37 of 1000 expected frames")
+    assert gateway.list_events("run_finished")[0]["levelname"] == "WARNING"
+
+
+def test_run_sizes_around_the_wedge_size(start_gateway, detector, client):
+    gateway = start_gateway()
+    wedge_counts = {601: 7, 0: 0, 1: 1, 99: 1, 100: 1, 101: 2}
+    series_list = [create_series(frame_count, series_id=frame_count) for frame_count in wedge_counts]
+    for series in series_list:
+        detector.send_series(series)
+    runs = gateway.wait_for_finished_runs(client, len(series_list))
+    for series in series_list:
+        run = runs[str(series.frame_count)]
+        status = run.get_status()
+        assert (status.frame_count, status.gaps) == (series.frame_count, [])
+        assert status.wedge_count == status.backlog_wedge_count == wedge_counts[series.frame_count]
+        assert_images(run, series, range(series.frame_count))
+
+
+def test_reused_series_ids_get_separate_runs_across_a_restart(start_gateway, detector, client):
+    series_list = [create_series(5, series_unique_id="reused", seed=seed) for seed in range(3)]
+    gateway = start_gateway()
+    detector.send_series(series_list[0])
+    gateway.wait_for_events("run_created")
+    detector.send_series(series_list[1])
+    gateway.wait_for_events("run_finished", 2)
+    gateway.stop()
+    gateway = start_gateway(prefix=gateway.prefix)
+    detector.send_images(series_list[2], range(5))  # Its start message was lost.
+    detector.send_messages(series_list[2].encode_end())
+    runs = gateway.wait_for_finished_runs(client, 1)
+    for name, series in zip(["1", "1.2", "1.3"], series_list, strict=True):
+        assert_images(runs[name], series, range(5))
+    assert runs["1.3"].metadata["start_message"] == "missing"
+
+
+def test_restart_after_sigkill_resumes_the_open_run(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(30)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
+    run = wait_for_saved_frames(gateway, client, 10)
+    gateway.kill()
+    gateway = start_gateway(prefix=gateway.prefix)
+    detector.send_messages(*map(series.encode_image, range(15, 30)), series.encode_end())
+    assert list(gateway.wait_for_finished_runs(client, 1)) == ["1"]
+    assert_images(run, series, [*range(10), *range(15, 30)])
+    assert list_gaps(run) == [(10, 14)]
+
+
+def test_sigterm_finishes_the_run_and_a_restart_continues_it(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(30)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
+    run = wait_for_saved_frames(gateway, client, 10)
+    gateway.stop()
+    assert run.get_status().finish_reason == "the gateway was stopped; saved 10 of 30 expected frames"
+    run.reprocess(f"{run.name}-again", processor="another")
+    gateway = start_gateway(prefix=gateway.prefix)
+    detector.send_messages(*map(series.encode_image, range(10, 30)), series.encode_end())
+    assert_images(gateway.wait_for_finished_runs(client, 1)["1-part2"], series, range(10, 30))
+
+
+def test_frames_are_saved_after_a_user_finishes_the_live_run(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(30)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
+    wait_for_saved_frames(gateway, client, 10).finish()
+    detector.send_messages(*map(series.encode_image, range(10, 30)), series.encode_end())
+    assert_images(gateway.wait_for_finished_runs(client, 1)["1-part2"], series, range(10, 30))
+
+
+def test_frames_are_saved_after_a_user_deletes_the_live_run(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(10_000)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
+    wait_for_saved_frames(gateway, client, 10).delete(force=True)
+    image_ids = itertools.count(10)  # Until the receivers learn of the deletion, frames are deleted with the run.
+    wait_until(lambda: detector.send_images(series, [next(image_ids)]) or len(gateway.list_events("run_created")) == 2)
+    last_image_id = next(image_ids)
+    detector.send_messages(series.encode_image(last_image_id), series.encode_end())
+    successor = gateway.wait_for_finished_runs(client, 1)["1"]
+    assert successor.attachments[START_ATTACHMENT] == series.encode_start()
+    ((_, last_missing_frame),) = list_gaps(successor)
+    assert_images(successor, series, range(last_missing_frame + 1, last_image_id + 1))
+
+
+def test_several_endpoints_carry_one_series_or_separate_ones(start_gateway, detector, client):
+    with Detector() as other:
+        gateway = start_gateway(other.endpoint)
+        split = create_series(40, series_id=1)
+        detector.send_messages(split.encode_start())
+        other.send_messages(split.encode_start())
+        gateway.wait_for_events("run_created")
+        detector.send_messages(*map(split.encode_image, range(0, 40, 2)), split.encode_end())
+        other.send_messages(*map(split.encode_image, range(1, 40, 2)), split.encode_end())
+        gateway.wait_for_events("run_finished")
+        long, tiny = create_series(20, series_id=2), create_series(1, series_id=3)
+        detector.send_messages(long.encode_start(), *map(long.encode_image, range(10)))
+        other.send_series(tiny)
+        assert not gateway.wait_for_finished_runs(client, 2)["2"].get_status().is_finished
+        detector.send_messages(*map(long.encode_image, range(10, 20)), long.encode_end())
+        runs = gateway.wait_for_finished_runs(client, 3)
+    assert len(runs) == 3
+    for series in (split, long, tiny):
+        assert_images(runs[str(series.series_id)], series, range(series.frame_count))
+
+
+def test_warning_at_arming_if_the_run_will_not_fit(start_gateway, detector):
+    gateway = start_gateway()
+    detector.send_series(create_series(5, series_id=1))
+    gateway.wait_for_events("run_finished")
+    detector.send_messages(create_series(1 << 27, series_id=2).encode_start(image_size_x=4148, image_size_y=4362))
+    (event,) = gateway.wait_for_events("run_too_large")
+    assert event["series_id"] == 2 and event["needed_bytes"] > event["free_bytes"]
+
+
+def test_emitter_drives_the_gateway(start_gateway, client):
+    endpoint, series = f"ipc://@wedgeline-test-{secrets.token_hex(8)}", create_series(50, hit_rate=0.5)
+    gateway = start_gateway(endpoint)
+    report = emit_series(series, endpoint, rate=500)
+    assert (report.sent_frame_count, report.hit_count) == (50, sum(map(series.is_hit, range(50))))
+    assert_images(gateway.wait_for_finished_runs(client, 1)["1"], series, range(50))
+
+
+def test_real_capture(start_gateway, detector, client):
+    start, image, end = map(read_sample, ["start", "image", "end"])
+    gateway = start_gateway()
+    detector.send_messages(start, image, end)
+    run = gateway.wait_for_finished_runs(client, 1)["15614"]
+    assert (run.read_frame(0), run.attachments[START_ATTACHMENT]) == (image, start)
+    assert next(run.iter_frames(range(1))).to_array().shape == (4362, 4148)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_text"),
+    [
+        (["127.0.0.1:31001"], "use tcp://HOST:PORT"),
+        (["ENDPOINT", "ENDPOINT"], "listed twice"),
+        (["ENDPOINT", "--name", "{sample}"], "{sample} is not one of the fields"),
+        (["ENDPOINT", "--name", "../{series_id}"], "is invalid"),
+        (["ENDPOINT", "--attach", "geometry"], "expected NAME=FILE"),
+        (["ENDPOINT", "--wedge-size", "0"], "wedge_size is 0"),
+    ],
+)
+def test_invalid_arguments_are_refused_at_startup(shared_cluster, detector, arguments, expected_text):
+    arguments = [detector.endpoint if argument == "ENDPOINT" else argument for argument in arguments]
+    result = run_cli("gateway", *arguments, "--processor", "unused", cluster=shared_cluster, expected_status=2)
+    assert expected_text in result.stderr.splitlines()[-1]

@@ -1,0 +1,124 @@
+"""A scripted detector and a gateway process, both on loopback."""
+
+import contextlib
+import json
+import os
+import secrets
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+import zmq
+
+from tests.support import WEDGELINE_COMMAND, wait_until
+from wedgeline.synthetic.stream_v2 import SyntheticSeries
+
+
+def create_series(frame_count, **options):
+    return SyntheticSeries(frame_count, **{"shape": (32, 48)} | options)
+
+
+def read_sample(message_type):
+    """Return one message of the EIGER2 16M capture in tickit-devices, or skip the test."""
+    if "WEDGELINE_SAMPLES" not in os.environ:
+        pytest.skip("WEDGELINE_SAMPLES is not set")
+    return Path(os.environ["WEDGELINE_SAMPLES"], "stream_v2", f"{message_type}.cbor").read_bytes()
+
+
+class Detector:
+    def __init__(self):
+        self.context = zmq.Context()
+        self.socket = self.context.socket(zmq.PUSH)
+        self.socket.sndtimeo = 60_000
+        self.socket.bind("tcp://127.0.0.1:*")
+        self.endpoint = self.socket.last_endpoint.decode()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception_info):
+        self.context.destroy(linger=0)
+
+    def send_messages(self, *messages):
+        for message in messages:
+            self.socket.send(message)
+
+    def send_images(self, series, image_ids):
+        self.send_messages(*map(series.encode_image, image_ids))
+
+    def send_series(self, series, image_ids=None):
+        self.send_messages(series.encode_start())
+        self.send_images(series, range(series.frame_count) if image_ids is None else image_ids)
+        self.send_messages(series.encode_end())
+
+
+class GatewayProcess:
+    """Its runs are named PREFIX-SERIES_ID, and name the processor PREFIX."""
+
+    def __init__(self, cluster, directory, arguments, prefix=None):
+        self.prefix = prefix or f"gateway-{secrets.token_hex(4)}"
+        self.log_path = directory / f"gateway-{secrets.token_hex(4)}.log"
+        options = ["--processor", self.prefix, "--name", self.prefix + "-{series_id}", "--cluster", cluster.config_path]
+        with self.log_path.open("w") as log:
+            self.process = subprocess.Popen(
+                [*WEDGELINE_COMMAND, "gateway", *map(str, [*arguments, *options])], stderr=log
+            )
+
+    def list_events(self, event):
+        lines = self.log_path.read_text().split("\n")[:-1]
+        records = [json.loads(line) for line in lines if line.startswith("{")]
+        return [record for record in records if record.get("event") == event]
+
+    def wait_for_events(self, event, count=1):
+        def get_events():
+            is_running = self.process.poll() is None
+            events = self.list_events(event)
+            assert is_running or len(events) >= count, self.log_path.read_text()
+            return len(events) >= count and events
+
+        return wait_until(get_events, timeout=60, description=f"the event {event} in {self.log_path}")
+
+    def stop(self, expected_status=0):
+        self.process.send_signal(signal.SIGTERM)
+        assert self.process.wait(120) == expected_status, self.log_path.read_text()
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def list_runs(self, client):
+        return [run for run in client.list_runs() if run.processor == self.prefix]
+
+    def wait_for_finished_runs(self, client, run_count):
+        """Return the runs by their name without the prefix."""
+        self.wait_for_events("run_finished", run_count)
+        return {run.name.removeprefix(self.prefix + "-"): run for run in self.list_runs(client)}
+
+
+@contextlib.contextmanager
+def manage_gateways(directory):
+    """Yield a function that starts a gateway and returns it once it is connected."""
+    with contextlib.ExitStack() as stack:
+
+        def start_gateway(cluster, *arguments, prefix=None):
+            gateway = GatewayProcess(cluster, directory, arguments, prefix)
+            stack.callback(gateway.kill)
+            gateway.wait_for_events("connected", sum(str(argument).startswith("tcp://") for argument in arguments))
+            return gateway
+
+        yield start_gateway
+
+
+def assert_images(run, series, image_ids):
+    """Check that `run` holds exactly the messages of `image_ids`, byte for byte, under the right frame numbers."""
+    status, first_image_id = run.get_status(), run.metadata["first_image_id"]
+    assert status.saved_frame_count == len(image_ids)
+    frames = run.iter_frames(range(max(image_ids, default=0) + 1))
+    assert {frame.number + first_image_id: frame.payload for frame in frames} == {
+        image_id: series.encode_image(image_id) for image_id in image_ids
+    }
+
+
+def list_gaps(run):
+    return [(gap.first_frame, gap.last_frame) for gap in run.get_status().gaps]
