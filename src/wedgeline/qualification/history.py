@@ -1,0 +1,307 @@
+"""What each client sent and got back.
+
+Each process appends to its own file with one `write` per event, so SIGKILL loses nothing that was recorded. A write
+operation is recorded before it is invoked and again when it completes; without the second event, or after a timeout,
+its outcome is unknown. Times are Unix times on the recording host. Per-frame values are packed little-endian arrays.
+"""
+
+import enum
+import gzip
+import os
+import secrets
+import struct
+import zlib
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from wedgeline.errors import ConfigurationError
+
+HISTORY_SUFFIX = ".history"
+_PREFIX = struct.Struct("<II")  # The size and the CRC-32 of the event that follows.
+
+
+class Outcome(enum.IntEnum):
+    OK = 0
+    UNKNOWN = 1  # A timeout, or another error after which the write may have taken effect.
+    REFUSED = 2  # FrameRefusedError or StaleTokenError.
+    CONFLICT = 3
+
+
+class _Event(msgspec.Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+class ResultRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    wedge_index: int
+    token: int
+    cursor: int
+    digest: int
+
+
+class Opened(_Event):
+    """The first event of each file."""
+
+    process: str
+
+
+class Planned(_Event):
+    """What the scenario must exercise. Recorded by the driver."""
+
+    origin_time: float
+    run_count: int
+    allow_gaps: bool
+    behaviors: list[str]
+    has_conflicts: bool
+
+
+class RunCreated(_Event):
+    run: str
+    frame_count: int
+    wedge_size: int
+
+
+class RunDeleting(_Event):
+    run: str
+    time: float
+
+
+class RunMissing(_Event):
+    """A call raised `RunNotFoundError` for a run that had been seen."""
+
+    run: str
+    time: float
+
+
+class FramesSent(_Event):
+    """The sends of a sender are numbered from 0, in the order of these events."""
+
+    run: str
+    sender_id: int
+    time: float
+    numbers: bytes  # uint32
+    digests: bytes  # uint32
+    byte_count: int
+
+
+class SendsCompleted(_Event):
+    sender_id: int
+    time: float  # Not before any of the completions.
+    outcome: Outcome
+    send_indexes: bytes  # uint32
+    latencies: bytes  # float16, from the scheduled emission. NaN for a send that had no schedule.
+
+
+class SenderClosed(_Event):
+    sender_id: int
+    time: float
+    is_flushed: bool
+    unsaved_ranges: list[tuple[int, int]]  # (start, stop) from UnsavedFramesError.
+
+
+class Granted(_Event):
+    run: str
+    wedge_index: int
+    token: int
+    start_time: float  # Not after the invocation of the claim.
+    end_time: float
+
+
+class Computed(_Event):
+    """One attempt. Its result is random bytes, so `result_digest` identifies the attempt."""
+
+    run: str
+    wedge_index: int
+    time: float
+    frames_digest: int
+    result_digest: int
+
+
+class CommitInvoked(_Event):
+    run: str
+    wedge_index: int
+    token: int
+    result_digest: int
+
+
+class CommitCompleted(_Event):
+    run: str
+    wedge_index: int
+    token: int
+    time: float
+    outcome: Outcome
+    behavior: str = ""
+
+
+class Revoked(_Event):
+    """The token is stale: a release completed, a renewal was refused, or the wedge's history shows a revocation."""
+
+    run: str
+    wedge_index: int
+    token: int
+    time: float
+    reason: str
+
+
+class StatusRead(_Event):
+    run: str
+    start_time: float
+    end_time: float
+    watermark: int
+    saved_frame_count: int
+    completed_wedge_count: int
+    backlog_wedge_count: int
+    worker_count: int
+    gaps: list[tuple[int, int]]  # (start, stop). Only the first few, except in an audit.
+
+
+class ResultRead(_Event):
+    run: str
+    start_time: float
+    end_time: float
+    wedge_index: int
+    result: ResultRecord | None
+
+
+class ResultsListed(_Event):
+    run: str
+    start_time: float
+    end_time: float
+    after: int
+    results: list[ResultRecord]
+
+
+class FrameRead(_Event):
+    """A read of a frame of a wedge whose result this reader had seen."""
+
+    run: str
+    number: int
+    digest: int | None
+
+
+class Audited(_Event):
+    """The read-back of a whole run, after its senders have ended."""
+
+    status: StatusRead
+    is_drained: bool
+    lost_frame_count: int
+    numbers: bytes  # uint32
+    digests: bytes  # uint32
+    byte_count: int
+    results: list[ResultRecord]
+    revoked_tokens: list[int]  # From the history of each wedge.
+    errors: list[str]
+    end_time: float
+
+
+class CopiesChecked(_Event):
+    """Whether status and `wedgeline verify` found two copies of everything, after the last fault."""
+
+    problem: str | None
+
+
+class FaultPlanned(_Event):
+    description: str
+
+
+class FaultInjected(_Event):
+    description: str
+    start_time: float
+    end_time: float
+    detail: str = ""
+
+
+class Failed(_Event):
+    """An exception or a process exit that no promise allows."""
+
+    time: float
+    message: str
+
+
+Event = (
+    Opened
+    | Planned
+    | RunCreated
+    | RunDeleting
+    | RunMissing
+    | FramesSent
+    | SendsCompleted
+    | SenderClosed
+    | Granted
+    | Computed
+    | CommitInvoked
+    | CommitCompleted
+    | Revoked
+    | StatusRead
+    | ResultRead
+    | ResultsListed
+    | FrameRead
+    | Audited
+    | CopiesChecked
+    | FaultPlanned
+    | FaultInjected
+    | Failed
+)
+_DECODER: msgspec.msgpack.Decoder[Event] = msgspec.msgpack.Decoder(Event)
+
+
+def pack_numbers(values: Iterable[float], code: str = "I") -> bytes:
+    values = tuple(values)
+    return struct.pack(f"<{len(values)}{code}", *values)
+
+
+def compute_frame_digest(payload: bytes | memoryview) -> int:
+    return xxhash.xxh3_64_intdigest(payload, seed=1) & 0xFFFFFFFF
+
+
+def compute_wedge_digest(numbers: bytes, digests: bytes) -> int:
+    return xxhash.xxh3_64_intdigest(numbers + digests)
+
+
+def compute_result_digest(payload: bytes) -> int:
+    """Return the value that a worker logs as `result_checksum`."""
+    return xxhash.xxh3_64_intdigest(payload)
+
+
+class Recorder:
+    """Thread-safe. Several recorders may share a `process` name, as the slots of one worker do."""
+
+    def __init__(self, directory: Path, process: str) -> None:
+        self.path = directory / f"{process}.{secrets.token_hex(4)}{HISTORY_SUFFIX}"
+        self._descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND, 0o644)
+        self.record(Opened(process))
+
+    def record(self, event: Event) -> None:
+        body = msgspec.msgpack.encode(event)
+        data = _PREFIX.pack(len(body), zlib.crc32(body)) + body
+        if os.write(self._descriptor, data) != len(data):
+            raise ConfigurationError(f"cannot append to {self.path}: its file system is full")
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+def read_file(path: Path) -> bytes:
+    """Return the content of `path`, decompressed if its name ends in `.gz`."""
+    data = path.read_bytes()
+    try:
+        return gzip.decompress(data) if path.suffix == ".gz" else data
+    except (OSError, EOFError, zlib.error) as error:
+        raise ConfigurationError(f"cannot decompress {path} ({error}); copy it again from its host") from None
+
+
+def iter_events(path: Path) -> Iterator[Event]:
+    """Yield the events of one file. A torn last event is skipped; corruption before the end is an error."""
+    data, offset = memoryview(read_file(path)), 0
+    while offset + _PREFIX.size <= len(data):
+        size, checksum = _PREFIX.unpack_from(data, offset)
+        body = data[offset + _PREFIX.size : offset + _PREFIX.size + size]
+        end = offset + _PREFIX.size + size
+        if size == 0 or zlib.crc32(body) != checksum:
+            if any(data[end:]):
+                raise ConfigurationError(f"history file {path} is corrupt at byte {offset}; copy it again")
+            return
+        yield _DECODER.decode(body)
+        offset = end

@@ -1,0 +1,270 @@
+"""Checks the five promises on the history of one run. Each method yields one line per violation.
+
+The audit's read-back defines the saved frames and the accepted results. Everything that a client was told earlier
+must agree with it. An operation with an unknown outcome may or may not have taken effect.
+"""
+
+import collections
+import itertools
+import math
+from collections.abc import Iterable, Iterator
+from typing import TypeVar
+
+import numpy as np
+from pyroaring import BitMap
+
+from wedgeline.protocol.records import format_ranges, iter_ranges
+from wedgeline.qualification import history
+from wedgeline.qualification.evidence import NO_OUTCOME, RunEvidence, Sends, unpack_numbers
+from wedgeline.qualification.history import Outcome
+from wedgeline.qualification.ordering import Observation, iter_regressions
+
+_Answer = TypeVar("_Answer", history.Revoked, history.CommitCompleted)
+
+
+def _get_numbers(sends: Sends) -> BitMap:
+    return BitMap(sends["number"].tolist())
+
+
+def _unite_ranges(ranges: Iterable[tuple[int, int]]) -> BitMap:
+    numbers = BitMap()
+    for start, stop in ranges:
+        numbers.add_range(start, stop)
+    return numbers
+
+
+def _report_numbers(template: str, numbers: BitMap) -> Iterator[str]:
+    if numbers:
+        yield template.format(format_ranges(iter_ranges(numbers)))
+
+
+class RunChecker:
+    def __init__(self, run: RunEvidence, audit: history.Audited, clock_uncertainty: float) -> None:
+        self._run, self._audit, self._clock_uncertainty = run, audit, clock_uncertainty
+        created = run.list_events(history.RunCreated)[0]
+        self._frame_count, self._wedge_size = created.frame_count, created.wedge_size
+        self._sends = run.get_sends()
+        self._acknowledged = self._sends[self._sends["outcome"] == Outcome.OK]
+        self._saved_frames = BitMap(unpack_numbers(audit.numbers).tolist())
+        self._digests = np.full(self._frame_count, -1, np.int64)  # By frame number.
+        self._digests[unpack_numbers(audit.numbers)] = unpack_numbers(audit.digests)
+        self._results = {result.wedge_index: result for result in audit.results}
+        self._saved_wedges = BitMap(
+            index
+            for index in range(math.ceil(self._frame_count / self._wedge_size))
+            if self._saved_frames.contains_range((frames := self._get_frames(index)).start, frames.stop)
+        )
+        deletion_times = [event.time for event in run.list_events(history.RunDeleting)]
+        self._deletion_time = min(deletion_times, default=math.inf) - clock_uncertainty
+        self._attempts = {entry[1].result_digest: entry for entry in run.list_entries(history.Computed)}
+
+    def _get_frames(self, wedge_index: int) -> range:
+        return range(self._frame_count)[wedge_index * self._wedge_size : (wedge_index + 1) * self._wedge_size]
+
+    def check_durability(self) -> Iterator[str]:
+        yield from self._audit.errors
+        acknowledged = self._acknowledged
+        yield from _report_numbers("acknowledged frames {} are lost", _get_numbers(acknowledged) - self._saved_frames)
+        is_different = self._digests[acknowledged["number"]] != acknowledged["digest"]
+        yield from _report_numbers(
+            "frames {} were acknowledged with other bytes than were read back",
+            _get_numbers(acknowledged[is_different]) & self._saved_frames,
+        )
+        is_source = self._digests[self._sends["number"]] == self._sends["digest"]
+        is_source &= ~np.isin(self._sends["outcome"], [Outcome.REFUSED, Outcome.CONFLICT])
+        yield from _report_numbers(
+            "frames {} hold bytes that were refused or never sent",
+            self._saved_frames - _get_numbers(self._sends[is_source]),
+        )
+        if self._audit.lost_frame_count:
+            yield f"status reports {self._audit.lost_frame_count} frames without a copy"
+        for process, event in self._run.list_entries(history.RunMissing):
+            if event.time < self._deletion_time:
+                yield f"{process} was told that the run does not exist, before it was deleted"
+        yield from self._check_status_field("saved_frame_count")
+
+    def check_fencing(self) -> Iterator[str]:
+        counts = collections.Counter(result.wedge_index for result in self._audit.results)
+        yield from _report_numbers("wedges {} have several results", BitMap(i for i, n in counts.items() if n > 1))
+        for process, result, _ in self._iter_seen_results():
+            if result != (final := self._results.get(result.wedge_index)):
+                yield f"{process} read {result}, but the final result is {final}"
+        stale_tokens = dict.fromkeys(self._audit.revoked_tokens, "the wedge's history shows its revocation")
+        stale_tokens |= {event.token: event.reason for event in self._list_live_events(history.Revoked)}
+        commits = self._list_live_events(history.CommitCompleted)
+        stale_tokens |= {commit.token: "commit refused" for commit in commits if commit.outcome == Outcome.REFUSED}
+        for commit in commits:
+            final = self._results.get(commit.wedge_index)
+            if commit.outcome == Outcome.OK and (final is None or final.token != commit.token):
+                yield f"wedge {commit.wedge_index}: token {commit.token} was accepted, but the final result is {final}"
+        grants = {grant.token: (process, grant) for process, grant in self._run.list_entries(history.Granted)}
+        for _, grant in grants.values():
+            if (final := self._results.get(grant.wedge_index)) and grant.token > final.token:
+                yield f"wedge {grant.wedge_index}: token {final.token} was accepted, but {grant.token} supersedes it"
+        invocations = {
+            (event.wedge_index, event.token, event.result_digest)
+            for event in self._run.list_events(history.CommitInvoked)
+        }
+        for index, result in self._results.items():
+            if result.token in stale_tokens:
+                yield f"wedge {index}: token {result.token} was accepted, but is stale ({stale_tokens[result.token]})"
+            if result.token not in grants or (index, result.token, result.digest) not in invocations:
+                yield f"wedge {index}: no recorded client committed the accepted bytes with token {result.token}"
+            elif not self._is_attempt_of_grant(result.digest, *grants[result.token]):
+                yield f"wedge {index}: the accepted bytes were not computed under the grant of token {result.token}"
+        yield from self._check_listings()
+
+    def _list_live_events(self, event_type: type[_Answer]) -> list[_Answer]:
+        """Every token becomes stale when its run is deleted, so later answers say nothing."""
+        return [event for event in self._run.list_events(event_type) if event.time < self._deletion_time]
+
+    def _is_attempt_of_grant(self, result_digest: int, process: str, grant: history.Granted) -> bool:
+        attempt_process, attempt = self._attempts.get(result_digest, ("", None))
+        return (
+            attempt is not None
+            and (attempt_process, attempt.wedge_index) == (process, grant.wedge_index)
+            and attempt.time >= grant.end_time - self._clock_uncertainty
+        )
+
+    def _check_listings(self) -> Iterator[str]:
+        cursors = [result.cursor for result in self._audit.results]
+        if any(first >= second for first, second in itertools.pairwise(cursors)):
+            yield "the cursors of the results do not rise"
+        positions = {cursor: index + 1 for index, cursor in enumerate(cursors)}
+        for process, listing in self._run.list_entries(history.ResultsListed):
+            start = positions.get(listing.after, 0)
+            if [result.cursor for result in listing.results] != cursors[start : start + len(listing.results)]:
+                yield f"{process} resumed after cursor {listing.after}, and a result was skipped or repeated"
+
+    def _iter_seen_results(self) -> Iterator[tuple[str, history.ResultRecord, float]]:
+        for process, read in self._run.list_entries(history.ResultRead):
+            if read.result:
+                yield process, read.result, read.end_time
+        for process, listing in self._run.list_entries(history.ResultsListed):
+            for result in listing.results:
+                yield process, result, listing.end_time
+
+    def check_completion(self) -> Iterator[str]:
+        if not self._audit.is_drained:
+            yield f"the run did not drain before the timeout; its backlog is {self._audit.status.backlog_wedge_count}"
+        yield from _report_numbers(
+            "wedges {} have all their frames and no result", self._saved_wedges - BitMap(self._results)
+        )
+        for process, attempt in self._run.list_entries(history.Computed):
+            frames = self._get_frames(attempt.wedge_index)
+            expected_digest = history.compute_wedge_digest(
+                history.pack_numbers(frames), self._digests[frames.start : frames.stop].astype("<u4").tobytes()
+            )
+            if attempt.frames_digest != expected_digest:
+                yield f"wedge {attempt.wedge_index}: {process} was given other frames than were read back"
+
+    def check_watermark(self) -> Iterator[str]:
+        yield from self._check_status_field("watermark")
+        yield from self._check_status_field("completed_wedge_count")
+        watermark = next(index for index in itertools.count() if index not in self._results)
+        if self._audit.status.watermark != watermark:
+            yield f"the final watermark is {self._audit.status.watermark}, expected {watermark}"
+        if self._audit.status.completed_wedge_count != len(self._results):
+            yield f"status counts {self._audit.status.completed_wedge_count} results, expected {len(self._results)}"
+        yield from _report_numbers(
+            "wedges {} have a result, but not all their frames are saved", BitMap(self._results) - self._saved_wedges
+        )
+        for process, frame in self._run.list_entries(history.FrameRead):
+            if frame.digest != self._digests[frame.number]:
+                yield f"{process} saw a result, then found its frame {frame.number} unsaved or different"
+        yield from self._check_visibility(watermark)
+
+    def _check_visibility(self, final_watermark: int) -> Iterator[str]:
+        """Check each watermark and each missing result against the times at which results existed."""
+        known_times = dict.fromkeys(self._results, math.inf)  # When a client first knew that the wedge had a result.
+        sightings = [(result.wedge_index, end_time) for _, result, end_time in self._iter_seen_results()]
+        commits = self._run.list_events(history.CommitCompleted)
+        for index, end_time in sightings + [(c.wedge_index, c.time) for c in commits if c.outcome == Outcome.OK]:
+            known_times[index] = min(known_times.get(index, math.inf), end_time)
+        watermarks = self._list_observations("watermark")
+        prefix_times = itertools.accumulate((known_times[index] for index in range(final_watermark)), max)
+        bounds = [Observation("", end_time, end_time, index + 1) for index, end_time in enumerate(prefix_times)]
+        for bound, read in iter_regressions(bounds, watermarks, self._clock_uncertainty):
+            yield f"{read.process} read watermark {read.value} after wedges 0-{bound.value - 1} had results"
+        misses = [
+            Observation(process, read.start_time, read.end_time, read.wedge_index)
+            for process, read in self._run.list_entries(history.ResultRead)
+            if read.result is None
+        ]
+        for status, miss in iter_regressions(watermarks, misses, self._clock_uncertainty):
+            yield f"{miss.process} found no result for wedge {miss.value} after the watermark was {status.value}"
+        for miss in misses:
+            if known_times.get(miss.value, math.inf) + self._clock_uncertainty < miss.start_time:
+                yield f"{miss.process} found no result for wedge {miss.value} after it was accepted"
+        attempts = [
+            Observation("", entry[1].time, entry[1].time, index)
+            for index, result in self._results.items()
+            if (entry := self._attempts.get(result.digest))
+        ]
+        for status, attempt in iter_regressions(watermarks, attempts, self._clock_uncertainty):
+            yield f"{status.process} read watermark {status.value} before wedge {attempt.value} was computed"
+
+    def _list_observations(self, field_name: str) -> list[Observation]:
+        return [
+            Observation(process, status.start_time, status.end_time, getattr(status, field_name))
+            for process, status in self._run.list_entries(history.StatusRead)
+        ]
+
+    def _check_status_field(self, field_name: str) -> Iterator[str]:
+        observations = self._list_observations(field_name)
+        for first, second in iter_regressions(observations, observations, self._clock_uncertainty):
+            yield (
+                f"{field_name} fell from {first.value} ({first.process}, {first.end_time:.3f}) "
+                f"to {second.value} ({second.process}, {second.start_time:.3f})"
+            )
+
+    def check_gaps(self, allow_gaps: bool) -> Iterator[str]:
+        missing_frames = BitMap(range(self._frame_count)) - self._saved_frames
+        gaps = _unite_ranges(self._audit.status.gaps)
+        yield from _report_numbers("frames {} are neither saved nor reported as gaps", missing_frames - gaps)
+        yield from _report_numbers("frames {} are reported as gaps, but are not missing", gaps - missing_frames)
+        if not allow_gaps:
+            yield from _report_numbers("frames {} are gaps, and the scenario allows none", gaps)
+        if self._audit.status.saved_frame_count != len(self._saved_frames):
+            yield f"status counts {self._audit.status.saved_frame_count} frames, expected {len(self._saved_frames)}"
+        conflicts = self._sends[self._sends["outcome"] == Outcome.CONFLICT]
+        yield from _report_numbers(
+            "frames {} got a conflict for the very bytes that are saved",
+            _get_numbers(conflicts[self._digests[conflicts["number"]] == conflicts["digest"]]),
+        )
+        statuses = self._run.list_events(history.StatusRead)
+        send_times = np.full(self._frame_count, np.inf)
+        np.minimum.at(send_times, self._sends["number"], self._sends["send_time"])
+        send_times.sort()
+        for status in statuses:
+            if status.saved_frame_count > np.searchsorted(
+                send_times, status.end_time + self._clock_uncertainty, "right"
+            ):
+                yield f"status counted {status.saved_frame_count} saved frames before that many were sent"
+        for sender in self._run.senders:
+            if sender.closed:
+                yield from self._check_closed_sender(sender.sends, sender.closed, statuses)
+
+    def _check_closed_sender(
+        self, sends: Sends, closed: history.SenderClosed, statuses: list[history.StatusRead]
+    ) -> Iterator[str]:
+        yield from _report_numbers(
+            "the sends of frames {} ended in neither an acknowledgment nor an error",
+            _get_numbers(sends[sends["outcome"] == NO_OUTCOME]),
+        )
+        if closed.is_flushed:
+            yield from _report_numbers(
+                "frames {} failed, and closing the sender did not say so",
+                _get_numbers(sends) - self._saved_frames - _unite_ranges(closed.unsaved_ranges),
+            )
+        if closed.is_flushed and not closed.unsaved_ranges:
+            later_gaps = {
+                gap
+                for status in statuses
+                if status.start_time > closed.time + self._clock_uncertainty
+                for gap in status.gaps
+            }
+            yield from _report_numbers(
+                "frames {} were reported as gaps after their sender had flushed them",
+                _get_numbers(sends) & _unite_ranges(later_gaps),
+            )

@@ -1,0 +1,233 @@
+"""The scenario file: the load, the clients and the faults of one qualification.
+
+Times (`at`, `start`, `stop`) count from the first frame of the first run.
+"""
+
+import enum
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+import tomli_w
+from msgspec import Meta
+
+from wedgeline.config import ByteCount, Seconds, load_toml
+from wedgeline.errors import ConfigurationError
+from wedgeline.protocol import limits
+from wedgeline.synthetic.detector import Schedule
+from wedgeline.synthetic.frames import FrameSettings
+
+SCENARIO_DIRECTORY = Path(__file__).with_name("scenarios")
+MAX_SEED = 2**40
+
+Count = Annotated[int, Meta(ge=0, le=100_000)]
+PositiveCount = Annotated[int, Meta(ge=1, le=100_000)]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+
+
+class Action(enum.StrEnum):
+    KILL = "kill"  # SIGKILL, then a restart on the same disk.
+    TERMINATE = "terminate"  # SIGTERM, then a restart.
+    PAUSE = "pause"  # SIGSTOP, then SIGCONT.
+    EMPTY_DISK = "empty-disk"  # SIGKILL, then a restart on an empty directory.
+    OLD_DISK = "old-disk"  # SIGKILL, then a restart on an earlier copy of the directory.
+    FLIP_BITS = "flip-bits"  # Corrupts stored bytes under the running process.
+
+
+class Target(enum.StrEnum):
+    RECEIVER = "receiver"
+    COORDINATOR = "coordinator"
+    ETCD = "etcd"
+    WORKER = "worker"
+    SENDER = "sender"
+
+
+class Behavior(enum.StrEnum):
+    """What a lease client does with a lease after it has computed the result."""
+
+    EXPIRE = "expire"  # Pauses past the lease, then commits.
+    RELEASE = "release"  # Releases, then commits.
+    REPEAT = "repeat"  # Commits, then repeats the commit.
+    RACE = "race"  # Commits at about the time of expiry.
+    FAIL = "fail"  # Releases with an error, then commits.
+    DISCONNECT = "disconnect"  # Closes its connection.
+
+
+PROCESS_ACTIONS = [Action.KILL, Action.TERMINATE, Action.PAUSE]
+VALID_ACTIONS = {
+    Target.RECEIVER: list(Action),
+    Target.COORDINATOR: PROCESS_ACTIONS,
+    Target.ETCD: [*PROCESS_ACTIONS, Action.EMPTY_DISK, Action.OLD_DISK],
+    Target.WORKER: PROCESS_ACTIONS,
+    Target.SENDER: [Action.KILL, Action.PAUSE],
+}
+CLIENT_TARGETS = (Target.WORKER, Target.SENDER)
+
+
+class _Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class ClusterSettings(_Section, frozen=True, kw_only=True):
+    """The temporary local cluster. Not used with an existing cluster."""
+
+    receiver_count: Annotated[int, Meta(ge=2, le=64)] = 6
+    buffer_pool: ByteCount = ByteCount(128 << 20)
+    repair_delay: Seconds = Seconds(2)
+    pack_delay: Seconds = Seconds(5)
+
+
+class Load(_Section, frozen=True, kw_only=True):
+    frame_count: Annotated[int, Meta(ge=1, le=limits.MAX_FRAME_COUNT)]  # In each run.
+    frame_rate: Annotated[float, Meta(gt=0)]  # Mean frames per second, all senders together.
+    frame_size: ByteCount
+    max_frame_size: ByteCount | None = None  # If set, sizes are log-uniform from `frame_size` to this.
+    burst_size: PositiveCount = 1  # Frames that are emitted at the same instant.
+    wedge_size: Annotated[int, Meta(ge=1, le=limits.MAX_WEDGE_SIZE)] = 100
+    run_count: PositiveCount = 1
+    run_pause: Seconds = Seconds(1)
+    stored_run_count: Annotated[int, Meta(ge=2)] = 3  # Older runs are read back, then deleted.
+
+    def __post_init__(self) -> None:
+        FrameSettings(frame_size=self.frame_size, max_frame_size=self.max_frame_size)
+        Schedule(self.frame_rate, self.burst_size)
+
+    @property
+    def run_seconds(self) -> float:
+        return self.frame_count / self.frame_rate
+
+
+class Senders(_Section, frozen=True, kw_only=True):
+    count: Annotated[int, Meta(ge=1, le=limits.MAX_PARTITION_COUNT)] = 1  # Each has one partition of every run.
+    block_size: PositiveCount = 1
+    buffer_size: ByteCount = ByteCount(512 << 20)
+    on_overflow: Literal["block", "refuse"] = "block"
+    skip_fraction: Fraction = 0.0  # Frames that are left out at first, which makes gaps.
+    duplicate_fraction: Fraction = 0.0  # Acknowledged frames that are sent again with the same bytes.
+    conflict_fraction: Fraction = 0.0  # Acknowledged frames that are sent again with other bytes.
+    fill_gaps: Literal["always", "alternate", "never"] = "always"  # Whether gaps are sent at the end of a run.
+
+
+class WorkerGroup(_Section, frozen=True, kw_only=True):
+    count: PositiveCount  # Processes.
+    slots: PositiveCount = 1
+    start: Seconds | None = None  # Default: before the first frame.
+    stop: Seconds | None = None  # SIGTERM. Default: after the last check.
+
+
+class Processing(_Section, frozen=True, kw_only=True):
+    lease_duration: Seconds = Seconds(10)
+    wedge_time: Seconds = Seconds(0)  # The median time that an attempt sleeps after it has read every frame.
+    skew: Annotated[float, Meta(ge=0, le=3)] = 0.0  # Sigma of the log-normal distribution of that time.
+    failure_fraction: Annotated[float, Meta(ge=0, lt=1)] = 0.0  # Attempts that raise an exception.
+    result_size: ByteCount = ByteCount(4096)
+
+    def __post_init__(self) -> None:
+        limits.validate_range("result_size", self.result_size, 16, limits.MAX_OBJECT_SIZE)
+
+
+class LeaseClients(_Section, frozen=True, kw_only=True):
+    """Processes that use `Lease` directly, and take each of `behaviors` in turn."""
+
+    count: Count = 1
+    behaviors: Annotated[list[Behavior], Meta(min_length=1)] = msgspec.field(default_factory=lambda: list(Behavior))
+    lease_duration: Seconds = Seconds(1)
+    pause: Seconds = Seconds(2)
+    interval: Seconds = Seconds(1)  # Between one lease and the next claim.
+
+
+class Readers(_Section, frozen=True, kw_only=True):
+    count: PositiveCount = 2
+    interval: Seconds = Seconds(0.25)
+
+
+class Fault(_Section, frozen=True, kw_only=True):
+    at: Seconds
+    action: Action
+    target: Target
+    node: Count | Literal["any", "leader", "all"] = "any"
+    duration: Seconds = Seconds(3)
+
+    def __post_init__(self) -> None:
+        _validate_action(self.action, self.target)
+        if self.node == "leader" and self.target not in (Target.COORDINATOR, Target.ETCD):
+            raise ValueError(f"target {self.target} has no leader")
+        if self.node == "all" and self.action not in PROCESS_ACTIONS:
+            raise ValueError(f"{self.action} on all nodes is outside the fault model, which loses one disk at a time")
+
+
+class RandomFaults(_Section, frozen=True, kw_only=True):
+    """A sequence of faults on one target, drawn from the seed. Several sequences overlap."""
+
+    target: Target
+    actions: list[Action] = []  # Default: every valid one.
+    mean_interval: Seconds = Seconds(10)  # From the end of one fault to the start of the next.
+    max_duration: Seconds = Seconds(5)
+
+    def __post_init__(self) -> None:
+        limits.validate_range("mean_interval", self.mean_interval, 0.1, 86_400)
+        for action in self.actions:
+            _validate_action(action, self.target)
+
+
+class Checks(_Section, frozen=True, kw_only=True):
+    allow_gaps: bool = False
+    timeout: Seconds = Seconds(300)  # For a run to drain, and for repair to restore two copies.
+
+
+class Scenario(_Section, frozen=True, kw_only=True):
+    seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] = 0
+    cluster: ClusterSettings = ClusterSettings()
+    load: Load
+    senders: Senders = Senders()
+    workers: Annotated[list[WorkerGroup], Meta(min_length=1)]
+    processing: Processing = Processing()
+    lease_clients: LeaseClients = LeaseClients()
+    readers: Readers = Readers()
+    faults: list[Fault] = []
+    random_faults: list[RandomFaults] = []
+    checks: Checks = Checks()
+
+    def __post_init__(self) -> None:
+        for fault in self.faults:
+            if isinstance(fault.node, int):
+                limits.validate_range(f"the {fault.target} node", fault.node, 0, self.get_node_count(fault.target) - 1)
+
+    @property
+    def load_seconds(self) -> float:
+        return self.load.run_count * (self.load.run_seconds + self.load.run_pause)
+
+    def list_workers(self) -> list[WorkerGroup]:
+        """Return the group of each worker process, by worker index."""
+        return [group for group in self.workers for _ in range(group.count)]
+
+    def get_node_count(self, target: Target) -> int:
+        return {
+            Target.RECEIVER: self.cluster.receiver_count,
+            Target.WORKER: len(self.list_workers()),
+            Target.SENDER: self.senders.count,
+        }.get(target, 3)
+
+    def format_toml(self) -> str:
+        def convert_quantity(value: ByteCount | Seconds) -> int | str:
+            return int(value) if isinstance(value, int) else f"{value:f}s"
+
+        return tomli_w.dumps(msgspec.to_builtins(self, enc_hook=convert_quantity))
+
+
+def _validate_action(action: Action, target: Target) -> None:
+    if action not in VALID_ACTIONS[target]:
+        raise ValueError(f"action {action} does not apply to {target}; use one of {', '.join(VALID_ACTIONS[target])}")
+
+
+def list_scenarios() -> dict[str, Path]:
+    return {path.stem: path for path in sorted(SCENARIO_DIRECTORY.glob("*.toml"))}
+
+
+def load_scenario(source: str | Path) -> Scenario:
+    """Read the scenario that ships under the name `source`, or else the file at `source`."""
+    shipped = list_scenarios()
+    path = shipped.get(str(source), Path(source))
+    if not path.exists():
+        raise ConfigurationError(f"scenario {str(source)!r} is neither a file nor one of {', '.join(shipped)}")
+    return load_toml(path, Scenario, "scenario")

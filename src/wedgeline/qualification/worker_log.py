@@ -1,0 +1,63 @@
+"""The log of a `wedgeline worker` process, read as history events."""
+
+import datetime
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from wedgeline.qualification import history
+from wedgeline.qualification.history import Outcome
+
+WORKER_BEHAVIOR = "worker"
+_TAIL_SIZE = 4096
+_COMMIT_OUTCOMES = {"commit_accepted": Outcome.OK, "commit_refused": Outcome.REFUSED}
+
+
+class _LogLine(msgspec.Struct, gc=False):
+    event: str
+    timestamp: datetime.datetime
+    worker_id: str = ""
+    run: str = ""
+    wedge: int = 0
+    token: int = 0
+    result_checksum: str = ""
+
+
+_DECODER = msgspec.json.Decoder(_LogLine)
+
+
+def _iter_lines(data: bytes) -> Iterator[_LogLine]:
+    for line in data.splitlines():
+        try:
+            yield _DECODER.decode(line)
+        except ValueError:
+            continue  # Another log record, the output of the processor, or a torn line.
+
+
+def iter_worker_events(path: Path) -> Iterator[history.Event]:
+    yield history.Opened(path.name.partition(".")[0])
+    start_time = 0.0
+    grant_times: dict[str, float] = {}  # By slot. A slot invokes a claim after it has logged its previous grant.
+    for line in _iter_lines(history.read_file(path)):
+        key, line_time = (line.run, line.wedge, line.token), line.timestamp.timestamp()
+        if line.event == "stopped":
+            start_time = line_time
+        elif line.event == "granted":
+            yield history.Granted(*key, max(start_time, grant_times.get(line.worker_id, 0.0)), line_time)
+            grant_times[line.worker_id] = line_time
+        elif line.event == "commit_started":
+            yield history.CommitInvoked(*key, int(line.result_checksum, 16))
+        elif line.event in _COMMIT_OUTCOMES:
+            yield history.CommitCompleted(*key, line_time, _COMMIT_OUTCOMES[line.event], WORKER_BEHAVIOR)
+        elif line.event == "fenced":
+            yield history.Revoked(*key, line_time, "renewal refused")
+
+
+def is_processing(path: Path) -> bool:
+    """Return whether the latest grant in the log is neither committed nor given up."""
+    with path.open("rb") as file:
+        file.seek(max(path.stat().st_size - _TAIL_SIZE, 0))
+        lines = list(_iter_lines(file.read()))
+    grants = [line.token for line in lines if line.event == "granted"]
+    return bool(grants) and sum(line.token == grants[-1] for line in lines) == 1
