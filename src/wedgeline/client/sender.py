@@ -111,6 +111,11 @@ class Sender:
     def send_frames(self, first_frame: int, payloads: Iterable[Payload], copy: bool = True) -> list[Future[None]]:
         return [self.send_frame(number, payload, copy) for number, payload in enumerate(payloads, first_frame)]
 
+    def report_gaps(self, frame_numbers: Iterable[int], reason: str) -> None:
+        """Tell the registry why frames will not be sent, so that status shows `reason` for their gaps."""
+        with self._lock:
+            self._session.record_failed(frame_numbers, reason)
+
     def flush(self) -> None:
         """Wait until each frame sent so far is acknowledged or has failed, and the registry knows it."""
         with self._lock:

@@ -1,5 +1,6 @@
 """Framing: a 4-byte little-endian length, then one MessagePack value."""
 
+import numbers
 from typing import TypeVar
 
 import msgspec
@@ -12,9 +13,16 @@ PREFIX_SIZE = 4
 _Message = TypeVar("_Message")
 
 
+def _convert_number(value: object) -> int | float:
+    """Accept NumPy scalars and subclasses of `int` and `float` from callers."""
+    if isinstance(value, numbers.Real):
+        return int(value) if isinstance(value, numbers.Integral) else float(value)
+    raise TypeError(f"type {type(value).__name__} is not supported")
+
+
 def encode_value(value: object) -> bytes:
     try:
-        return msgspec.msgpack.encode(value)
+        return msgspec.msgpack.encode(value, enc_hook=_convert_number)
     except (TypeError, OverflowError, UnicodeEncodeError) as error:
         raise InvalidRequestError(f"cannot encode {type(value).__name__}: {error}") from None
 
