@@ -18,8 +18,8 @@ CALLS_PER_TURN = 64  # After this many calls, other connections have their turn.
 
 
 class ClientConnection(asyncio.Protocol):
-    def __init__(self, receive_call: Callable[[Call], None]) -> None:
-        self._receive_call = receive_call
+    def __init__(self, receive_call: Callable[[Call], None], is_turn_over: Callable[[], bool]) -> None:
+        self._receive_call, self._is_turn_over = receive_call, is_turn_over
         self._transport: asyncio.Transport | None = None
         self._buffer = bytearray()
         self._is_writing_paused = False
@@ -77,6 +77,8 @@ class ClientConnection(asyncio.Protocol):
             if self._is_writing_paused:
                 self._transport.pause_reading()
                 return
+            if self._buffer and self._is_turn_over():
+                break
             try:
                 call = self._take_call()
             except ProtocolError as error:

@@ -1,6 +1,7 @@
 """The coordinator process: connects `CoordinatorCore` to sockets, clocks, etcd and the receivers."""
 
 import asyncio
+import gc
 import itertools
 import logging
 import secrets
@@ -26,8 +27,9 @@ from wedgeline.transport.listener import Listener
 logger = logging.getLogger(__name__)
 
 STATUS_INTERVAL = 1.0
-COMPACTION_INTERVAL = 10.0
+COMPACTION_INTERVAL = 2.0  # etcd blocks writes while it compacts, for longer the more there is to discard.
 ARCHIVE_TIMEOUT = 10.0
+TURN_SECONDS = 0.03  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
 
 
 class Coordinator:
@@ -44,6 +46,7 @@ class Coordinator:
         self._connection_ids = itertools.count()
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_flush_scheduled = False
+        self._turn_deadline = 0.0
         self._logged_state = (Phase.STANDBY, False)
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._metrics: dict[str, float] = {}
@@ -87,10 +90,13 @@ class Coordinator:
 
     def _deliver_event(self, event: Callable[[], None] | None = None) -> None:
         """Pass an event to the core. Its outputs are taken after the other events of this turn of the loop."""
-        self._call_core(event)
         if not self._is_flush_scheduled:
-            self._is_flush_scheduled = True
+            self._is_flush_scheduled, self._turn_deadline = True, time.monotonic() + TURN_SECONDS
             asyncio.get_running_loop().call_soon(self._call_core, self._flush_outputs)
+        self._call_core(event)
+
+    def _is_turn_over(self) -> bool:
+        return self._is_flush_scheduled and time.monotonic() > self._turn_deadline
 
     def _call_core(self, event: Callable[[], None] | None) -> None:
         if self._failure.done():
@@ -142,7 +148,7 @@ class Coordinator:
         def receive_call(call: Call) -> None:
             self._deliver_event(partial(self._core.receive_call, connection_id, role, call))
 
-        connection = self._connections[connection_id] = ClientConnection(receive_call)
+        connection = self._connections[connection_id] = ClientConnection(receive_call, self._is_turn_over)
         try:
             await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, tcp_socket)
             await connection.closed.wait()
@@ -235,4 +241,5 @@ class Coordinator:
 
 async def serve_coordinator(config: ClusterConfig, node_name: str) -> None:
     """Serve until cancelled. Raise `RegistryMismatchError` if the registry has lost confirmed writes."""
+    gc.freeze()  # A full collection would otherwise scan the imported modules, which takes 40 ms.
     await Coordinator(config, node_name).serve_forever()

@@ -7,6 +7,7 @@ Rules:
 - Copies are counted by failure domain, and only for the records whose copies may have changed.
 """
 
+import itertools
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -19,6 +20,8 @@ from wedgeline.protocol.records import ObjectPointer, RecordSet, Series
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
+
+ASSESSMENT_BUDGET = 1200  # Series times receivers in one step, which bounds it to some tens of milliseconds.
 
 Inventory = dict[Series, BitMap]
 
@@ -77,6 +80,7 @@ class Locations:
         self.unsettled: Inventory = {}
         self._unsettled_by_position: deque[tuple[Position, Inventory]] = deque()
         self._dirty: Inventory = {}
+        self._wholly_dirty: dict[Series, None] = {}
         # The results of `assess_series`.
         self.under_replicated: Inventory = {}  # One readable copy.
         self.lost: Inventory = {}  # No readable copy.
@@ -130,8 +134,7 @@ class Locations:
             bitmaps.add_numbers(self._dirty, series, numbers)
 
     def mark_receiver_dirty(self, receiver: Receiver) -> None:
-        for series, numbers in receiver.inventory.items():
-            self.mark_dirty(series, numbers)
+        self._wholly_dirty.update(dict.fromkeys(receiver.inventory))
 
     def settle_records(self) -> None:
         live_receivers = [
@@ -145,16 +148,32 @@ class Locations:
                 bitmaps.remove_numbers(self.unsettled, series, numbers)
                 self.mark_dirty(series, numbers)
 
-    def assess_dirty_series(self, limit: int | None = None) -> None:
-        for series in list(self._dirty)[:limit]:
+    def assess_dirty_series(self) -> None:
+        """Take one bounded step. The loss of a receiver dirties every run, and must not stall the coordinator."""
+        limit = ASSESSMENT_BUDGET // max(len(self.receivers), 1)
+        for series in list(itertools.islice(itertools.chain(self._dirty, self._wholly_dirty), limit)):
             self.assess_series(series)
+
+    def count_unassessed_records(self) -> int:
+        record_count = 0
+        for series in (self.unsettled.keys() | self._dirty.keys() | self._wholly_dirty.keys()) & self.required.keys():
+            required = self.required[series]
+            pending = self.unsettled.get(series, BitMap()) | self._dirty.get(series, BitMap())
+            record_count += (
+                len(required) if series in self._wholly_dirty else required.intersection_cardinality(pending)
+            )
+        return record_count
 
     def assess_series(self, series: Series) -> None:
         numbers = self._dirty.pop(series, None)
+        if series in self._wholly_dirty:
+            del self._wholly_dirty[series]
+            numbers = self.required.get(series)
         if numbers is None or series not in self.required:
             return
-        numbers &= self.required[series]
-        numbers -= self.unsettled.get(series, BitMap())
+        numbers = (numbers & self.required[series]) - self.unsettled.get(series, BitMap())
+        if not numbers:
+            return
         holders = [receiver for receiver in self.receivers.values() if series in receiver.inventory]
         readable = [receiver for receiver in holders if receiver.is_readable]
         staying = [receiver for receiver in holders if receiver.is_staying]

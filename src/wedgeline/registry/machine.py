@@ -38,7 +38,6 @@ from wedgeline.registry.state import State, StoreStatus
 
 RECONNECT_GRACE = 0.5
 OUTAGE_RECONNECT_GRACE = 5.0  # After an outage, clients are still looking for the active coordinator.
-ASSESSED_SERIES_PER_TICK = 100
 MAX_PARKED_CALL_COUNT = 4096  # For one client.
 MAX_HELD_ANSWER_SIZE = 64 << 20  # Bytes of unconfirmed answers for one connection.
 
@@ -211,7 +210,7 @@ class StateMachine:
         self.sessions.seal_silent_sessions()
         self._receivers.expire_receivers()
         state.locations.settle_records()
-        state.locations.assess_dirty_series(ASSESSED_SERIES_PER_TICK)
+        state.locations.assess_dirty_series()
         self._sealer.advance_sealing()
         self._receivers.advance_draining()
         self._packer.start_jobs()
@@ -264,8 +263,8 @@ class StateMachine:
         That is linearizable: a change that the reply misses is in the same batch, so nobody has been told of it yet.
         """
         request, handler = call.request, self._handlers[type(call.request)]
-        is_status = isinstance(request, control.GetRunStatus | control.GetClusterStatus)
-        if not is_status or getattr(request, "wait_seconds", 0):
+        is_run_status = isinstance(request, control.GetRunStatus) and not request.wait_seconds
+        if not is_run_status and not isinstance(request, control.GetClusterStatus):
             return handler(call, request)
         if self._shared_position != self.state.batches.position:
             self._shared_position, self._shared_outcomes = self.state.batches.position, {}

@@ -76,7 +76,7 @@ class Overview:
             repair_bytes=repair_bytes,
             repair_eta_seconds=repair_bytes / repair_rate if repair_bytes and repair_rate else None,
             problems=[],
-            uncounted_record_count=count_records(locations.unsettled),
+            uncounted_record_count=locations.count_unassessed_records(),
         )
         status.problems = [
             *self._iter_node_problems(status),

@@ -81,7 +81,8 @@ class RepairPlanner:
         for series, numbers in self._iter_work(target, unreported_frames):
             if len(tasks) >= MAX_TASK_COUNT:
                 break
-            planned += self._plan_series(target, series, numbers - self._assigned.get(series, BitMap()))
+            if unassigned := numbers - self._assigned.get(series, BitMap()):
+                planned += self._plan_series(target, series, unassigned)
         return planned
 
     def _iter_work(self, target: Receiver, unreported_frames: list[Inventory]) -> Iterator[tuple[Series, BitMap]]:
