@@ -20,7 +20,6 @@ from wedgeline.units import parse_duration, parse_size
 CLUSTER_VARIABLE = "WEDGELINE_CLUSTER"
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
-NodeName = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z")]
 
 
 class ByteCount(int):
@@ -56,11 +55,15 @@ class _Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
 
 class NodeConfig(_Section, frozen=True, kw_only=True):
-    name: NodeName
+    name: str
     host: Annotated[str, msgspec.Meta(min_length=1)]
     port: Port
     listen_host: str | None = None  # Default: `host`.
     metrics_port: Port | None = None
+
+    def __post_init__(self) -> None:
+        if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}", self.name):
+            raise ValueError(f"name {self.name!r} must be an ASCII letter or digit, then up to 63 of those, . _ or -")
 
     @property
     def bind_host(self) -> str:

@@ -33,3 +33,13 @@ def run_cli(*arguments, cluster=None, expected_status=0, timeout=180, **options)
         f"exit status {result.returncode}, expected {expected_status}\n{result.stdout}\n{result.stderr}"
     )
     return result
+
+
+def is_running(pid):
+    """Return whether the process exists and has a thread that has not exited."""
+    try:
+        with open(f"/proc/{pid}/status") as file:
+            status = file.read()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return "State:\tZ" not in status or "Threads:\t1\n" not in status

@@ -171,27 +171,40 @@ class LaunchGuard:
         return self._build_command(member.peerURLs[0] for member in members)
 
     async def _become_voter(self) -> None:
-        while True:
-            with contextlib.suppress(UnavailableError):
-                status = await self._member.get_status()
-                self._has_served = True
-                if not status.isLearner:
-                    break
-                if quorum := await find_quorum(self._peers):
-                    await self._promote_if_current(quorum[0], status.header.member_id)
-            await asyncio.sleep(MIN_POLL_INTERVAL)
+        await run_until_first_ends(self._wait_until_voter(), self._promote_when_current())
         logger.info("etcd is a voter")
         try:
             self._bootstrap_marker.unlink(missing_ok=True)
         except OSError as error:
             logger.warning("cannot delete the bootstrap marker", extra={"error": describe_error(error)})
 
-    async def _promote_if_current(self, peer: EtcdMember, member_id: int) -> None:
-        """etcd itself would promote a learner that has only 90% of the log."""
-        commit_index = (await peer.get_status()).raftIndex
-        await asyncio.sleep(MIN_POLL_INTERVAL)
-        if (await self._member.get_status()).raftIndex >= commit_index:
-            await peer.promote_learner(member_id)
+    async def _wait_until_voter(self) -> None:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                status = await self._member.get_status()
+                self._has_served = True
+                if not status.isLearner:
+                    return
+            await asyncio.sleep(MIN_POLL_INTERVAL)
+
+    async def _promote_when_current(self) -> None:
+        """Promote this member, if it is a learner, once its log holds what was committed a moment ago.
+
+        etcd itself would promote a learner with 90% of the log, or with none. The log is read from disk because a
+        learner that got a snapshot answers no client for 6 s, and until its promotion the quorum has no spare voter.
+        """
+        while True:
+            await asyncio.sleep(MIN_POLL_INTERVAL)
+            with contextlib.suppress(UnavailableError):
+                if quorum := await find_quorum(self._peers):
+                    peer, members = quorum
+                    commit_index = (await peer.get_status()).raftIndex
+                    await asyncio.sleep(MIN_POLL_INTERVAL)
+                    learner_ids = {member.ID for member in members if member.isLearner}
+                    log = (await self._get_state(include_log=bool(learner_ids))).log
+                    if log and log.member_id in learner_ids and log.position[1] >= commit_index:
+                        await peer.promote_learner(log.member_id)
+                        logger.info("promoted the learner")
 
     def _build_command(self, peer_urls: Iterable[str], is_new: bool = False) -> list[str]:
         names = {url: self._names.get(url, f"unconfigured-{index}") for index, url in enumerate(peer_urls)}

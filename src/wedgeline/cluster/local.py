@@ -26,6 +26,7 @@ from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
 START_TIMEOUT = 120.0
 REJOIN_TIMEOUT = 20.0
 STOP_TIMEOUT = 5.0
+EXIT_DELAY = 1.0
 POLL_INTERVAL = 0.05
 WEDGELINE_COMMAND = [sys.executable, "-m", "wedgeline"]
 
@@ -121,8 +122,10 @@ class LocalCluster:
         If the node runs but cannot serve because other nodes are down, return the reason.
         """
         node = self._get_node(name)
-        self._launch_nodes([node], [])
-        if reason := self._wait_for_nodes([node], lambda: self._describe_silent_node(node), START_TIMEOUT):
+        started_nodes: list[_Node] = []
+        self._launch_nodes([node], started_nodes)
+        timeout = START_TIMEOUT if started_nodes else 0
+        if reason := self._wait_for_nodes([node], lambda: self._describe_silent_node(node), timeout):
             raise UnavailableError(f"{reason}; see {node.process.log_path}")
         self._wait_for_nodes([node], lambda: self._describe_joining_node(node, ignore_blocked=True), REJOIN_TIMEOUT)
         return self._describe_joining_node(node, ignore_blocked=False)
@@ -228,7 +231,8 @@ class LocalCluster:
             ensure_etcd_binary(self.config)
         with lock_file(self.directory / "lock"):
             # A process that was killed just now may still be exiting.
-            _wait_for_exit([node for node in nodes if self._describe_silent_node(node)], STOP_TIMEOUT / 5)
+            _wait_for_exit(nodes, EXIT_DELAY)
+            _wait_for_exit([node for node in nodes if self._describe_silent_node(node)], STOP_TIMEOUT)
             for node in nodes:
                 if node.process.get_pid() is None:
                     node.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -254,9 +258,7 @@ class LocalCluster:
         config = self.config
         try:
             if node.role == "etcd":
-                report = self._get_guard_report(node)
-                if report.has_served and report.etcd_version is None:
-                    return f"{node.process.name} does not answer"
+                self._get_guard_report(node)
             elif node.role == "coordinator":
                 probes.ping_coordinator(config.get_registry_node(node.config_name), self._credential)
             elif node.role == "receiver":

@@ -28,7 +28,10 @@ def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
     evidence = f"{len(receiver_reports)} of {len(config.receivers)} receivers answered"
     if has_quorum:
         epoch = asyncio.run(raise_epoch_past(config, seen_epoch))
-        return f"etcd has a quorum. Cleared any halt and raised the epoch to {epoch} ({evidence})."
+        return (
+            f"etcd has a quorum. Cleared any halt and raised the epoch to {epoch} ({evidence}). "
+            "Restart each registry node whose coordinator has halted."
+        )
 
     reports = probes.probe_nodes(functools.partial(probes.get_guard_report, include_log=True), candidates, credential)
     positions = {

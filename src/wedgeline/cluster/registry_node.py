@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import signal
 import socket
 from collections.abc import Coroutine
@@ -14,8 +15,12 @@ from wedgeline.cluster.etcd_binary import ensure_etcd_binary
 from wedgeline.cluster.layout import BOOTSTRAP_MARKER
 from wedgeline.cluster.tasks import run_until_first_ends
 from wedgeline.config import ClusterConfig, load_config
-from wedgeline.errors import ConfigurationError
+from wedgeline.errors import ConfigurationError, RegistryMismatchError
 from wedgeline.observability import configure_logging
+
+logger = logging.getLogger(__name__)
+
+HALT_REMINDER_INTERVAL = 60.0
 
 Component = Literal["etcd", "coordinator"]
 
@@ -52,11 +57,24 @@ def serve_registry_node(config_path: Path, name: str | None, only: Component | N
         guard = LaunchGuard(config, name, ensure_etcd_binary(config), config_path.with_name(BOOTSTRAP_MARKER))
         coroutines += [guard.serve_reports(), guard.supervise_etcd(exit_if_killed=only == "etcd")]
     if only != "etcd":
-        from wedgeline.registry.coordinator import serve_coordinator
-
-        coroutines.append(serve_coordinator(config, name))
+        coroutines.append(_serve_coordinator(config, name, exit_if_halted=only == "coordinator"))
     with contextlib.suppress(KeyboardInterrupt):
         uvloop.run(run_until_first_ends(_wait_for_termination(), *coroutines))
+
+
+async def _serve_coordinator(config: ClusterConfig, name: str, exit_if_halted: bool) -> None:
+    from wedgeline.registry.coordinator import serve_coordinator
+
+    try:
+        await serve_coordinator(config, name)
+    except RegistryMismatchError as error:
+        if exit_if_halted:
+            raise
+        while True:  # etcd stays up, because `registry recover` clears the halt through it.
+            logger.critical(
+                "the coordinator has halted; recover the registry, then restart this node", extra={"error": str(error)}
+            )
+            await asyncio.sleep(HALT_REMINDER_INTERVAL)
 
 
 async def _wait_for_termination() -> None:

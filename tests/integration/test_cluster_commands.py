@@ -1,0 +1,130 @@
+import json
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import msgspec
+import pytest
+from cryptography import x509
+
+from tests.support import run_cli
+from wedgeline import config as config_module
+from wedgeline.cluster.local import LocalCluster
+from wedgeline.config import Role, load_config
+
+REGISTRY_OPTIONS = ["--registry", "ctl1:/etcd", "--registry", "ctl2:/etcd", "--registry", "daq1:/etcd"]
+RECEIVER_OPTIONS = ["--receiver", "daq1:/a,/b", "--receiver", "daq2:/a"]
+
+
+@pytest.fixture
+def directory(tmp_path):
+    """Only files are written: no test here connects to these hosts."""
+    directory = tmp_path / "100% $site"
+    run_cli("cluster", "init", directory, *REGISTRY_OPTIONS, *RECEIVER_OPTIONS)
+    return directory
+
+
+def list_addresses(config):
+    nodes = [*config.registry_nodes, *config.receivers]
+    return [(node.host, getattr(node, key)) for node in nodes for key in node.__struct_fields__ if key.endswith("port")]
+
+
+def test_init_writes_private_credentials_and_a_worker_file_without_them(directory):
+    config, worker_config = load_config(directory / "cluster.toml"), load_config(directory / "worker.toml")
+    assert config.receivers[0].data_directories == [Path("/a"), Path("/b")]
+    assert len(set(list_addresses(config))) == 19
+    assert worker_config.etcd.tls_directory is None
+    assert worker_config.load_credential() == config.load_credential().derive(Role.WORKER)
+    secrets = [*directory.glob("*.key"), *directory.glob("tls/*")]
+    assert [path.stat().st_mode & 0o777 for path in secrets] == [0o600] * 6
+
+
+def test_service_files_quote_the_directory(directory):
+    assert '100%% $$site/cluster.toml" --name %i' in (directory / "systemd/wedgeline-receiver@.service").read_text()
+    (directory / "worker.key").unlink()
+    result = subprocess.run([directory / "worker.sbatch", "--processor", "synthetic"], capture_output=True, text=True)
+    assert f"cannot read credential file {directory}/worker.key" in result.stderr
+
+
+def test_init_never_overwrites_credentials(directory):
+    secret = (directory / "admin.key").read_text()
+    (directory / "cluster.toml").unlink()
+    result = run_cli("cluster", "init", directory, *REGISTRY_OPTIONS, *RECEIVER_OPTIONS, expected_status=1)
+    assert "never overwritten" in result.stderr
+    assert (directory / "admin.key").read_text() == secret
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--receiver", "daq3"], "HOST:DIR"),
+        (["--receiver", "daq3:relative"], "absolute"),
+        (["--receiver", "daq1:/etcd/"], "used twice"),
+        (["--registry", "ctl4:/etcd"], "odd number"),
+        (["--base-port", "65533"], "65535"),
+    ],
+)
+def test_init_refuses_bad_options_and_writes_nothing(tmp_path, options, message):
+    result = run_cli("cluster", "init", tmp_path, *REGISTRY_OPTIONS, *RECEIVER_OPTIONS, *options, expected_status=2)
+    assert message in result.stderr
+    assert not list(tmp_path.iterdir())
+
+
+def test_add_receiver_keeps_comments_and_picks_unused_ports(directory):
+    path = directory / "cluster.toml"
+    path.write_text(path.read_text() + "# A comment without a final newline")
+    run_cli("cluster", "add-receiver", "daq1:/c", cluster=path)
+    assert load_config(path).get_receiver("receiver-2").data_directories == [Path("/c")]
+    assert len(set(list_addresses(load_config(path)))) == 21
+
+    text = path.read_text()
+    assert "# A comment" in text
+    run_cli("cluster", "add-receiver", "daq3:/c", "--name", "receiver-0", cluster=path, expected_status=1)
+    assert path.read_text() == text
+
+
+def test_issue_certificate_names_a_new_registry_host(directory):
+    path = directory / "cluster.toml"
+    path.write_text(path.read_text().replace("ctl2", "ctl9"))
+    run_cli("cluster", "issue-certificate", cluster=path)
+    member, authority = (
+        x509.load_pem_x509_certificate((directory / name).read_bytes()) for name in ("tls/member.pem", "tls/ca.pem")
+    )
+    member.verify_directly_issued_by(authority)
+    names = member.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    assert names.get_values_for_type(x509.DNSName) == ["ctl1", "ctl9", "daq1"]
+
+
+def run_check(config_path, expected_status):
+    result = run_cli("cluster", "check", "--json", cluster=config_path, expected_status=expected_status)
+    return json.loads(result.stdout)["findings"]
+
+
+def test_check_passes_with_either_credential_and_explains_a_wrong_one(shared_cluster, directory, tmp_path):
+    for path in (shared_cluster.config_path, shared_cluster.worker_config_path):
+        assert "receiver-2" in [finding["subject"] for finding in run_check(path, 0)]
+
+    shutil.copy(shared_cluster.worker_config_path, tmp_path)
+    shutil.copy(directory / "worker.key", tmp_path)
+    (tmp_path / "worker.key").chmod(0o644)
+    details = " ".join(finding["detail"] for finding in run_check(tmp_path / "worker.toml", 1))
+    assert "another secret" in details
+    assert "chmod 600" in details
+
+
+def test_check_examines_the_directories_of_stopped_local_nodes(tmp_path):
+    cluster = LocalCluster.create(tmp_path, receiver_count=2)
+    (tmp_path / "receiver-1").write_text("not a directory")
+    details = " ".join(finding["detail"] for finding in run_check(cluster.config_path, 1))
+    assert f"free for {tmp_path}/receiver-0" in details
+    assert f"{tmp_path}/receiver-1 is not a writable directory" in details
+
+
+def test_every_configuration_key_is_documented():
+    text = (Path(__file__).parents[2] / "docs/deployment.md").read_text()
+    documented_keys = set(re.findall(r"`\[*(\w+)\]*`", text.partition("## Configuration")[2]))
+    for section in ("ClusterConfig", "EtcdConfig", "RegistryNodeConfig", "ReceiverConfig"):
+        assert {
+            field.encode_name for field in msgspec.structs.fields(getattr(config_module, section))
+        } <= documented_keys

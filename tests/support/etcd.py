@@ -1,0 +1,73 @@
+"""Direct access to the etcd members of a local cluster."""
+
+import asyncio
+import shutil
+import signal
+
+from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
+
+from tests.support import wait_until
+from wedgeline.cluster import probes
+from wedgeline.cluster.etcd_member import EtcdMember
+from wedgeline.errors import UnavailableError
+
+
+class EtcdMembers:
+    """Members are addressed by index. The keys that tests write do not collide with the registry's."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.config = cluster.config
+        self.nodes = self.config.registry_nodes
+
+    def call(self, index, method, request):
+        """Repeat the request until the member answers."""
+
+        def attempt_call():
+            try:
+                member = EtcdMember(self.config, self.nodes[index])
+                return [asyncio.run(member.call(rpc_pb2_grpc.KVStub, method, request))]
+            except UnavailableError:
+                return None
+
+        return wait_until(attempt_call, description=f"the reply to {method} from member {index}")[0]
+
+    def write_keys(self, index, numbers):
+        for number in numbers:
+            self.call(index, "Put", rpc_pb2.PutRequest(key=b"test/%d" % number))
+
+    def count_keys(self, index):
+        return self.call(index, "Range", rpc_pb2.RangeRequest(key=b"test/", range_end=b"test0", count_only=True)).count
+
+    def kill(self, *indexes):
+        for index in indexes:
+            self.cluster.signal_node(f"etcd-{index}", signal.SIGKILL)
+
+    def start(self, *indexes):
+        for index in indexes:
+            self.cluster.start_node(f"etcd-{index}")
+
+    def wipe(self, index):
+        shutil.rmtree(self.nodes[index].data_directory)
+
+    def copy_disk(self, index, destination):
+        self.cluster.signal_node(f"etcd-{index}", signal.SIGSTOP)
+        shutil.copytree(self.nodes[index].data_directory, destination)
+        self.cluster.signal_node(f"etcd-{index}", signal.SIGCONT)
+
+    def restore_disk(self, index, source):
+        self.wipe(index)
+        shutil.move(source, self.nodes[index].data_directory)
+
+    def get_reports(self):
+        """Return the report of each guard, or None for one that is down."""
+        reports = probes.probe_nodes(probes.get_guard_report, self.nodes, self.config.load_credential())
+        return [reports.get(node.name) for node in self.nodes]
+
+    def wait_for_voters(self):
+        wait_until(lambda: all(report and report.is_voter for report in self.get_reports()), 120)
+
+    def wait_for_refusal(self, index, text):
+        """Wait until the guard withholds etcd for a reason that contains `text`."""
+        wait_until(lambda: (report := self.get_reports()[index]).needs_operator and text in report.wait_reason)
+        assert self.get_reports()[index].etcd_pid is None

@@ -1,0 +1,86 @@
+import itertools
+
+import pytest
+
+from wedgeline.cluster.launch_policy import Action, LogSummary, MemberState, decide_launch
+
+NAMES = {"a": "node-a", "b": "node-b", "c": "node-c"}
+START_ACTIONS = (Action.START_FROM_DISK, Action.START_EMPTY)
+
+
+def create_state(url, position, voter_sets=("abc",), **fields):
+    configurations = [{voter: ord(voter) for voter in voters} for voters in voter_sets]
+    return MemberState(LogSummary(ord(url), position, configurations) if position else None, **fields)
+
+
+def decide_actions(states, names=NAMES):
+    return {url: decide_launch(url, names, states).action for url, state in states.items() if not state.is_running}
+
+
+@pytest.mark.parametrize("urls", ["abc", "abcde"])
+def test_every_possible_first_election_includes_the_most_advanced_log(urls):
+    majority = len(urls) // 2 + 1
+    running_sets = [set(chosen) for count in range(majority) for chosen in itertools.combinations(urls, count)]
+    for positions, running in itertools.product(
+        itertools.product([None, (2, 9), (3, 5)], repeat=len(urls)), running_sets
+    ):
+        by_url = dict(zip(urls, positions, strict=True))
+        states = {url: create_state(url, by_url[url], [urls], is_running=url in running) for url in urls}
+        actions = decide_actions(states, {url: url for url in urls})
+        electors = running | {url for url, action in actions.items() if action in START_ACTIONS}
+        if positions.count(None) >= majority:
+            assert electors == running
+            continue
+        assert len(electors) >= majority
+        for quorum in itertools.combinations(electors, majority):
+            assert max(filter(None, positions)) in [by_url[url] for url in quorum]
+
+
+def test_absent_voter_blocks_the_others_and_is_named():
+    states = {url: create_state(url, (2, 9)) for url in "ab"}
+    assert set(decide_actions(states).values()) == {Action.WAIT_FOR_OPERATOR}
+    assert "node-c" in decide_launch("a", NAMES, states).reason
+
+
+def test_absent_node_that_is_no_voter_blocks_nobody():
+    states = {url: create_state(url, (2, 9), ["ab"]) for url in "ab"}
+    assert set(decide_actions(states).values()) == {Action.START_FROM_DISK}
+
+
+@pytest.mark.parametrize("voter_sets", [["ab", "abc"], ["abc", "ab"]])
+def test_voter_of_an_uncommitted_change_must_be_present(voter_sets):
+    states = {url: create_state(url, (2, 9), voter_sets) for url in "ab"}
+    assert set(decide_actions(states).values()) == {Action.WAIT_FOR_OPERATOR}
+
+
+def test_log_under_a_removed_member_id_counts_as_empty():
+    removed = MemberState(LogSummary(1, (2, 5), [{"a": ord("a"), "b": 1, "c": ord("c")}]))
+    states = {"a": create_state("a", (2, 9)), "b": removed, "c": create_state("c", (2, 4))}
+    assert decide_actions(states) == {
+        "a": Action.START_FROM_DISK,
+        "b": Action.WAIT_FOR_ELECTION,
+        "c": Action.START_FROM_DISK,
+    }
+
+
+def test_member_that_keeps_failing_yields_to_a_less_advanced_one():
+    states = {
+        "a": create_state("a", (2, 9), is_running=True),
+        "b": create_state("b", (2, 8), failure_count=1),
+        "c": create_state("c", (2, 4)),
+    }
+    assert decide_actions(states) == {"b": Action.WAIT_FOR_ELECTION, "c": Action.START_FROM_DISK}
+
+
+def test_bootstrap_needs_the_marker_and_every_node():
+    states = {url: MemberState() for url in "abc"}
+    assert set(decide_actions(states).values()) == {Action.WAIT_FOR_OPERATOR}
+    states["a"] = create_state("a", (1, 3), has_bootstrap_marker=True)
+    assert set(decide_actions(states).values()) == {Action.BOOTSTRAP}
+    del states["c"]
+    assert set(decide_actions(states).values()) == {Action.WAIT_FOR_OPERATOR}
+
+
+def test_marker_that_was_copied_again_does_not_replace_a_registry():
+    states = {url: MemberState(has_bootstrap_marker=True) for url in "ab"} | {"c": create_state("c", (2, 9))}
+    assert set(decide_actions(states).values()) == {Action.WAIT_FOR_OPERATOR}
