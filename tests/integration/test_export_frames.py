@@ -57,7 +57,7 @@ def export(shared_cluster, tmp_path):
 
 
 def restore_frames(directory):
-    return {row[0]: payload for path in directory.glob("*_data_*.h5") for row, payload in iter_intact_frames(path)}
+    return dict(frame for path in directory.glob("*_data_*.h5") for frame in iter_intact_frames(path))
 
 
 def check_master(directory, frame_count=10, masked_frames=()):

@@ -16,7 +16,6 @@ from wedgeline.export.intervals import list_intervals
 from wedgeline.export.master import MasterWriter, get_frame_extent, get_gap_frames
 from wedgeline.export.pool import ExportPool
 from wedgeline.formats.nxmx import list_missing_fields, load_start_message
-from wedgeline.formats.stream_v2 import get_filter
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import iter_ranges
@@ -107,7 +106,6 @@ def export_frames(
     """
     job_count = min(DEFAULT_JOB_COUNT, len(os.sched_getaffinity(0))) if job_count is None else job_count
     validate_range("the number of jobs", job_count, 1, MAX_JOB_COUNT)
-    get_filter(None)  # Reports a missing extra before anything is written.
     run = client.get_run(run_name)
     status = run.get_status()
     if not (follow or allow_incomplete):

@@ -22,15 +22,16 @@ from wedgeline.client.registry_connection import DEFAULT_TIMEOUT
 from wedgeline.client.run import BULK_READ_PRIORITY, Attachments
 from wedgeline.errors import StorageError
 from wedgeline.export.directory import ExportDirectory
-from wedgeline.export.files import evict_file, replace_atomically
+from wedgeline.export.disk_reader import DiskReader
+from wedgeline.export.files import replace_atomically
 from wedgeline.formats.nxmx import load_start_message
-from wedgeline.formats.wedge_file import iter_intact_frames, write_wedge_file
+from wedgeline.formats.wedge_file import iter_intact_frames, iter_intact_views, write_wedge_file
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, format_ranges, iter_ranges, pack_rows, unpack_rows
 from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
 
 WRITEBACK_SIZE = 32 << 20
-_Key = TypeVar("_Key")
+_Frame = TypeVar("_Frame", tuple[int, bytes], tuple[Row, memoryview])
 
 
 @dataclass(frozen=True)
@@ -65,7 +66,7 @@ class WedgeExporter:
         return WedgeOutcome(BitMap(row[0] for row in rows), sum(row[1] for row in rows) if new_rows else 0)
 
     def _replace_file(self, path: Path, frame_numbers: range, kept_rows: set[Row], new_rows: list[Row]) -> None:
-        kept_frames = ((row[0], payload) for row, payload in iter_intact_frames(path)) if kept_rows else ()
+        kept_frames = iter_intact_frames(path) if kept_rows else ()
         table = pack_rows(new_rows)
         fetched = iter_table_frames(self._client.records, self._run_info, table, BULK_READ_PRIORITY, DEFAULT_TIMEOUT)
         frames = heapq.merge(kept_frames, ((frame.number, frame.payload) for frame in fetched))
@@ -73,7 +74,7 @@ class WedgeExporter:
             temporary_path.touch()
             # Linux reports a writeback error to the descriptors that were open at the time.
             with open_descriptor(temporary_path, os.O_RDONLY) as descriptor:
-                paced_frames = _limit_page_cache(frames, descriptor)
+                paced_frames = limit_page_cache(frames, descriptor)
                 write_wedge_file(temporary_path, self._run_info.name, frame_numbers, paced_frames, self._start)
                 sync_file(descriptor)
             if unverified_rows := kept_rows.union(new_rows) - _read_back(temporary_path):
@@ -83,7 +84,7 @@ class WedgeExporter:
                 )
 
 
-def _limit_page_cache(frames: Iterable[tuple[_Key, bytes]], descriptor: int) -> Iterator[tuple[_Key, bytes]]:
+def limit_page_cache(frames: Iterable[_Frame], descriptor: int) -> Iterator[_Frame]:
     """Pass `frames` through. At intervals, start writing dirty pages and drop clean ones, which keeps the disk busy."""
     size = 0
     for frame in frames:
@@ -95,10 +96,8 @@ def _limit_page_cache(frames: Iterable[tuple[_Key, bytes]], descriptor: int) -> 
 
 
 def _read_back(path: Path) -> set[Row]:
-    evict_file(path)
-    with open_descriptor(path, os.O_RDONLY) as descriptor:
-        frames = _limit_page_cache(iter_intact_frames(path), descriptor)
-        return {row for row, _ in frames}
+    with DiskReader(path) as reader:
+        return {row for row, _ in limit_page_cache(iter_intact_views(reader), reader.fileno())}
 
 
 def _format_rows(rows: Iterable[Row]) -> str:

@@ -10,6 +10,7 @@ image in the file. Image `i` of a dataset is frame `first_frame + i`, and an unw
 | `/entry/frames/chunk_offsets` | For each row and channel, the offset in the frame at which the chunk was cut out |
 """
 
+import io
 import math
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -23,6 +24,7 @@ from wedgeline.errors import ProtocolError
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.nxmx import Channel, create_group, get_channel_path, write_entry, write_field
 from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, get_filter, parse_image
+from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import ROW_FIELDS, Payload, Row, compute_checksum
 
 if TYPE_CHECKING:
@@ -133,33 +135,35 @@ def read_contents(path: Path) -> WedgeContents | None:
         return None
 
 
-def iter_intact_frames(path: Path) -> Iterator[tuple[Row, bytes]]:
-    """Yield (number, size, checksum) and the payload of each frame that can be restored and matches its checksum."""
+def iter_intact_frames(path: Path) -> Iterator[tuple[int, bytes]]:
+    """Yield the number and the payload of each frame that can be restored and matches its checksum."""
+    return ((row[0], bytes(view)) for row, view in iter_intact_views(path))
+
+
+def iter_intact_views(source: Path | io.RawIOBase) -> Iterator[tuple[Row, memoryview]]:
+    """Like `iter_intact_frames`, with (number, size, checksum) and a view that the next frame overwrites."""
     try:
-        with _open_file(path) as file:
+        with _open_file(source) as file:
             contents = _read_contents(file)
             datasets = [file[get_channel_path(index)].id for index in range(len(contents.channels))]
             remainders = file[BYTES_PATH]
-            index_rows = contents.index.tolist()
-            ends = [*contents.index["offset"][1:].tolist(), len(remainders)]
+            buffer = np.empty(min(contents.index["size"].max(initial=0), MAX_FRAME_SIZE), "u1")
             chunk_offsets = file[FRAMES_PATH]["chunk_offsets"][()].tolist()
-            for (number, size, checksum, offset, is_image), end, offsets in zip(
-                index_rows, ends, chunk_offsets, strict=False
-            ):
+            for row, offsets in zip(contents.index.tolist(), chunk_offsets, strict=True):
+                number, size, checksum, remainder_offset, is_image = row
+                chunks = zip(datasets, offsets, strict=True) if is_image else ()
                 try:
-                    coordinates = (number - contents.first_frame, 0, 0)
-                    chunks = [dataset.read_direct_chunk(coordinates)[1] for dataset in datasets if is_image]
-                    payload = _join_parts(memoryview(remainders[offset:end]), chunks, offsets)
+                    _restore_frame(buffer[:size], remainders, remainder_offset, number - contents.first_frame, chunks)
                 except _CORRUPTION_ERRORS:
                     continue
-                if (len(payload), compute_checksum(payload)) == (size, checksum):
-                    yield (number, size, checksum), payload
+                if compute_checksum(view := buffer[:size].data) == checksum:
+                    yield (number, size, checksum), view
     except _CORRUPTION_ERRORS:
         return
 
 
-def _open_file(path: Path) -> h5py.File:
-    return h5py.File(path, "r", rdcc_nbytes=0, locking=False)
+def _open_file(source: Path | io.RawIOBase) -> h5py.File:
+    return h5py.File(source, "r", rdcc_nbytes=0, locking=False)
 
 
 def _read_contents(file: h5py.File) -> WedgeContents:
@@ -170,14 +174,22 @@ def _read_contents(file: h5py.File) -> WedgeContents:
     return WedgeContents(int(group.attrs["first_frame"]), int(group.attrs["frame_count"]), channels, group["index"][()])
 
 
-def _join_parts(remainder: memoryview, chunks: list[bytes], chunk_offsets: list[int]) -> bytes:
-    parts: list[Payload] = []
+def _restore_frame(
+    frame: "NDArray[np.uint8]",
+    remainders: h5py.Dataset,
+    remainder_offset: int,
+    image_index: int,
+    chunks: Iterable[tuple[h5py.h5d.DatasetID, int]],
+) -> None:
+    """Overwrite all of `frame`. `chunks` has the dataset of each channel and the offset of its chunk in the frame."""
     position = 0
-    for chunk, offset in zip(chunks, chunk_offsets, strict=False):
-        parts += [remainder[: offset - position], chunk]
-        remainder = remainder[offset - position :]
-        position = offset + len(chunk)
-    return b"".join([*parts, remainder])
+    for dataset, offset in [*chunks, (None, len(frame))]:
+        for part_offset in range(position, offset, APPEND_SIZE):
+            size = min(offset - part_offset, APPEND_SIZE)
+            frame[part_offset : part_offset + size] = remainders[remainder_offset : remainder_offset + size]
+            remainder_offset += size
+        if dataset is not None:
+            position = offset + len(dataset.read_direct_chunk((image_index, 0, 0), out=frame[offset:])[1])
 
 
 def _locate_chunks(payload: bytes) -> tuple[ImageMessage | None, list[int]]:

@@ -19,7 +19,6 @@ from pyroaring import BitMap
 from wedgeline.errors import InvalidRequestError, WedgelineError
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
 from wedgeline.formats.nxmx import get_wedge_file_name, load_start_message
-from wedgeline.formats.stream_v2 import get_filter
 from wedgeline.formats.wedge_file import write_wedge_file
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_name, validate_range
 from wedgeline.protocol.records import format_ranges, iter_ranges
@@ -57,7 +56,6 @@ def create_command_processor(command: str, output_format: str | None, scratch_di
             raise InvalidRequestError(
                 f"--command has the unknown placeholder {{{name}}}: use {known_names}, or {{{{{name}}}}} for the text"
             )
-    get_filter(None)  # Reports a missing extra before the first claim.
     return partial(_process_wedge, template, output_format, scratch_directory)
 
 

@@ -6,15 +6,22 @@ import h5py
 import numpy as np
 import pytest
 
+from wedgeline.export.disk_reader import DiskReader
 from wedgeline.formats.stream_v2 import decode_image, parse_image, parse_start
-from wedgeline.formats.wedge_file import APPEND_SIZE, iter_intact_frames, read_contents, write_wedge_file
-from wedgeline.synthetic.stream_v2 import SyntheticSeries
+from wedgeline.formats.wedge_file import (
+    APPEND_SIZE,
+    iter_intact_frames,
+    iter_intact_views,
+    read_contents,
+    write_wedge_file,
+)
+from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
 
 SHAPE = (32, 48)
 
 
 def restore_frames(path):
-    return {row[0]: payload for row, payload in iter_intact_frames(path)}
+    return dict(iter_intact_frames(path))
 
 
 @pytest.mark.parametrize("compression", ["bslz4", "lz4", None])
@@ -68,6 +75,14 @@ def test_corrupt_frame_is_omitted_and_the_others_are_restored(tmp_path):
     data[data.index(parse_image(series.encode_image(1)).get_channel().chunk) + 30] ^= 1
     path.write_bytes(data)
     assert restore_frames(path) == {0: series.encode_image(0), 2: series.encode_image(2)}
+
+
+def test_large_images_are_restored_through_the_disk_reader(tmp_path):
+    pixels = np.random.default_rng(0).integers(0, 2**32, (2100, 2100), np.uint32)  # Larger than one direct read.
+    payload = SyntheticSeries(1).encode_image(0, data={"threshold_1": encode_array(pixels, None)})
+    write_wedge_file(tmp_path / "wedge.h5", "run", range(2), [(0, payload), (1, payload)], None)
+    with DiskReader(tmp_path / "wedge.h5") as reader:
+        assert [view == payload for _, view in iter_intact_views(reader)] == [True, True]
 
 
 @pytest.mark.parametrize("size", [0, 100, 5000])
