@@ -78,7 +78,7 @@ def test_overflow_becomes_gaps_and_memory_stays_bounded(cluster, start_gateway, 
         status = runs["1"].get_status()
         assert 40 < status.saved_frame_count < 64 and status.frame_count == 1000
         assert list_gaps(runs["1"]) == [(status.saved_frame_count, 999)]
-        assert "buffer was full" in status.finish_reason
+        assert "buffer was full" in status.gaps[0].reason
         assert_images(runs["1"], series, range(status.saved_frame_count))
         assert runs["2"].metadata["start_message"] == "start.cbor"
     gateway.stop(expected_status=3)

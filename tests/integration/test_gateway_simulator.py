@@ -36,7 +36,8 @@ class Simulator:
             return probe.connect_ex(("127.0.0.1", self.port)) == 0
 
     def put_value(self, path, value=None, api="detector"):
-        url, body = f"http://127.0.0.1:{self.port}/{api}/api/1.8.0/{path}", json.dumps({"value": value}).encode()
+        url = f"http://127.0.0.1:{self.port}/{api}/api/1.8.0/{path}"
+        body = b"" if value is None else json.dumps({"value": value}).encode()
         urllib.request.urlopen(urllib.request.Request(url, body, method="PUT"), timeout=60).close()
 
     def arm_detector(self, image_count):

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias, TypeVar
 import msgspec
 import numpy as np
 
-from wedgeline.errors import ConfigurationError, InvalidRequestError, ProtocolError
+from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.cbor import Tag, decode_cbor
 
 if TYPE_CHECKING:
@@ -60,9 +60,9 @@ class PixelData:
         if self.compression is None:
             return np.frombuffer(self.chunk, self.dtype).reshape(self.shape).copy()
         self.validate_chunk()
-        options = get_filter(self.compression)
-        import h5py
+        from wedgeline.formats.hdf5 import h5py  # Needs the optional dependencies.
 
+        options = get_filter(self.compression)
         with h5py.File(io.BytesIO(), "w") as file:
             dataset = file.create_dataset("data", self.shape, self.dtype, chunks=self.shape, **options)
             dataset.id.write_direct_chunk((0, 0), self.chunk)
@@ -162,10 +162,8 @@ _OPTIONAL_START_FIELDS = {info.name: info.type for info in msgspec.structs.field
 
 def get_filter(compression: Compression | None) -> dict[str, Any]:
     """Return the arguments of h5py's `create_dataset` under which `PixelData.chunk` is a valid chunk."""
-    try:
-        import hdf5plugin
-    except ImportError as error:
-        raise ConfigurationError(f"{error.name} is not installed: run pip install 'wedgeline[hdf5]'") from None
+    from wedgeline.formats.hdf5 import hdf5plugin  # Needs the optional dependencies.
+
     if compression is None:
         return {}
     return dict(hdf5plugin.Bitshuffle(cname="lz4") if compression == "bslz4" else hdf5plugin.LZ4())

@@ -12,6 +12,8 @@ import secrets
 from dataclasses import dataclass
 from typing import Any
 
+from pyroaring import AbstractBitMap
+
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.client.sender import Sender
@@ -63,10 +65,14 @@ class SeriesRuns:
         if image is not None and not all(_is_same_series(part, image) for part in self.parts):
             self.parts = []
 
-    def refresh_frame_counts(self) -> None:
+    def refresh_frame_counts(self) -> bool:
+        """Return whether a run has been finished since the last call."""
+        is_changed = False
         for part in self.parts:
             if part.frame_count is None:
                 part.frame_count = part.run.get_status(0, NO_TIMEOUT).frame_count
+                is_changed |= part.frame_count is not None
+        return is_changed
 
     def open_part(self, image_id: int) -> tuple[RunPart, Sender]:
         """Return the run for `image_id`, which is created if necessary, and its sender."""
@@ -74,6 +80,13 @@ class SeriesRuns:
         if part.sender is None:
             part.sender = part.run.open_sender(self._settings.buffer_bytes, "block", timeout=NO_TIMEOUT)
         return part, part.sender
+
+    def report_gaps(self, image_ids: AbstractBitMap, reason: str) -> None:
+        while image_ids:
+            part, sender = self.open_part(image_ids.min())
+            count = image_ids.rank(part.image_ids.stop - 1)
+            sender.report_gaps(image_ids[:count].shift(-part.first_image_id), reason)
+            image_ids = image_ids[count:]
 
     def close_senders(self, only_finished_runs: bool = False) -> None:
         """Wait until every frame is acknowledged or has failed. Failures are on the futures of the frames."""
@@ -87,20 +100,15 @@ class SeriesRuns:
         """Finish at the highest image that arrived. The images after it were either lost or never taken."""
         if not self.parts or self.parts[-1].frame_count is not None:
             return
-        run, first_image_id, series = self.parts[-1].run, self.parts[-1].first_image_id, self._series
-        status = run.get_status(0, NO_TIMEOUT)
-        saved_count, expected_count = status.saved_frame_count, status.expected_frame_count
+        run = self.parts[-1].run
+        saved_count, expected_count = run.get_status(0, NO_TIMEOUT).saved_frame_count, run.info.expected_frame_count
         if expected_count is None:
             reason += f"; saved {saved_count} frames, and the expected count is unknown"
         else:
             reason += f"; saved {saved_count} of {expected_count} expected frames"
         if START_ATTACHMENT not in run.attachments:
             reason += "; the start message is missing"
-        frame_count = None
-        if drop_count := series.dropped_ids.range_cardinality(first_image_id, MAX_FRAME_COUNT):
-            reason += f"; {drop_count} were dropped because the gateway's buffer was full"
-            frame_count = max(series.dropped_ids.max() + 1 - first_image_id, saved_count + status.missing_frame_count)
-        run.finish(frame_count, reason, timeout=None)
+        run.finish(reason=reason, timeout=None)
         status = run.get_status(0, NO_TIMEOUT)
         logger.log(
             logging.WARNING if status.missing_frame_count or saved_count != expected_count else logging.INFO,

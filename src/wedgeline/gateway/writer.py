@@ -33,6 +33,7 @@ IDLE_INTERVAL = 0.5
 RETRY_DELAY = 1.0
 STATUS_TIMEOUT = 1.0
 ASSUMED_BYTES_PER_PIXEL = 0.25  # After compression. Used until the first image arrives.
+OVERFLOW_REASON = f"the gateway's buffer was full, or the image was larger than {MAX_FRAME_SIZE >> 20} MiB"
 
 
 class SeriesWriter(threading.Thread):
@@ -55,6 +56,7 @@ class SeriesWriter(threading.Thread):
         self._runs = SeriesRuns(client, settings, series)
         self._needs_lookup = series.start is None and not series.is_independent
         self._failures: deque[tuple[Image, BaseException]] = deque()
+        self._reported_drops = BitMap()
         self._free_bytes: int | None = None  # At arming. None once it has been compared with a real image.
         self._error: WedgelineError | None = None
 
@@ -99,16 +101,17 @@ class SeriesWriter(threading.Thread):
         while True:
             close_reason = series.close_reason  # Read first: no image is added after it is set.
             self._send_images()
+            self._report_drops()
             if close_reason is not None:
                 break
             if not self.has_work.wait(IDLE_INTERVAL):
                 runs.close_senders(only_finished_runs=True)  # An open sender keeps a finished run from draining.
             self.has_work.clear()
-        runs.refresh_frame_counts()
-        if series.dropped_ids:
-            runs.open_part(series.dropped_ids.max())  # Every dropped image is a gap in some run.
         runs.close_senders()
         self._raise_failure()
+        if runs.refresh_frame_counts() and series.dropped_ids:  # Gaps past its frame count were not recorded.
+            self._reported_drops.clear()
+            return
         runs.finish_open_run(close_reason)
         self.is_saved = True
 
@@ -150,6 +153,12 @@ class SeriesWriter(threading.Thread):
         if self._failures:
             raise self._failures[0][1]
 
+    def _report_drops(self) -> None:
+        if len(self.series.dropped_ids) > len(self._reported_drops):
+            image_ids = self.series.dropped_ids - self._reported_drops
+            self._runs.report_gaps(image_ids, OVERFLOW_REASON)
+            self._reported_drops |= image_ids
+
     def _recover(self, error: WedgelineError) -> None:
         """Take back the frames that failed. If the runs can no longer take them, start a new chain of runs."""
         self._error = error
@@ -159,6 +168,7 @@ class SeriesWriter(threading.Thread):
         self._runs.close_senders()
         while self._failures:
             self.series.images.appendleft(self._failures.pop()[0])
+        self._reported_drops.clear()
         if isinstance(error, RunNotFoundError | FrameConflictError | PartitionHeldError):
             self._runs.parts = []
         elif not isinstance(error, FrameRefusedError):  # That one means that somebody finished the run.

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from wedgeline.errors import ConfigurationError, UnavailableError
+from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.stream_v2 import (
     ARRAY_TAG,
     COMPRESSION_TAG,
@@ -25,7 +26,6 @@ from wedgeline.formats.stream_v2 import (
 from wedgeline.protocol.limits import validate_range
 
 try:
-    import h5py
     import zmq
     from cbor2 import CBORTag, dumps
 except ImportError as error:

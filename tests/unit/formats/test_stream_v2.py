@@ -68,6 +68,7 @@ def test_errors_name_the_cause(monkeypatch):
     with pytest.raises(ProtocolError, match="not raw, bslz4 or lz4"):
         decode_image(encode_with_chunk(bytes(20), "zstd"))
     payload = SERIES.encode_image(0)
+    monkeypatch.delitem(sys.modules, "wedgeline.formats.hdf5")
     monkeypatch.setitem(sys.modules, "hdf5plugin", None)
     with pytest.raises(ConfigurationError, match=r"wedgeline\[hdf5\]"):
         decode_image(payload)
