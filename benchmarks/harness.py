@@ -7,14 +7,17 @@ import os
 import random
 import tempfile
 import time
+import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
+
+from prometheus_client.parser import text_string_to_metric_families
 
 import wedgeline
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.synthetic.detector import Detector, DetectorSummary, Schedule
 from wedgeline.synthetic.frames import FrameSettings, FrameSource
-from wedgeline.synthetic.integration import IntegrationSettings
+from wedgeline.synthetic.integration import IntegrationSettings, compute_result
 
 NO_INTEGRATION_COST = IntegrationSettings(frame_seconds=0, hit_seconds=0)
 
@@ -33,6 +36,15 @@ def get_cpu_seconds(pids):
 def get_memory_bytes(pid, field="VmHWM"):
     lines = Path(f"/proc/{pid}/status").read_text().splitlines()
     return next(int(line.split()[1]) * 1024 for line in lines if line.startswith(field))
+
+
+def sum_receiver_metric(cluster, name):
+    total = 0
+    for receiver in cluster.config.receivers:
+        with urllib.request.urlopen(f"http://{receiver.host}:{receiver.metrics_port}/metrics") as response:
+            families = text_string_to_metric_families(response.read().decode())
+            total += next(s.value for f in families for s in f.samples if s.name == f"wedgeline_receiver_{name}")
+    return total
 
 
 @contextlib.contextmanager
@@ -94,3 +106,14 @@ class Stream:
         for number in random.Random(0).sample(range(frame_count), min(sample_count, frame_count)):
             expected = None if number in self.detector.failed_frames else bytes(self.detector.source.get_frame(number))
             assert self.run.read_frame(number) == expected, f"frame {number} differs"
+
+    def check_results(self):
+        """Every wedge without a gap has the result that its frames determine."""
+        status = self.run.wait_until_complete(timeout=120, allow_gaps=True)
+        wedge_size, results = self.run.wedge_size, list(self.run.iter_results())
+        gap_wedge_indexes = {number // wedge_size for number in self.detector.failed_frames}
+        assert sorted(r.wedge_index for r in results) == sorted(set(range(status.wedge_count)) - gap_wedge_indexes)
+        for result in results:
+            numbers = self.detector.frame_numbers[result.wedge_index * wedge_size :][:wedge_size]
+            frames = ((number, self.detector.source.get_frame(number)) for number in numbers)
+            assert result.payload == compute_result(frames, self.run.metadata), f"wedge {result.wedge_index} differs"
