@@ -114,6 +114,10 @@ class WorkerGroup(_Section, frozen=True, kw_only=True):
     start: Seconds | None = None  # Default: before the first frame.
     stop: Seconds | None = None  # SIGTERM. Default: after the last check.
 
+    def __post_init__(self) -> None:
+        if self.stop is not None and self.stop <= (self.start or 0):
+            raise ValueError(f"stop is {self.stop:g} s, expected after start")
+
 
 class Processing(_Section, frozen=True, kw_only=True):
     lease_duration: Seconds = Seconds(10)

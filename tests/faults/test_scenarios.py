@@ -1,0 +1,92 @@
+"""The short scenarios, through the command line. Each checks the five promises on its whole history."""
+
+import contextlib
+import json
+import signal
+import subprocess
+from pathlib import Path
+
+from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
+
+DISTRIBUTED_SCENARIO = """
+load = { frame_count = 605, frame_rate = 100, frame_size = "5kB", wedge_size = 10, run_count = 2 }
+senders = { count = 2 }
+workers = [{ count = 2 }]
+lease_clients = { count = 0 }
+faults = [{ at = "1s", action = "kill", target = "sender", node = 1, duration = "1s" }]
+"""
+
+
+def run_scenario(name, directory):
+    report = json.loads(run_cli("qualify", "run", name, directory, "--json", timeout=500).stdout)
+    assert report["is_passed"]
+    assert not (directory / "cluster").exists()
+    return report["counts"]
+
+
+def list_processes_using(directory):
+    pids = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            if bytes(directory) in path.read_bytes():
+                pids.append(path.parent.name)
+    return pids
+
+
+def test_worker_paused_past_its_lease(tmp_path):
+    counts = run_scenario("paused-worker", tmp_path)
+    assert counts["refused_commits"]["expire"] >= 2
+    assert counts["refused_commits"].get("worker", 0) + counts["fenced_worker_count"] >= 1
+    assert counts["result_count"] == 49
+
+
+def test_receiver_killed_mid_stream(tmp_path):
+    counts = run_scenario("killed-receiver", tmp_path)
+    assert counts["faults"] == {"kill receiver": 1, "empty-disk receiver": 1}
+    assert counts["read_back_frame_count"] == 1003
+
+
+def test_burst_of_joining_workers(tmp_path):
+    counts = run_scenario("joining-workers", tmp_path)
+    assert counts["faults"] == {"join worker": 2, "leave worker": 1}
+    assert counts["result_count"] == 151
+
+
+def test_senders_crash_and_resume(tmp_path):
+    counts = run_scenario("crashed-sender", tmp_path)
+    assert counts["run_count"] == 3
+    assert counts["gap_frame_count"] > 0
+
+
+def test_roles_are_recorded_separately_and_checked_together(cluster, tmp_path):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(DISTRIBUTED_SCENARIO)
+
+    def start_host(name, *options):
+        arguments = ["qualify", "record", scenario, tmp_path / "history" / name, "--cluster", cluster.config_path]
+        process = stack.enter_context(subprocess.Popen([*WEDGELINE_COMMAND, *arguments, *options]))
+        stack.callback(process.kill)
+        return process
+
+    with contextlib.ExitStack() as stack:
+        hosts = [start_host("driver", "--role", "driver")]
+        for index in range(2):
+            hosts.append(start_host(f"host-{index}", "--role", "sender", "worker", "reader", f"--partition={index}/2"))
+        run_cli("qualify", "mark", tmp_path / "history", "an outside fault")
+        assert [host.wait(300) for host in hosts] == [0, 0, 0]
+    subprocess.run(["gzip", "--recursive", tmp_path / "history" / "host-0"], check=True)
+    report = json.loads(run_cli("qualify", "check", tmp_path / "history", "--json").stdout)
+    assert report["counts"]["faults"] == {"kill sender": 1, "an outside fault": 1}
+    assert report["counts"]["read_back_frame_count"] == 1210
+    assert "FAILED" in run_cli("qualify", "check", tmp_path / "history" / "driver", expected_status=1).stdout
+
+
+def test_demo_cleans_up_after_ctrl_c(tmp_path):
+    with subprocess.Popen([*WEDGELINE_COMMAND, "demo", "--directory", tmp_path]) as demo:
+        try:
+            wait_until(lambda: list(tmp_path.rglob("*.segment")), timeout=180)
+        finally:
+            demo.send_signal(signal.SIGINT)
+        assert demo.wait(120) == 130
+    assert list(tmp_path.iterdir()) == []
+    wait_until(lambda: not list_processes_using(tmp_path))

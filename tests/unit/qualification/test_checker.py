@@ -1,0 +1,216 @@
+"""The checker passes one correct history, and names the violation in each corrupted variant of it.
+
+The run has 7 frames in wedges of 2. Frame 4 was refused, so wedge 2 has no result and the watermark is 2.
+"""
+
+import pytest
+from msgspec.structs import replace
+
+from wedgeline.qualification import history
+from wedgeline.qualification.checker import check_history
+from wedgeline.qualification.evidence import Evidence
+from wedgeline.qualification.history import Outcome, ResultRecord, pack_numbers
+from wedgeline.qualification.timeline import build_timeline
+
+RUN = "q.0"
+SAVED = [0, 1, 2, 3, 5, 6]
+RESULTS = [ResultRecord(0, 10, 1, 900), ResultRecord(1, 12, 2, 901), ResultRecord(3, 13, 3, 903)]
+
+
+def pack_frames(numbers):
+    return pack_numbers(numbers), pack_numbers(100 + number for number in numbers)
+
+
+def compute_digest(*numbers):
+    return history.compute_wedge_digest(*pack_frames(numbers))
+
+
+def create_completion(outcome, send_indexes):
+    latencies = pack_numbers([0.5] * len(send_indexes), "e")
+    return history.SendsCompleted(1, 2.0, outcome, pack_numbers(send_indexes), latencies)
+
+
+def create_status(time, watermark, gaps=((4, 5),)):
+    return history.StatusRead(RUN, time, time + 0.01, watermark, 6, watermark, 0, 1, list(gaps))
+
+
+def create_events():
+    """Return {(process, label): event}."""
+    final_status = replace(create_status(20, 2), completed_wedge_count=3)
+    events = {
+        ("runner", "plan"): history.Planned(0.0, 1, True, ["expire"], False),
+        ("runner", "create"): history.RunCreated(RUN, 7, 2),
+        ("runner", "fault plan"): history.FaultPlanned("kill receiver"),
+        ("runner", "fault"): history.FaultInjected("kill receiver", 1, 2),
+        ("runner", "audit"): history.Audited(final_status, True, 0, *pack_frames(SAVED), 60, RESULTS, [11], [], 21),
+        ("runner", "copies"): history.CopiesChecked(None),
+        ("sender", "send"): history.FramesSent(RUN, 1, 1.0, *pack_frames(range(7)), 70),
+        ("sender", "acknowledge"): create_completion(Outcome.OK, SAVED),
+        ("sender", "refuse"): create_completion(Outcome.REFUSED, [4]),
+        ("sender", "close"): history.SenderClosed(1, 3.0, True, [(4, 5)]),
+        ("client", "grant"): history.Granted(RUN, 1, 11, 5.0, 5.1),
+        ("client", "compute"): history.Computed(RUN, 1, 5.2, compute_digest(2, 3), 800),
+        ("client", "invoke"): history.CommitInvoked(RUN, 1, 11, 800),
+        ("client", "commit"): history.CommitCompleted(RUN, 1, 11, 9.0, Outcome.REFUSED, "expire"),
+        ("reader-0", "early"): create_status(3.5, 0),
+        ("reader-0", "status"): create_status(10, 2),
+        ("reader-0", "list"): history.ResultsListed(RUN, 11, 11.1, 1, RESULTS[1:]),
+        ("reader-0", "frame"): history.FrameRead(RUN, 6, 106),
+        ("reader-1", "read"): history.ResultRead(RUN, 12, 12.1, 2, None),
+    }
+    for result, time, numbers in zip(RESULTS, (4, 7, 8), ((0, 1), (2, 3), (6,)), strict=True):
+        index, key = result.wedge_index, (RUN, result.wedge_index, result.token)
+        events |= {
+            ("worker", f"grant {index}"): history.Granted(*key, time, time + 0.1),
+            ("worker", f"compute {index}"): history.Computed(
+                RUN, index, time + 0.2, compute_digest(*numbers), result.digest
+            ),
+            ("worker", f"invoke {index}"): history.CommitInvoked(*key, result.digest),
+            ("worker", f"commit {index}"): history.CommitCompleted(*key, time + 0.3, Outcome.OK, "worker"),
+        }
+    return events
+
+
+def create_evidence(changes):
+    """`changes` maps a key to a new event, to None to remove the event, or to a dict of new field values."""
+    events = create_events()
+    for key, change in changes.items():
+        events[key] = replace(events[key], **change) if isinstance(change, dict) else change
+    return Evidence([history.Opened(process), event] for (process, _), event in events.items() if event)
+
+
+def change_audit(**fields):
+    return {("runner", "audit"): fields}
+
+
+def change_final_status(**fields):
+    return change_audit(status=replace(create_events()["runner", "audit"].status, **fields))
+
+
+def change_saved_frames(numbers):
+    return change_audit(**dict(zip(("numbers", "digests"), pack_frames(numbers), strict=True)))
+
+
+def change_second_result(**fields):
+    return change_audit(results=[RESULTS[0], replace(RESULTS[1], **fields), RESULTS[2]])
+
+
+VIOLATIONS = [
+    (1, "acknowledged frames 5 are lost", change_saved_frames([0, 1, 2, 3, 6])),
+    (1, "acknowledged with other bytes", change_audit(digests=pack_numbers([100, 101, 102, 103, 999, 106]))),
+    (1, "frames 4 hold bytes that were refused", change_saved_frames(range(7))),
+    (1, "without a copy", change_audit(lost_frame_count=1)),
+    (1, "cannot read", change_audit(errors=["cannot read frames 0-6"])),
+    (1, "two copies were not restored", {("runner", "copies"): {"problem": "1 records have one copy"}}),
+    (1, "does not exist", {("reader-0", "missing"): history.RunMissing(RUN, 15)}),
+    (1, "saved_frame_count fell", {("reader-0", "status"): {"saved_frame_count": 5}}),
+    (2, "wedges 0 have several results", change_audit(results=[*RESULTS, replace(RESULTS[0], cursor=4)])),
+    (2, "token 11 was accepted, but the final", {("client", "commit"): {"outcome": Outcome.OK}}),
+    (2, "12 supersedes it", change_second_result(token=11, digest=800)),
+    (2, "no recorded client committed", change_second_result(digest=800)),
+    (
+        2,
+        "not computed under the grant",
+        change_second_result(digest=800) | {("worker", "invoke 1"): {"result_digest": 800}},
+    ),
+    (2, "stale (release returned)", {("worker", "release"): history.Revoked(RUN, 0, 10, 4.2, "release returned")}),
+    (2, "history shows its revocation", change_audit(revoked_tokens=[10])),
+    (2, "stale (commit refused)", {("worker", "repeat"): history.CommitCompleted(RUN, 0, 10, 9, Outcome.REFUSED)}),
+    (2, "reader-1 read", {("reader-1", "read"): {"wedge_index": 1, "result": ResultRecord(1, 11, 2, 800)}}),
+    (2, "skipped or repeated", {("reader-0", "list"): {"results": RESULTS[2:]}}),
+    (2, "cursors of the results do not rise", change_second_result(cursor=1)),
+    (2, "granted 2 times", {("client", "grant"): {"token": 10}}),
+    (2, "got token 9 after", {("client", "grant"): {"token": 9}}),
+    (3, "did not drain", change_audit(is_drained=False)),
+    (3, "wedges 3 have all their frames and no result", change_audit(results=RESULTS[:2])),
+    (3, "given other frames", {("worker", "compute 0"): {"frames_digest": compute_digest(1, 0)}}),
+    (4, "watermark fell from 2", {("reader-1", "status"): create_status(10.5, 1)}),
+    (4, "watermark fell from 2", {("reader-0", "next"): create_status(10.02, 1)}),
+    (4, "final watermark is 4, expected 2", change_final_status(watermark=4)),
+    (4, "counts 4 results", change_final_status(completed_wedge_count=4)),
+    (4, "wedges 2 have a result", change_audit(results=[*RESULTS, ResultRecord(2, 14, 4, 902)])),
+    (4, "frame 6 unsaved", {("reader-0", "frame"): {"digest": None}}),
+    (4, "read watermark 0 after wedges 0-0", {("reader-1", "status"): create_status(6, 0)}),
+    (4, "after the watermark was 2", {("reader-1", "read"): {"wedge_index": 1}}),
+    (4, "wedge 3 after it was accepted", {("reader-1", "read"): {"wedge_index": 3}}),
+    (4, "before wedge 1 was computed", {("reader-1", "status"): create_status(6, 2)}),
+    (5, "frames 4 are neither saved nor reported", change_final_status(gaps=[])),
+    (5, "frames 5 are reported as gaps", change_final_status(gaps=[(4, 6)])),
+    (5, "the scenario allows none", {("runner", "plan"): {"allow_gaps": False}}),
+    (5, "counts 7 frames", change_final_status(saved_frame_count=7)),
+    (5, "neither an acknowledgment nor an error", {("sender", "refuse"): None}),
+    (5, "closing the sender did not say so", {("sender", "close"): {"unsaved_ranges": []}}),
+    (5, "after their sender had flushed", {("sender", "close"): {"unsaved_ranges": []}}),
+    (5, "a conflict for the very bytes", {("sender", "acknowledge"): {"outcome": Outcome.CONFLICT}}),
+    (5, "before that many were sent", {("reader-1", "status"): create_status(0.5, 0)}),
+]
+
+
+@pytest.mark.parametrize(("promise", "message", "changes"), VIOLATIONS, ids=[case[1] for case in VIOLATIONS])
+def test_violation_is_reported_under_its_promise(promise, message, changes):
+    report = check_history(create_evidence(changes), clock_uncertainty=0.1)
+    assert not report.is_passed
+    assert message in "\n".join(report.promises[promise - 1].violations)
+
+
+LEGAL_VARIANTS = {
+    "unchanged": {},
+    "a send that timed out was saved": {("sender", "acknowledge"): create_completion(Outcome.OK, SAVED[1:])}
+    | {("sender", "timeout"): create_completion(Outcome.UNKNOWN, [0])},
+    "a send that timed out was not saved": {("sender", "refuse"): {"outcome": Outcome.UNKNOWN}},
+    "the sender was killed": {("sender", "refuse"): None, ("sender", "close"): None},
+    "a commit that timed out was accepted": {("worker", "commit 0"): {"outcome": Outcome.UNKNOWN}},
+    "the worker was killed during its commit": {("worker", "commit 0"): None},
+    "a token is refused after the deletion": {
+        ("runner", "delete"): history.RunDeleting(RUN, 30),
+        ("worker", "repeat"): history.CommitCompleted(RUN, 0, 10, 31, Outcome.REFUSED),
+        ("reader-0", "missing"): history.RunMissing(RUN, 31),
+    },
+    "overlapping reads differ": {("reader-1", "status"): replace(create_status(6, 1), end_time=11)},
+}
+
+
+@pytest.mark.parametrize("name", LEGAL_VARIANTS)
+def test_legal_history_passes(name):
+    report = check_history(create_evidence(LEGAL_VARIANTS[name]), clock_uncertainty=0)
+    assert report.is_passed, report
+
+
+def test_clock_uncertainty_excuses_only_what_it_covers():
+    evidence = create_evidence({("reader-1", "status"): create_status(7.35, 1)})  # Wedge 1 was accepted at 7.3.
+    assert check_history(evidence, clock_uncertainty=0.1).is_passed
+    assert not check_history(evidence, clock_uncertainty=0.01).is_passed
+
+
+@pytest.mark.parametrize(
+    ("message", "changes"),
+    [
+        ("0 of 1 runs were read back", {("runner", "audit"): None}),
+        ("check of two copies did not run", {("runner", "copies"): None}),
+        ("planned, but not injected", {("runner", "fault"): None}),
+        ("no commit after `expire`", {("client", "commit"): None}),
+        ("no winning commit was repeated", {("runner", "plan"): {"behaviors": ["repeat"]}}),
+        ("no conflicting duplicate", {("runner", "plan"): {"has_conflicts": True}}),
+        ("no frame was acknowledged", {("sender", "acknowledge"): {"outcome": Outcome.UNKNOWN}}),
+        ("no reader saw a result", {("reader-0", "list"): None}),
+        ("receiver-1 exited", {("runner", "exit"): history.Failed(5, "receiver-1 exited")}),
+    ],
+)
+def test_history_that_exercised_too_little_fails(message, changes):
+    report = check_history(create_evidence(changes), clock_uncertainty=0)
+    assert not report.is_passed
+    assert message in "\n".join(report.coverage.violations)
+
+
+def test_empty_history_fails():
+    assert not check_history(Evidence([]), clock_uncertainty=0).is_passed
+    assert build_timeline(Evidence([])) is None
+
+
+def test_timeline_has_one_sample_per_second():
+    timeline = build_timeline(create_evidence({}))
+    assert [sample.time for sample in timeline.samples] == list(range(21))
+    assert [(sample.time, sample.bytes_per_second) for sample in timeline.samples if sample.latency] == [(2, 60)]
+    assert [sample.watermark for sample in timeline.samples[9:12]] == [0, 2, 2]
+    assert timeline.rates.latency.maximum == 0.5
+    assert [(fault.description, fault.start_time) for fault in timeline.faults] == [("kill receiver", 1)]
