@@ -8,6 +8,7 @@ import pytest
 
 from tests.support import wait_until
 from tests.support.workers import WorkerPool, assert_results_are_correct, is_running, list_event_kinds
+from wedgeline.worker.settings import DEFAULT_SHUTDOWN_TIMEOUT
 
 SKEWED_CLOCK_MODULE = """
 import itertools, time
@@ -220,4 +221,23 @@ def test_slot_keeps_its_leases_but_takes_no_third_while_results_cannot_be_stored
         time.sleep(4)
         assert [list_event_kinds(run, index) for index in range(3)] == [["granted"], ["granted"], []]
         cluster.start_node("receiver-1")
+        assert_results_are_correct(run)
+
+
+def test_repeated_sigterm_during_the_exit_gives_status_0(pool):
+    worker = pool.start_worker()
+    worker.wait_for_events("no_work")
+    wait_until(lambda: worker.terminate() or worker.poll() is not None, interval=0.001)
+    assert worker.returncode == 0
+
+
+def test_paused_receiver_prevents_neither_results_nor_the_exit(cluster, tmp_path):
+    with WorkerPool(cluster, tmp_path) as pool:
+        run = pool.create_run(6)
+        cluster.signal_node("receiver-1", signal.SIGSTOP)
+        worker = pool.start_worker("--slots", 2)
+        worker.wait_for_events("commit_accepted", 6)
+        worker.terminate()
+        assert worker.wait(DEFAULT_SHUTDOWN_TIMEOUT) == 0
+        cluster.signal_node("receiver-1", signal.SIGCONT)
         assert_results_are_correct(run)

@@ -99,6 +99,8 @@ def run_worker(
         _print_trial(settings, cluster, try_target)
         return
     supervise_worker(settings, cluster, metrics_host, metrics_port)
+    # A normal exit would restore the default action of SIGTERM, and join threads that wait for a hung receiver.
+    os._exit(0)
 
 
 def _select_processor(

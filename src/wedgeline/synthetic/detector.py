@@ -69,7 +69,8 @@ class Detector:
         self.failed_frames = BitMap()
         self.sent_frame_count = self.acknowledged_frame_count = self.acknowledged_bytes = 0
         self._elapsed_seconds = self._max_emission_delay = 0.0
-        self._outcome_recorded = threading.Condition(threading.Lock())
+        self._lock = threading.Lock()
+        self._outcome_recorded = threading.Condition(self._lock)
         self._is_emission_done = False
         self._stopped = threading.Event()
 
@@ -104,7 +105,7 @@ class Detector:
 
     def _record_outcome(self, index: int, size: int, future: Future[Any]) -> None:
         elapsed_seconds = time.monotonic() - self.start_time
-        with self._outcome_recorded:
+        with self._lock:
             if future.exception() is None:
                 self.latencies[index] = elapsed_seconds - self.schedule.get_emission_seconds(index)
                 self.acknowledged_frame_count += 1
