@@ -10,6 +10,8 @@ except ImportError as error:
 
 # hdf5plugin skips a filter that HDF5 finds in HDF5_PLUGIN_PATH. That copy is not linked to h5py's HDF5 library, and
 # creating a dataset with it fails.
-hdf5plugin.register(tuple({"bshuf", "lz4"} - hdf5plugin.get_config().registered_filters.keys()))
+for _filter_name in ("bshuf", "lz4"):
+    if not hdf5plugin.get_config().registered_filters.get(_filter_name, "").startswith(hdf5plugin.PLUGIN_PATH):
+        hdf5plugin.register(_filter_name)
 
 __all__ = ["h5py", "hdf5plugin"]
