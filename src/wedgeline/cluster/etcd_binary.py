@@ -23,7 +23,7 @@ def find_etcd_binary(config: ClusterConfig) -> Path | None:
             raise ConfigurationError(f"etcd.binary {config.etcd.binary} is not an executable file")
         return config.etcd.binary
     # A service manager's PATH does not include the virtual environment.
-    candidates = ("etcd", Path(sys.executable).with_name("etcd"), get_cache_directory() / "etcd")
+    candidates = (Path("etcd"), Path(sys.executable).with_name("etcd"), get_cache_directory() / "etcd")
     path = next(filter(None, map(shutil.which, candidates)), None)
     return Path(path).absolute() if path else None
 

@@ -2,7 +2,7 @@
 
 A WAL file is a sequence of frames: a little-endian 64-bit word, a `Record` and padding. The low 56 bits of the word are
 the record's size; if the top bit is set, the next-lower byte's low 3 bits are the padding's size. Each record carries
-the CRC-32C of all record data so far. A snapshot file holds the membership as JSON. etcd 3.4 to 3.6 share both formats.
+the CRC-32C of all record data so far. A snapshot file holds the membership as JSON.
 """
 
 import json

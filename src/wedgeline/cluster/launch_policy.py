@@ -51,7 +51,7 @@ def decide_launch(own_url: str, names: Mapping[str, str], states: Mapping[str, M
     logs = {url: state.log for url, state in states.items() if state.log is not None}
     newest_log = max(logs.values(), key=lambda log: log.position, default=None)
     if newest_log is None or newest_log.position[0] <= _BOOTSTRAP_TERM:
-        return _decide_bootstrap(names, states)
+        return _decide_bootstrap(own_url, names, states)
 
     configurations = newest_log.configurations
     voter_urls = {url for voters in configurations for url in voters}
@@ -99,7 +99,7 @@ def decide_launch(own_url: str, names: Mapping[str, str], states: Mapping[str, M
     return Decision(Action.START_EMPTY, reason, sorted(voter_urls))
 
 
-def _decide_bootstrap(names: Mapping[str, str], states: Mapping[str, MemberState]) -> Decision:
+def _decide_bootstrap(own_url: str, names: Mapping[str, str], states: Mapping[str, MemberState]) -> Decision:
     if absent_urls := names.keys() - states.keys():
         return Decision(
             Action.WAIT_FOR_OPERATOR,
@@ -111,6 +111,9 @@ def _decide_bootstrap(names: Mapping[str, str], states: Mapping[str, MemberState
             "no registry node has a log, and this cluster was bootstrapped before; restore a data directory, "
             "or create a new cluster with `wedgeline cluster init`",
         )
+    # New members that start at the same moment each wait 1 s for an answer from every other, so they start in turn.
+    if earlier_urls := {url for url, state in states.items() if url < own_url and state.log is None}:
+        return Decision(Action.WAIT_FOR_ELECTION, f"waiting for {_join_names(names, earlier_urls)} to start")
     return Decision(Action.BOOTSTRAP, "every registry node is present and empty, and the bootstrap marker exists")
 
 

@@ -76,7 +76,7 @@ def test_bootstrap_needs_the_marker_and_every_node():
     states = {url: MemberState() for url in "abc"}
     assert set(decide_actions(states).values()) == {Action.WAIT_FOR_OPERATOR}
     states["a"] = create_state("a", (1, 3), has_bootstrap_marker=True)
-    assert set(decide_actions(states).values()) == {Action.BOOTSTRAP}
+    assert list(decide_actions(states).values()) == [Action.BOOTSTRAP, Action.BOOTSTRAP, Action.WAIT_FOR_ELECTION]
     del states["c"]
     assert set(decide_actions(states).values()) == {Action.WAIT_FOR_OPERATOR}
 
