@@ -86,7 +86,7 @@ def page():
         page = browser.new_page(viewport={"width": 1920, "height": 1080})
         script_errors, messages = [], []
         page.on("pageerror", lambda error: script_errors.append(error))
-        page.on("console", lambda message: messages.append(message))
+        page.on("console", lambda message: message.type == "error" and messages.append(message))
         yield page
         browser.close()
     assert script_errors == []

@@ -56,7 +56,7 @@ def worker_port(cluster):
         yield port
 
 
-def test_every_node_serves_documented_metrics(cluster, worker_port):
+def assert_metrics_are_served_and_documented(cluster, worker_port):
     config = cluster.config
     receiver_ports = [receiver.metrics_port for receiver in config.receivers]
     coordinator_ports = [node.metrics_port for node in config.registry_nodes]
@@ -73,7 +73,8 @@ def test_every_node_serves_documented_metrics(cluster, worker_port):
         assert [name for name in names if f"`{name}`" not in manual] == []
 
 
-def test_every_log_is_structured(cluster, worker_port):
+def test_every_node_has_metrics_and_a_structured_log(cluster, worker_port):
+    assert_metrics_are_served_and_documented(cluster, worker_port)
     for name in ("receiver-0", "coordinator-0", "etcd-0"):
         cluster.signal_node(name, signal.SIGKILL)
         cluster.start_node(name)

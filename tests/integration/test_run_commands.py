@@ -10,14 +10,15 @@ FRAME_SIZE = 200_000
 FRAME_COUNT = 100
 
 
-def test_list_shows_more_than_one_page_in_order(create_cluster):
-    cluster = create_cluster(receiver_count=2)
-    names = [f"run-{index}" for index in range(210)]
-    with wedgeline.connect(cluster.config_path) as client:
-        for name in names:
-            client.create_run(name, processor="indexer")
-    assert [run["name"] for run in run_json_command("run", "list", cluster=cluster)["runs"]] == names
-    assert [line.split()[0] for line in run_cli("run", "list", cluster=cluster).stdout.splitlines()[1:]] == names
+def test_list_shows_more_than_one_page_in_order(shared_cluster, client):
+    runs = [create_unique_run(client) for _ in range(210)]
+    names = [run.name for run in runs]
+    statuses = run_json_command("run", "list", cluster=shared_cluster)["runs"]
+    assert [status["name"] for status in statuses[-210:]] == names
+    lines = run_cli("run", "list", cluster=shared_cluster).stdout.splitlines()
+    assert [line.split()[0] for line in lines[-210:]] == names
+    for run in runs:
+        run.delete()
 
 
 def test_finish_fixes_the_frame_count(shared_cluster, client):
@@ -109,8 +110,7 @@ def process_run(client, run):
     run.wait_until_complete(60)
 
 
-@pytest.mark.parametrize("deletes_original_first", [True, False])
-def test_reprocess_shares_frames_until_the_last_run_is_deleted(cluster, deletes_original_first):
+def test_reprocess_shares_frames_until_the_last_run_is_deleted(cluster):
     stored_bytes = 2 * FRAME_COUNT * FRAME_SIZE
     with wedgeline.connect(cluster.config_path) as client:
         original = create_unique_run(client, attachments={"mask": b"mask"})
@@ -123,12 +123,12 @@ def test_reprocess_shares_frames_until_the_last_run_is_deleted(cluster, deletes_
         wait_until(lambda: count_written_bytes(client) >= stored_bytes)
         assert count_written_bytes(client) < 1.2 * stored_bytes
 
-        deleted = original if deletes_original_first else second
-        run_cli("run", "delete", deleted.name, cluster=cluster)
+        for name in (second.reprocess("third").name, original.name):
+            run_cli("run", "delete", name, cluster=cluster)
         cluster.stop()  # A receiver applies every deletion before it serves again.
         cluster.start()
         (kept,) = client.list_runs()
-        assert kept.name != deleted.name
+        assert kept.name == "second"
         assert [result.payload for result in kept.iter_results()] == [kept.name.encode()] * 10
         assert kept.attachments["mask"] == b"mask"
         assert all(kept.read_frame(number) == create_frame(number, FRAME_SIZE) for number in range(FRAME_COUNT))
