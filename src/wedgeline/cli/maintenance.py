@@ -1,12 +1,11 @@
 """`wedgeline verify` and `wedgeline drain`."""
 
-import sys
 import time
 
 from rich.console import Console
-from rich.progress import DownloadColumn, Progress, TransferSpeedColumn
 
 from wedgeline.cli.common import EXIT_FAILURE, ClusterFile, JsonFlag, print_json
+from wedgeline.cli.progress import show_progress
 from wedgeline.cli.status import DEFAULT_TIMEOUT, Timeout
 from wedgeline.client import verification
 from wedgeline.client.client import connect
@@ -21,12 +20,10 @@ def verify_run(
     run: str, /, *, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
 ) -> int:
     """Read every copy of a run from disk and check each checksum. Exits with 1 unless all have two valid copies."""
-    columns = (*Progress.get_default_columns(), DownloadColumn(), TransferSpeedColumn())
-    progress = Progress(*columns, console=Console(stderr=True), transient=True, disable=not sys.stderr.isatty())
-    with connect(cluster, timeout) as client, progress:
+    with connect(cluster, timeout) as client, show_progress("MB") as report_progress:
         target = client.get_run(run)
-        task_id = progress.add_task("Verifying", total=2 * target.get_status(0).saved_bytes)
-        report = verification.verify_run(client, target, lambda byte_count: progress.advance(task_id, byte_count))
+        total_megabytes = 2 * target.get_status(0).saved_bytes // 10**6
+        report = verification.verify_run(client, target, lambda size: report_progress(size // 10**6, total_megabytes))
     if json:
         print_json(report)
         return 0 if report.is_valid else EXIT_FAILURE

@@ -13,6 +13,7 @@ from wedgeline.protocol.messages import Failure
 from wedgeline.transport.connection import Connection, Endpoint
 
 MAX_IDLE_CONNECTION_COUNT = 4  # For each receiver.
+MAX_CONNECT_TIMEOUT = 3.0  # `close` cannot interrupt a handshake, so this bounds the delay at exit.
 
 _Value = TypeVar("_Value")
 
@@ -48,7 +49,8 @@ class ConnectionPool:
                 return self._use_connection(receiver, connection, timeout, exchange)
             except ConnectionError:
                 pass  # The receiver may have restarted since this connection was last used.
-        return self._use_connection(receiver, Connection.open(receiver, self._credential, timeout), timeout, exchange)
+        connection = Connection.open(receiver, self._credential, min(timeout, MAX_CONNECT_TIMEOUT))
+        return self._use_connection(receiver, connection, timeout, exchange)
 
     def _use_connection(
         self, receiver: Endpoint, connection: Connection, timeout: float, exchange: Callable[[Connection], _Value]

@@ -45,9 +45,11 @@ class _ReceiverScan:
 
 
 def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = lambda _: None) -> VerificationReport:
-    """`on_progress` gets the number of bytes read since its last call, on any thread."""
+    """`on_progress` gets the number of bytes read so far, on any thread."""
     required = client.registry.call(control.GetRequiredRecords(run.info.run_id), control.RequiredRecords).records
     collection_ids = sorted({records.series.collection_id for records in required})
+    receivers = client.registry.get_membership().receivers
+    scans = [_ReceiverScan(receiver) for receiver in receivers if receiver.state != ReceiverState.RETIRED]
 
     def scan_collection(scan: _ReceiverScan, collection_id: int, connection: Connection) -> None:
         connection.send_message(data.VerifyCollection(collection_id))
@@ -57,24 +59,21 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
                 scan.valid[records.series] |= records.decode_numbers()
             scan.corrupt_count += sum(len(records.decode_numbers()) for records in progress.corrupt)
             scan.byte_count += progress.byte_count
-            on_progress(progress.byte_count)
+            on_progress(sum(other.byte_count for other in scans))
             if progress.is_done:
                 return
 
-    def scan_receiver(receiver: ReceiverInfo) -> _ReceiverScan:
-        scan = _ReceiverScan(receiver)
+    def scan_receiver(scan: _ReceiverScan) -> None:
         try:
             for collection_id in collection_ids:
                 exchange = partial(scan_collection, scan, collection_id)
-                client.records.connections.run_exchange(receiver, SILENCE_TIMEOUT, exchange)
+                client.records.connections.run_exchange(scan.receiver, SILENCE_TIMEOUT, exchange)
         except CONNECTION_ERRORS as error:
             scan.error = describe_error(error)
-        return scan
 
-    receivers = [r for r in client.registry.get_membership().receivers if r.state != ReceiverState.RETIRED]
-    executor = ThreadPoolExecutor(max(len(receivers), 1))
+    executor = ThreadPoolExecutor(max(len(scans), 1))
     try:
-        scans = list(executor.map(scan_receiver, receivers))
+        list(executor.map(scan_receiver, scans))
     finally:
         executor.shutdown(wait=False)  # After Ctrl-C, closing the client ends the scans.
 

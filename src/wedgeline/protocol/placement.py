@@ -67,8 +67,8 @@ class Placement:
     """Preference lists for one collection.
 
     `primaries` is the receiver list fixed at the creation of the run. The first entry of a list rotates over them
-    by stripe index. The following entries rotate over the other failure domains, so that the load of a dead receiver
-    spreads evenly. Receivers that joined later come last. Retired receivers are omitted.
+    by stripe index. The second and third entries rotate independently over the other failure domains, so that the
+    load of a dead receiver spreads evenly. Receivers that joined later come last. Retired ones are omitted.
     """
 
     def __init__(self, collection_id: int, primaries: Sequence[str], membership: Membership) -> None:
@@ -77,18 +77,26 @@ class Placement:
         self._offset = collection_id
         self._primaries = [receivers[name] for name in primaries] or membership.receivers
         self._fallbacks = [receiver for receiver in membership.receivers if receiver not in self._primaries]
-        self._cache: dict[tuple[int, int], tuple[ReceiverInfo, ...]] = {}
+        self._groups: dict[int, tuple[list[ReceiverInfo], list[ReceiverInfo]]] = {}
 
-    def get_preference_list(self, stripe_index: int) -> tuple[ReceiverInfo, ...]:
+    def get_preference_list(self, stripe_index: int) -> list[ReceiverInfo]:
         if not self._primaries:
-            return ()
+            return []
         cycle, primary_index = divmod(stripe_index + self._offset, len(self._primaries))
-        primary = self._primaries[primary_index]
-        successors = self._primaries[primary_index + 1 :] + self._primaries[:primary_index]
+        others, last_resorts = self._groups.get(primary_index) or self._group_successors(primary_index)
+        cycle, rotation = divmod(cycle, max(len(others), 1))
+        others = _rotate(others, rotation)
+        ordered = [self._primaries[primary_index], *others[:1], *_rotate(others[1:], cycle), *last_resorts]
+        return [receiver for receiver in ordered if receiver.state is not ReceiverState.RETIRED]
+
+    def _group_successors(self, primary_index: int) -> tuple[list[ReceiverInfo], list[ReceiverInfo]]:
+        """Return the receivers in other failure domains than the primary's, and then the rest."""
+        primary, *successors = _rotate(self._primaries, primary_index)
         others = [receiver for receiver in successors if receiver.failure_domain != primary.failure_domain]
-        rotation = cycle % max(len(others), 1)
-        if (key := (primary_index, rotation)) not in self._cache:
-            neighbors = [receiver for receiver in successors if receiver.failure_domain == primary.failure_domain]
-            ordered = [primary, *others[rotation:], *others[:rotation], *neighbors, *self._fallbacks]
-            self._cache[key] = tuple(receiver for receiver in ordered if receiver.state != ReceiverState.RETIRED)
-        return self._cache[key]
+        neighbors = [receiver for receiver in successors if receiver.failure_domain == primary.failure_domain]
+        return self._groups.setdefault(primary_index, (others, neighbors + self._fallbacks))
+
+
+def _rotate(receivers: list[ReceiverInfo], step_count: int) -> list[ReceiverInfo]:
+    index = step_count % max(len(receivers), 1)
+    return receivers[index:] + receivers[:index]

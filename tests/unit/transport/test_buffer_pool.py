@@ -1,0 +1,52 @@
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.support import wait_until
+from wedgeline.receiver.cache import RecentEntries
+from wedgeline.storage.store import EntryLocation, Location
+from wedgeline.transport.buffer_pool import PAGE_SIZE, BufferPool
+
+
+def test_concurrent_buffers_never_overlap_and_all_space_returns():
+    pool = BufferPool(64 * PAGE_SIZE)
+
+    def use_buffers(seed):
+        generator = random.Random(seed)
+        for _ in range(300):
+            buffer = pool.allocate(generator.randint(1, 40 * PAGE_SIZE))
+            buffer.view[:] = content = generator.randbytes(1) * len(buffer.view)
+            buffer.retain().release()
+            assert bytes(buffer.view) == content
+            buffer.release()
+
+    with ThreadPoolExecutor(6) as executor:
+        list(executor.map(use_buffers, range(6)))
+    assert [pool.allocate(32 * PAGE_SIZE).offset for _ in range(2)] == [0, 32 * PAGE_SIZE]
+
+
+def test_allocation_waits_for_the_last_reference():
+    pool = BufferPool(2 * PAGE_SIZE)
+    held = [pool.allocate(1).retain(), pool.allocate(1)]
+    with ThreadPoolExecutor(1) as executor:
+        waiting = executor.submit(pool.allocate, 1)
+        held[0].release()
+        wait_until(lambda: pool.has_waiters)
+        held[0].release()
+        assert waiting.result(60).offset == 0
+
+
+def test_cache_yields_to_ingest_and_readers_pin_at_most_a_quarter():
+    pool = BufferPool(8 * PAGE_SIZE)
+    cache = RecentEntries(pool)
+    for index in range(8):
+        buffer = pool.allocate(PAGE_SIZE)
+        buffer.view[:] = bytes([index]) * PAGE_SIZE
+        cache.add_entry(EntryLocation("disk", 1, index * PAGE_SIZE), buffer)
+        buffer.release()
+    pinned = set()
+    views = cache.pin_records([Location(1, index * PAGE_SIZE + 9, 3, 0, 0) for index in range(8)], pinned)
+    for buffer in [pool.allocate(PAGE_SIZE) for _ in range(6)]:
+        buffer.view[:] = b"\xff" * PAGE_SIZE
+    assert [view and bytes(view) for view in views] == [b"\0\0\0", b"\1\1\1", *[None] * 6]
+    cache.unpin_buffers(pinned)
+    assert pool.allocate(2 * PAGE_SIZE).offset == 0
