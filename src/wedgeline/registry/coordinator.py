@@ -54,6 +54,7 @@ class Coordinator:
     async def serve_forever(self) -> None:
         try:
             start_metrics_server(self._node.bind_host, self._node.metrics_port, lambda: self._metrics)
+            logger.info("started as a standby", extra={"port": self._node.port})
             for coroutine in (
                 self._listener.serve_forever(),
                 self._run_ticks(),
