@@ -82,6 +82,11 @@ class Context:
         except RunExistsError:
             return retry_call(lambda: self.client.get_run(name))
 
+    def create_marker(self, name: str) -> None:
+        """The empty run is finished, so that status does not list it as waiting for frames."""
+        with contextlib.suppress(RunNotFoundError):
+            retry_call(self.ensure_run(name).finish)
+
     @contextlib.contextmanager
     def tolerate_outage(self, run_name: str) -> Iterator[None]:
         """Abandon the block after a timeout, or if the run is gone. The checker decides whether it may be gone."""

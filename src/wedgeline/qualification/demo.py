@@ -1,5 +1,6 @@
 """The scenario of `wedgeline demo`, fitted to this machine."""
 
+import math
 import os
 import shutil
 from pathlib import Path
@@ -79,7 +80,7 @@ def fit_scenario(core_count: int, memory_bytes: int, disk_bytes: int) -> Scenari
             load,
             frame_count=frame_count,
             frame_rate=frame_count / load.run_seconds,
-            wedge_size=max(load.wedge_size * frame_count // load.frame_count, 1),
+            wedge_size=math.ceil(load.wedge_size * frame_count / load.frame_count),
         ),
         workers=[*first_groups, replace(joining_group, count=max(worker_count, MIN_JOINING_WORKER_COUNT))],
     )

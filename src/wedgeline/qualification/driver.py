@@ -4,7 +4,7 @@ import threading
 import time
 from pathlib import Path
 
-from wedgeline import ConfigurationError, Run, RunNotFoundError
+from wedgeline import ConfigurationError, Run, RunNotFoundError, UnavailableError
 from wedgeline.qualification import history
 from wedgeline.qualification.audit import audit_run, wait_for_two_copies
 from wedgeline.qualification.context import POLL_SECONDS, Context, get_marker_name, retry_call, sleep_until
@@ -94,21 +94,25 @@ class Driver:
         )
 
     def _finish_run(self, run: Run) -> None:
-        """Finish `run` when every sender has ended. After the timeout, finish it without those that have not."""
         sleep_until(run.metadata["start_time"] + self._scenario.load.run_seconds)
         self._wait_for_senders(run.name)
         retry_call(lambda: run.finish(self._scenario.load.frame_count))
 
     def _wait_for_senders(self, run_name: str) -> None:
-        deadline = time.monotonic() + self._scenario.checks.timeout
+        timeout = self._scenario.checks.timeout
+        deadline = time.monotonic() + timeout
         for index in range(self._scenario.senders.count):
-            while not self._context.find_run(get_marker_name(run_name, index)) and time.monotonic() < deadline:
+            while not self._context.find_run(get_marker_name(run_name, index)):
+                if time.monotonic() > deadline:
+                    raise UnavailableError(f"sender-{index} is absent or hangs: {run_name} waited {timeout:g} s for it")
                 time.sleep(POLL_SECONDS)
 
     def _wait_for_workers(self) -> None:
         deadline = time.monotonic() + self._scenario.checks.timeout
         slot_count = sum(group.count * group.slots for group in self._scenario.workers if group.start is None)
-        while retry_call(self._context.client.get_status).worker_count < slot_count and time.monotonic() < deadline:
+        while (worker_count := retry_call(self._context.client.get_status).worker_count) < slot_count:
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"{worker_count} of {slot_count} worker slots connected; start every partition")
             time.sleep(POLL_SECONDS)
 
     def _audit_run(self, run: Run) -> bool:

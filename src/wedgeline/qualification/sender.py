@@ -160,7 +160,7 @@ def _fill_gaps(context: Context, run: Run, partition: Partition, source: FrameSo
 def run_sender(context: Context, index: int, resume_time: float) -> None:
     settings = context.scenario.senders
     partition = Partition(index, settings.count, settings.block_size)
-    context.ensure_run(get_marker_name(context.name, index))
+    context.create_marker(get_marker_name(context.name, index))
     ended_run_names = set()
     while True:
         for run in context.list_data_runs():
@@ -175,6 +175,6 @@ def run_sender(context: Context, index: int, resume_time: float) -> None:
                         for _ in range(FILL_PASS_COUNT):
                             if not _fill_gaps(context, run, partition, source):
                                 break
-                    context.ensure_run(get_marker_name(run.name, index))
+                    context.create_marker(get_marker_name(run.name, index))
                 ended_run_names.add(run.name)
         time.sleep(POLL_SECONDS)
