@@ -17,6 +17,9 @@ from wedgeline.units import format_size
 if TYPE_CHECKING:
     from wedgeline.export.frames import FrameExport
 
+USUAL_DESCRIPTOR_LIMIT = 1024
+SPARE_DESCRIPTOR_COUNT = 256  # For the reader's own files.
+
 app = App()
 
 
@@ -116,5 +119,10 @@ def _print_frame_export(export: "FrameExport") -> None:
         )
     if export.missing_start_fields:
         print(f"the start message lacks {', '.join(export.missing_start_fields)}; NXmx readers need these fields")
+    if export.has_images and export.wedge_file_count + SPARE_DESCRIPTOR_COUNT > USUAL_DESCRIPTOR_LIMIT:
+        print(
+            f"run `ulimit -n {export.wedge_file_count + SPARE_DESCRIPTOR_COUNT}` before reading the master file: HDF5 "
+            "keeps each wedge file open, and silently returns masked images once it cannot open more"
+        )
     if export.verified_frame_count and not export.has_images:
         print("no frame is a Stream V2 image, so there is no /entry/data/data; see /entry/frames in each wedge file")

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from wedgeline.errors import InvalidRequestError
+from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
 
 
@@ -32,6 +32,8 @@ def replace_atomically(path: Path, is_locked: bool = False) -> Iterator[Path]:
             sync_file(descriptor)
         temporary_path.replace(path)
         sync_directory(path.parent)
+    except RuntimeError as error:  # How h5py reports some write errors, a full disk among them.
+        raise StorageError(f"could not write {path}: {error}") from None
     finally:
         temporary_path.unlink(missing_ok=True)
 

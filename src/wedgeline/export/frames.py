@@ -29,11 +29,12 @@ MASTER_INTERVAL = 10.0  # While following, and at least ten times what the last 
 
 
 class FrameExport(msgspec.Struct, kw_only=True):
-    """The counts of wedges, frames and bytes cover this process's partition; the lists cover the whole directory."""
+    """`verified_*` and `written_*` cover this process's partition. The other fields cover the whole directory."""
 
     master_file: str
     is_finished: bool
     frame_count: int
+    wedge_file_count: int
     has_images: bool
     verified_wedge_count: int
     verified_frame_count: int
@@ -103,6 +104,7 @@ def export_frames(
     """Write or verify the file of each wedge whose index is in `partition`, then write the master file.
 
     With `follow`, export each wedge once its frames are all saved, until the run is finished.
+    The work is done in spawned processes, so a calling script needs an `if __name__ == "__main__"` guard.
     """
     job_count = min(DEFAULT_JOB_COUNT, len(os.sched_getaffinity(0))) if job_count is None else job_count
     validate_range("the number of jobs", job_count, 1, MAX_JOB_COUNT)
@@ -129,6 +131,7 @@ def export_frames(
         master_file=str(directory.master_path),
         is_finished=status.is_finished,
         frame_count=master.frame_count,
+        wedge_file_count=master.wedge_file_count,
         has_images=bool(master.channels),
         verified_wedge_count=queue.verified_wedge_count,
         verified_frame_count=queue.verified_frame_count,

@@ -33,6 +33,7 @@ GAP_DTYPE = np.dtype([("first_frame", "<u4"), ("last_frame", "<u4"), ("reason", 
 @dataclass(frozen=True)
 class MasterContents:
     frame_count: int
+    wedge_file_count: int
     channels: list[Channel]  # Empty if no frame is an image.
     gaps: list[Gap]  # Frames that are in no file because the cluster cannot provide them.
     unexported_frames: BitMap  # Saved, but in no file.
@@ -114,7 +115,8 @@ class MasterWriter:
             for numbers in iter_ranges(absent_frames & get_gap_frames([gap]))
         ]
         other_format_frames = frames - image_frames if channels else BitMap()
-        return MasterContents(frame_count, channels, gaps, absent_frames - get_gap_frames(gaps), other_format_frames)
+        unexported_frames = absent_frames - get_gap_frames(gaps)
+        return MasterContents(frame_count, len(summaries), channels, gaps, unexported_frames, other_format_frames)
 
     def _write_virtual_dataset(
         self, file: h5py.File, channel_index: int, channel: Channel, contents: MasterContents

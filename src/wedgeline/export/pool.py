@@ -75,7 +75,4 @@ def _export_wedge(
 ) -> WedgeOutcome:
     global _exporter
     _exporter = _exporter or WedgeExporter(Client(config), run_info, directory)
-    try:
-        return _exporter.export_wedge(wedge_index, frame_numbers, lost_frames)
-    except RuntimeError as error:  # How h5py reports some write errors, a full disk among them.
-        raise WedgelineError(f"could not write {directory.get_wedge_path(wedge_index)}: {error}") from None
+    return _exporter.export_wedge(wedge_index, frame_numbers, lost_frames)
