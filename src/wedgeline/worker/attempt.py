@@ -86,7 +86,7 @@ class Attempt:
                 with contextlib.suppress(UnavailableError):
                     self.lease.renew(REGISTRY_PROBE_TIMEOUT)
                     store_failure_count += 1
-                if store_failure_count == MAX_STORE_FAILURE_COUNT or self.has_ended.is_set():
+                if store_failure_count == MAX_STORE_FAILURE_COUNT:
                     raise
                 self.log_event("commit_delayed", logging.WARNING, reason=str(error))
 
