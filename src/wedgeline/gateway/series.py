@@ -123,10 +123,10 @@ class SeriesTracker:
 
     def expire_timers(self, now: float) -> None:
         settings = self._settings
-        is_buffer_filling = self._budget.used_bytes > self._budget.capacity // 4
         for series in self.list_open_series():
-            if now - series.first_message_time >= settings.reorder_timeout or (
-                is_buffer_filling and len(series.images) > 100
+            if not series.is_ready and (
+                now - series.first_message_time >= settings.reorder_timeout
+                or sum(len(payload) for _, payload in series.images) > self._budget.capacity // 4
             ):
                 self._mark_ready(series)
             silent_seconds = now - series.last_message_time

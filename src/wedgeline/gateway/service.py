@@ -125,8 +125,8 @@ class Gateway:
 
     def _wake_writers(self) -> None:
         for writer in self._writers:
-            if (writer.series.images or writer.series.close_reason) and not writer.has_work.is_set():
-                writer.has_work.set()
+            if writer.series.images or writer.series.close_reason:
+                writer.notify_and_wait()
 
     def _remove_ended_writers(self) -> None:
         for writer in self._writers:

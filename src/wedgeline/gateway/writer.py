@@ -30,6 +30,7 @@ from wedgeline.units import format_size
 logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL = 0.5
+HANDOFF_TIMEOUT = 0.02
 RETRY_DELAY = 1.0
 STATUS_TIMEOUT = 1.0
 ASSUMED_BYTES_PER_PIXEL = 0.25  # After compression. Used until the first image arrives.
@@ -49,16 +50,28 @@ class SeriesWriter(threading.Thread):
     ) -> None:
         super().__init__(name="wedgeline-series", daemon=True)
         self.series = series
-        self.has_work = threading.Event()
+        self._has_work, self._is_idle = threading.Event(), threading.Event()
         self.is_saved = self.is_too_large = False
         self.saved_ids = BitMap()
         self._client, self._budget, self._predecessors = client, budget, list(predecessors)
         self._runs = SeriesRuns(client, settings, series)
+        self._needs_arming = series.start is not None
         self._needs_lookup = series.start is None and not series.is_independent
         self._failures: deque[tuple[Image, BaseException]] = deque()
         self._reported_drops = BitMap()
         self._free_bytes: int | None = None  # At arming. None once it has been compared with a real image.
         self._error: WedgelineError | None = None
+
+    def notify_and_wait(self) -> None:
+        """Wake the thread. If it was idle, wait briefly until it has passed the new images to the sender.
+
+        Each ZeroMQ call releases the GIL, so two threads that run at once switch for every frame (journal/gateway.md).
+        """
+        was_idle = self._is_idle.is_set()
+        self._is_idle.clear()
+        self._has_work.set()
+        if was_idle and self.series.images:
+            self._is_idle.wait(HANDOFF_TIMEOUT)
 
     def get_log_fields(self) -> dict[str, object]:
         names = [part.run.name for part in self._runs.parts]
@@ -68,7 +81,7 @@ class SeriesWriter(threading.Thread):
         """Tell whether the cluster owes this series an acknowledgment, a run or its finish. Thread-safe."""
         series = self.series
         has_unsaved_images = len(self.saved_ids) + len(series.dropped_ids) < len(series.received_ids)
-        return has_unsaved_images or not self._runs.parts or series.close_reason is not None
+        return has_unsaved_images or self._needs_arming or series.close_reason is not None
 
     def describe_problem(self) -> str:
         """Say why frames wait. Thread-safe."""
@@ -93,9 +106,9 @@ class SeriesWriter(threading.Thread):
         if self._needs_lookup:
             self._find_earlier_runs()
         runs.refresh_frame_counts()
-        if series.start is not None and not runs.parts:
+        if self._needs_arming:
             runs.open_part(0)
-            self._send_images()
+            self._needs_arming = False
             self._check_space_at_arming()
         self._error = None
         while True:
@@ -104,9 +117,10 @@ class SeriesWriter(threading.Thread):
             self._report_drops()
             if close_reason is not None:
                 break
-            if not self.has_work.wait(IDLE_INTERVAL):
+            self._is_idle.set()
+            if not self._has_work.wait(IDLE_INTERVAL):
                 runs.close_senders(only_finished_runs=True)  # An open sender keeps a finished run from draining.
-            self.has_work.clear()
+            self._has_work.clear()
         runs.close_senders()
         self._raise_failure()
         if runs.refresh_frame_counts() and series.dropped_ids:  # Gaps past its frame count were not recorded.
@@ -147,7 +161,7 @@ class SeriesWriter(threading.Thread):
             self._budget.release(len(image[1]))
         else:
             self._failures.append((image, error))
-            self.has_work.set()
+            self._has_work.set()
 
     def _raise_failure(self) -> None:
         if self._failures:

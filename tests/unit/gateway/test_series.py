@@ -158,3 +158,12 @@ def test_layout_never_disagrees_with_the_parser():
 def test_image_id_in_user_data_is_not_taken_for_the_real_one():
     message = SERIES.encode_image(5, user_data={"image_id": 9})
     assert create_layout(message, parse_image(message)) is None
+
+
+def test_series_stops_waiting_for_its_start_message_before_the_buffer_overflows():
+    tracker, ready_series, _ = create_tracker(capacity=1 << 20)
+    for image_id in range(30):
+        assert not ready_series or image_id > 26
+        tracker.add_image("a", KEY, image_id, bytes(10_000), 0)
+        tracker.expire_timers(0)
+    assert len(ready_series) == 1 and not ready_series[0].dropped_ids
