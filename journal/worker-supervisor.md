@@ -7,7 +7,7 @@ must be renewed while the processor is merely slow, and must end when it hangs. 
 150 of them join at once, and use under 150 MB a slot.
 
 All figures are from `python -m benchmarks.workers` on one 32-core VM with six receivers on one disk, with bytecode cached.
-**Other jobs were running throughout** (load average 5 to 110), so only alternating comparisons mean much.
+**Other jobs were running throughout** (load average 5 to 150), so only alternating comparisons mean much.
 
 ## Shape
 
@@ -46,9 +46,12 @@ from an idle worker for a whole attempt. The alternative is `experiments/serial_
 |---|---|---|
 | No processor time, 10 frames of 20 kB | 76.5, 65.3, 59.6 | 36.4, 43.2, 51.9 |
 | 50 ms a wedge | 15.8, 8.3, 15.0 | 13.7, 8.9, 13.7 |
+| Repeat, no processor time, with the outside load falling from 150 | 24.0, 96.4, 87.6 | 18.2, 50.3, 12.0 |
+| Repeat, 50 ms a wedge | 15.6, 16.8, 17.0 | 14.5, 15.3, 15.3 |
 
-By the medians that is 1.5 times and 1.09 times; the second pair at 50 ms was disturbed and went the other way. The gain is
-6 to 8 ms a wedge, a little less than one commit. Extrapolated to wedges of 18 s it is 0.04%, so it matters only for short wedges.
+By the medians, the gain is 1.5 times with no processor time (the repeat was too disturbed to give a ratio) and 1.1 times at 50 ms,
+where one disturbed pair went the other way. That is 6 to 8 ms a wedge, a little less than one commit. Extrapolated to wedges of
+18 s it is 0.04%, so it matters only for short wedges.
 
 ## Result latency
 
