@@ -5,6 +5,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control, limits
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import Series, split_object_id
 from wedgeline.registry import bitmaps
@@ -39,6 +40,7 @@ class Receivers:
         removed = [(records.series, records.decode_numbers()) for records in request.removed]
         for description in request.descriptions:
             parse_rows(description.table)
+        self._suspect_unreported_loss(request)
         receiver = self._register_receiver(request.receiver, request.health.disk_ids)
         if receiver.health:
             written_bytes = max(request.health.written_bytes - receiver.health.written_bytes, 0)
@@ -69,6 +71,18 @@ class Receivers:
             describe=self._sealer.list_frames_to_describe(receiver),
             repair_tasks=self._planner.plan_tasks(receiver, unreported_frames) if is_in_stream else [],
         )
+
+    def _suspect_unreported_loss(self, request: control.SyncReceiver) -> None:
+        """A new stream cannot show the loss of a copy that no earlier stream of this epoch has listed.
+
+        A restarted receiver may have an older disk with the same id, and a running one may have dropped a corrupt
+        record. The loss is persisted before the receiver's first directive, so a successor knows of it too.
+        """
+        receiver = self._locations.receivers.get(request.receiver.name)
+        if receiver is None or receiver.disk_ids is None or receiver.is_retired or request.sequence > 0:
+            return
+        if request.applied_position == Position() or request.health.corrupt_record_count:
+            self._sessions.record_disk_loss(receiver.info.failure_domain)
 
     def _register_receiver(self, info: ReceiverInfo, disk_ids: list[str]) -> Receiver:
         receiver = self._locations.receivers.get(info.name)

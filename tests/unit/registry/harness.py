@@ -182,19 +182,19 @@ class ModelReceiver:
         self.rows = {}  # By series, then by number.
         self.disk_id, self.free_bytes = f"disk-{info.name}", 1 << 40
         self.is_running, self.accepts_repair = True, True
-        self.directive = None
+        self.directive, self.applied_position, self.corrupt_record_count = None, Position(), 0
         self._start_stream()
 
     def _start_stream(self):
         self._stream_key, self._sequence, self._reported = f"stream-{next(self.harness.identifiers)}", 0, {}
-        self.applied_position, self._descriptions = Position(), []
+        self._descriptions = []
 
     def stop(self):
         self.is_running = False
         self.client.disconnect()
 
     def start(self, is_wiped=False):
-        self.is_running = True
+        self.is_running, self.applied_position = True, Position()
         self._start_stream()
         if is_wiped:
             self.rows, self.disk_id = {}, f"disk-{next(self.harness.identifiers)}"
@@ -211,7 +211,7 @@ class ModelReceiver:
             written_bytes=0,
             read_bytes=0,
             repaired_bytes=0,
-            corrupt_record_count=0,
+            corrupt_record_count=self.corrupt_record_count,
             connection_count=0,
             problem=None,
         )

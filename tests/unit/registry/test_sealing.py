@@ -90,7 +90,7 @@ def test_sealing_waits_while_two_failure_domains_are_missing(harness, admin, run
     harness.advance_time(20)
     assert finish.reply is None
     assert any("may be on receiver-0, receiver-1" in problem for problem in admin.get_cluster_status().problems)
-    harness.receivers[0].start()
+    harness.receivers[0].is_running = True  # The same process, after a partition.
     harness.wait_until(lambda: finish.reply is not None)
     assert admin.get_status(run).saved_frame_count == 1
 
@@ -125,6 +125,36 @@ def test_acknowledged_frame_hides_on_the_missing_receiver_after_a_disk_loss(harn
     harness.receivers[0].start()
     harness.wait_until(lambda: finish.reply is not None)
     assert admin.get_status(run).saved_frame_count == 1
+
+
+@pytest.mark.parametrize("loss", ["rolled back", "corrupt"])
+def test_copy_is_lost_before_any_inventory_of_this_epoch_lists_it(harness, admin, run, sender, loss):
+    harness.store_frames(run, sender.open_session(run), [0], holders=(0, 1))
+    harness.receivers[0].stop()
+    harness.receivers[1].rows = {}
+    if loss == "rolled back":
+        harness.receivers[1].start()
+    else:
+        harness.receivers[1].corrupt_record_count = 1
+        harness.restart_coordinator()
+    finish = admin.send(control.FinishRun(run.run_id, None))
+    harness.advance_time(20)
+    assert finish.reply is None
+    harness.receivers[0].start()
+    harness.wait_until(lambda: finish.reply is not None)
+    assert admin.get_status(run).saved_frame_count == 1
+
+
+def test_receiver_declared_dead_ends_the_wait_after_a_power_loss_everywhere(harness, admin, run, sender):
+    harness.store_frames(run, sender.open_session(run), [0], holders=(0, 1))
+    harness.receivers[0].stop()
+    for receiver in harness.receivers[1:]:
+        receiver.start()
+    finish = admin.send(control.FinishRun(run.run_id, None))
+    harness.advance_time(20)
+    assert (finish.reply, admin.get_status(run).saved_frame_count) == (None, 1)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.wait_until(lambda: finish.reply is not None)
 
 
 def test_disk_loss_long_before_the_last_report_does_not_block_sealing(harness, admin, run, sender):
