@@ -1,0 +1,106 @@
+"""Drives the product's `CoordinatorCore`, as `registry.coordinator` does."""
+
+from tests.simulation import records
+from tests.simulation.scheduler import Process
+from tests.simulation.store import STORE_NAME, STORE_TIMEOUT, Revisions
+from wedgeline.config import Role
+from wedgeline.errors import WedgelineError
+from wedgeline.protocol import control
+from wedgeline.protocol.codec import PREFIX_SIZE
+from wedgeline.registry.archive import ReadArchive, WriteArchive
+from wedgeline.registry.core import CloseConnection, CoordinatorCore, Phase, SendAnswer
+from wedgeline.registry.invariants import check_invariants, describe_durable_state
+from wedgeline.registry.store import Transaction
+
+TICK_INTERVAL = 0.2  # Longer than the product's, to save steps, but below `core.OVERDUE_SECONDS`.
+
+
+class Coordinator(Process):
+    def __init__(self, world, name):
+        super().__init__(world, name)
+        random_seed = f"seed-{next(self.scheduler.identifiers)}"
+        self.core = CoordinatorCore(name, world.registry_settings, random_seed, world.operation_limit)
+        self._clock_offset = self.random.uniform(0, 1000)
+        self._connections, self._connection_ids = {}, {}
+        self.call_later(0, self._run_tick)
+
+    def _run_tick(self):
+        self._deliver_event(None)
+        self.call_later(TICK_INTERVAL, self._run_tick)
+
+    def receive_message(self, endpoint, call):
+        if endpoint not in self._connection_ids:
+            self._connection_ids[endpoint] = connection_id = next(self.scheduler.identifiers)
+            self._connections[connection_id] = endpoint
+        self._deliver_event(self.core.receive_call, self._connection_ids[endpoint], Role.ADMIN, call)
+
+    def close_connection(self, endpoint):
+        if endpoint in self._connection_ids:
+            self._deliver_event(self.core.close_connection, self._connection_ids[endpoint])
+
+    def _deliver_event(self, function, *arguments):
+        core = self.core
+        was_active = core.phase == Phase.ACTIVE
+        now = self.scheduler.now + self._clock_offset
+        core.advance_time(now, now)
+        if function:
+            function(*arguments)
+        has_written = False
+        for output in core.take_outputs():
+            has_written |= type(output) is Transaction and bool(output.writes)
+            self._execute_output(output)
+        assert core.phase != Phase.HALTED, f"{self.name} halted, although the store lost nothing: {core.halt_reason}"
+        if core.phase != Phase.ACTIVE:
+            if was_active:
+                self.record_event("registry: coordinator deposed")
+        elif has_written or not was_active or self.world.checks_every_step:
+            check_invariants(core.machine)
+
+    def _execute_output(self, output):
+        if isinstance(output, SendAnswer):
+            answer = control.answer_decoder.decode(output.data[PREFIX_SIZE:])
+            self._connections[output.connection_id].send_message(answer)
+        elif isinstance(output, CloseConnection):
+            self._connections[output.connection_id].close()
+        elif isinstance(output, ReadArchive | WriteArchive):
+            self.start_task(self._transfer_archive(output, self.core.machine.state))
+        else:
+            self.resume_task(self._call_store(output), None)
+
+    def _call_store(self, request):
+        result = yield self.world.network.start_exchange(
+            self, STORE_NAME, "receive_request", request, timeout=STORE_TIMEOUT
+        )
+        self._deliver_event(self.core.finish_store_request, request, result)
+
+    def _transfer_archive(self, request, state):
+        pointer, arguments = request.pointer, (request.primaries, state.membership)
+        try:
+            if isinstance(request, ReadArchive):
+                self.record_event("registry: archive read", pointer)
+                outcome = yield from records.read_object(self, pointer, *arguments)
+            else:
+                self.record_event("registry: archive write", pointer)
+                outcome = request.payload
+                yield from records.write_object(self, pointer, outcome, *arguments)
+        except WedgelineError as error:
+            outcome = error
+        self._deliver_event(self.core.finish_archive_request, request, outcome)
+
+    def check_reload(self):
+        """Check that a successor would load this coordinator's state from the store. Return whether that was tested."""
+        core, revisions = self.core, self.world.store.data.revisions
+        if not core.is_active or not core.machine.state.batches.is_empty or core.revision != len(revisions) - 1:
+            return False
+        if core.machine.state.batches.position.batch != core.head.position.batch + 1:
+            return False  # A transaction is in flight.
+        successor, store = CoordinatorCore(self.name, self.world.registry_settings, "reload"), Revisions(revisions[-1:])
+        while successor.phase != Phase.ACTIVE:
+            for request in successor.take_outputs():
+                successor.finish_store_request(request, store.execute_request(request))
+        check_invariants(successor.machine)
+        loaded, expected = describe_durable_state(successor.machine), describe_durable_state(core.machine)
+        for key in expected:
+            assert loaded[key] == expected[key], f"a successor loads {key} {loaded[key]}, expected {expected[key]}"
+        self.record_event("check: reload")
+        return True

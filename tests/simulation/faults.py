@@ -1,0 +1,339 @@
+"""Injects faults at random times, and directly after the events around which races are likely.
+
+Each seed enables a random subset of the fault kinds, so that some seeds repeat one kind many times.
+
+The fault model: a copy may be destroyed unless it is the last one of a record that has lost a copy before. That allows
+any one disk, and a further one as soon as repair has copied what both held. A drain must never cost a copy.
+"""
+
+from tests.simulation.coordinator import Coordinator
+from tests.simulation.receiver import Disk, Receiver, ReceiverHost
+from tests.simulation.registry_client import RegistryClient
+from tests.simulation.scheduler import Process
+from tests.simulation.sender import Sender, create_row
+from tests.simulation.store import STORE_NAME
+from tests.simulation.worker import Worker
+from tests.simulation.workload import User
+from wedgeline.errors import InvalidRequestError
+from wedgeline.protocol import control
+from wedgeline.protocol.placement import Partition, ReceiverInfo
+
+TRIGGER_PROBABILITIES = {
+    "receiver: records synced": 0.04,
+    "sender: frame acknowledged": 0.15,
+    "worker: granted": 0.1,
+    "worker: result stored": 0.1,
+    "registry: lease committed": 0.1,
+    "receiver: records repaired": 0.3,
+    "registry: session sealing": 0.7,
+    "registry: session sealed": 0.5,
+    "registry: frames adopted": 0.5,
+    "registry: takeover": 0.5,
+    "registry: receiver draining": 0.5,
+    "registry: receiver retired": 0.7,
+    "registry: archive write": 0.4,
+    "registry: packed": 0.4,
+    "registry: collection deleted": 0.4,
+    "user: attachment stored": 0.2,
+}
+
+
+class FaultInjector(Process):
+    def __init__(self, world):
+        super().__init__(world, "faults")
+        self._registry = None
+        self._active_fault_count = 0
+        self._damaged_addresses, self._snapshots = set(), {}
+        self._remaining_count = self.random.choice([2, 4, 6, 9, 12])
+        faults = [
+            *[self._crash_sender, self._pause_sender, self._crash_coordinator, self._pause_coordinator] * 2,
+            *[self._restart_receiver, self._pause_receiver, self._partition_network] * 2,
+            *[self._crash_worker, self._pause_worker, self._pause_user, self._pause_store, self._isolate_coordinator],
+            *[self._reset_connections, self._cut_all_power, self._slow_disk, self._fill_disk, self._corrupt_record],
+            *[self._wipe_disk, self._roll_back_disk, self._destroy_receiver, self._drain_receiver, self._add_receiver],
+        ]
+        self._faults = self.random.sample(faults, self.random.choice([3, 5, 8, len(faults)]))
+        self._triggers = {event: p for event, p in TRIGGER_PROBABILITIES.items() if self.scheduler.draw_chance(0.4)}
+        self.start_task(self._inject_faults())
+
+    def _inject_faults(self):
+        yield 0.2
+        self.scheduler.on_event = self._trigger_fault
+        end_time = self.random.uniform(2, 7)
+        while self.scheduler.now < end_time:
+            yield self.random.expovariate(1)
+            self._start_fault()
+            name = self.random.choice(list(self.world.hosts))
+            self._snapshots[name] = self.world.hosts[name].disk.create_snapshot()
+            for name in self.world.coordinator_names:
+                if self.scheduler.draw_chance(0.1):
+                    self.scheduler.processes[name].check_reload()
+        self.scheduler.is_faulty = False
+        while self._active_fault_count:
+            yield 0.2
+        self._remaining_count = 0
+        self.history.healing_time = self.scheduler.now
+        self.record_event("faults: healed")
+
+    def _trigger_fault(self, _, event):
+        if event in self._triggers and self.scheduler.draw_chance(self._triggers[event]):
+            self.call_later(self.random.choice([0, 0, 0.003, 0.05]), self._start_fault)
+
+    def _start_fault(self):
+        if self._remaining_count:
+            self._remaining_count -= 1
+            self.resume_task(self._run_fault(self.random.choice(self._faults)), None)
+            if self.scheduler.draw_chance(0.35):
+                self.call_later(self.random.choice([0, 0.02, 0.3]), self._start_fault)
+
+    def _run_fault(self, fault):
+        self._active_fault_count += 1
+        yield from fault()
+        self._active_fault_count -= 1
+
+    def _draw_duration(self):
+        """Spans the product's timeouts: reconnect grace, lease, takeover, suspension and sender silence."""
+        return self.random.choices([0.1, 0.7, 2.0, 4.0, 12.0], [4, 5, 6, 4, 1])[0] * self.random.uniform(0.7, 1.3)
+
+    def _choose_process(self, process_type):
+        processes = [process for process in self.scheduler.processes.values() if process.is_alive]
+        candidates = [process for process in processes if isinstance(process, process_type)]
+        if process_type is Coordinator and self.scheduler.draw_chance(0.85):
+            candidates = [process for process in candidates if process.core.is_active]
+        return self.random.choice(candidates) if candidates else None
+
+    # Processes
+
+    def _crash_process(self, process, event):
+        is_power_loss = self.scheduler.draw_chance(0.4)
+        self.record_event(event, f"{process.name}, {'power loss' if is_power_loss else 'kill'}")
+        duration = self._draw_duration()
+        process.crash(duration * self.random.uniform(0.5, 1.2) if is_power_loss else 0.0)
+        return duration
+
+    def _restart_process(self, process_type, event):
+        if process := self._choose_process(process_type):
+            yield self._crash_process(process, event)
+            self._start_process(process)
+
+    def _start_process(self, predecessor):
+        if isinstance(predecessor, Receiver) and predecessor.host.is_removed:
+            return
+        self.record_event("faults: process restarted", predecessor.name)
+        type(predecessor)(self.world, predecessor.name)
+
+    def _pause_process(self, process, event):
+        if process and not process.is_paused:
+            self.record_event(event, process.name)
+            process.is_paused = True
+            yield self._draw_duration()
+            self.record_event("faults: process resumed", process.name)
+            process.resume()
+
+    def _crash_coordinator(self):
+        return self._restart_process(Coordinator, "fault: coordinator crashed")
+
+    def _crash_worker(self):
+        return self._restart_process(Worker, "fault: worker crashed")
+
+    def _restart_receiver(self):
+        return self._restart_process(Receiver, "fault: receiver crashed")
+
+    def _pause_coordinator(self):
+        return self._pause_process(self._choose_process(Coordinator), "fault: coordinator paused")
+
+    def _pause_worker(self):
+        return self._pause_process(self._choose_process(Worker), "fault: worker paused")
+
+    def _pause_receiver(self):
+        return self._pause_process(self._choose_process(Receiver), "fault: receiver paused")
+
+    def _pause_user(self):
+        return self._pause_process(self._choose_process(User), "fault: user paused")
+
+    def _pause_store(self):
+        return self._pause_process(self.world.store, "fault: store outage")
+
+    def _pause_sender(self):
+        if sender := self._choose_process(Sender):
+            if self.scheduler.draw_chance(0.5):
+                self.resume_task(self._run_fault(lambda: self._replace_sender(sender)), None)
+            yield from self._pause_process(sender, "fault: sender paused")
+
+    def _crash_sender(self):
+        if sender := self._choose_process(Sender):
+            self._crash_process(sender, "fault: sender crashed")
+            if self.scheduler.draw_chance(0.7):
+                yield from self._replace_sender(sender)
+
+    def _replace_sender(self, sender):
+        """The successor repeats some frames, possibly with other bytes and in a wider partition."""
+        yield self._draw_duration()
+        rows = sender.rows[max(sender.sent_count - self.random.randint(0, 5), 0) :]
+        if self.scheduler.draw_chance(0.5):
+            rows = [create_row(row[0], len(self.world.senders) + 1) for row in rows]
+        Sender(self.world, sender.run, self.random.choice([sender.partition] * 3 + [Partition()]), rows)
+
+    def _cut_all_power(self):
+        self.record_event("fault: power loss everywhere")
+        for process in list(self.scheduler.processes.values()):
+            if process.is_alive and isinstance(process, Coordinator | Receiver | Worker | Sender):
+                process.crash(1.0)
+                self.resume_task(self._run_fault(lambda process=process: self._recover_process(process)), None)
+        yield 0
+
+    def _recover_process(self, process):
+        if isinstance(process, Sender):
+            yield from self._replace_sender(process)
+        else:
+            yield self.random.choice([0.5, 1.0, 1.0, 4.0])
+            self._start_process(process)
+
+    # The network
+
+    def _block_links(self, first_names, second_names, event):
+        links = [(first, second) for first in first_names for second in second_names]
+        reverse_links = [link[::-1] for link in links]
+        links = self.random.choice([links, reverse_links, links + reverse_links, links + reverse_links])
+        self.record_event(event if len(links) > len(reverse_links) else f"{event}, one-way", links)
+        self.world.network.block_links(links)
+        yield self._draw_duration()
+        self.record_event("faults: partition healed", links)
+        self.world.network.unblock_links(links)
+
+    def _partition_network(self):
+        names = [name for name, process in self.scheduler.processes.items() if process.is_alive and process is not self]
+        side = self.random.sample(names, self.random.choice([1, 1, 2, len(names) // 2]))
+        others = [name for name in names if name not in side]
+        if self.scheduler.draw_chance(0.4):  # The data plane works, but some of it gets no directive.
+            side = [name for name in names if name.startswith(("receiver", "sender")) and self.random.random() < 0.4]
+            others = self.world.coordinator_names
+        if side:
+            yield from self._block_links(side, others, "fault: partition")
+
+    def _isolate_coordinator(self):
+        if coordinator := self._choose_process(Coordinator):
+            yield from self._block_links([coordinator.name], [STORE_NAME], "fault: coordinator cut from the store")
+
+    def _reset_connections(self):
+        for process in self.scheduler.processes.values():
+            for endpoint in process.endpoints:
+                if self.scheduler.draw_chance(0.2):
+                    self.record_event("fault: connection reset", process.name)
+                    self.world.network.reset_connection(endpoint)
+        yield 1.0
+
+    # Disks
+
+    def _update_host(self, event, attribute, value, normal_value):
+        if receiver := self._choose_process(Receiver):
+            self.record_event(event, receiver.name)
+            setattr(receiver.host, attribute, value)
+            receiver.call_later(0, receiver.update_credits)
+            yield self._draw_duration()
+            setattr(receiver.host, attribute, normal_value)
+
+    def _slow_disk(self):
+        return self._update_host("fault: slow disk", "sync_delay", self.random.choice([0.3, 1.5]), 0.0)
+
+    def _fill_disk(self):
+        return self._update_host("fault: full disk", "is_full", True, False)
+
+    def _destroy_copies(self, host, addresses):
+        """Return whether the fault model allows this loss, and if so, remember it."""
+        others = [other for other in self.world.hosts.values() if other is not host and not other.is_leaving]
+        for address in addresses:
+            if address in self._damaged_addresses and not any(other.disk.has_valid_copy(address) for other in others):
+                return False
+        self._damaged_addresses.update(addresses)
+        return True
+
+    def _corrupt_record(self):
+        receiver = self._choose_process(Receiver)
+        if receiver and receiver.host.disk.records:
+            disk = receiver.host.disk
+            address = self.random.choice(list(disk.records)[-5:])
+            if self._destroy_copies(receiver.host, [address]):
+                self.record_event("fault: record corrupted", (receiver.name, address))
+                disk.corrupt_addresses.add(address)
+                yield self._draw_duration()
+                self.world.scrub_disks()
+
+    def _replace_disk(self, receiver, disk, event):
+        duration = self._crash_process(receiver, "fault: receiver crashed")
+        lost_addresses = [address for address in receiver.host.disk.records if not disk.has_valid_copy(address)]
+        if self._destroy_copies(receiver.host, lost_addresses):
+            self.record_event(event, receiver.name)
+            receiver.host.disk = disk
+        yield duration
+        self._start_process(receiver)
+
+    def _wipe_disk(self):
+        if receiver := self._choose_process(Receiver):
+            disk = Disk(f"disk-{next(self.scheduler.identifiers)}")
+            yield from self._replace_disk(receiver, disk, "fault: empty disk")
+
+    def _roll_back_disk(self):
+        if receiver := self._choose_process(Receiver):
+            disk = self._snapshots.pop(receiver.name, None) or Disk(receiver.host.disk.disk_id)
+            yield from self._replace_disk(receiver, disk, "fault: old disk")
+
+    # Membership
+
+    def _choose_removable_receiver(self):
+        receiver = self._choose_process(Receiver)
+        if receiver is None or receiver.host.is_leaving or receiver.host.disk.registry_id is None:
+            return None
+        others = [host for host in self.world.hosts.values() if host is not receiver.host and not host.is_leaving]
+        return receiver if len({host.info.failure_domain for host in others}) >= 2 else None
+
+    def _request_drain(self, name, is_dead):
+        self._registry = self._registry or RegistryClient(self)
+        while True:
+            try:
+                yield from self._registry.call_until_answered(control.DrainReceiver(name, is_dead))
+                return
+            except InvalidRequestError:  # An added receiver, which this drain relies on, has not registered yet.
+                yield 0.5
+
+    def _drain_receiver(self):
+        if receiver := self._choose_removable_receiver():
+            self.record_event("fault: receiver drained", receiver.name)
+            receiver.host.is_leaving = True
+            yield from self._request_drain(receiver.name, is_dead=False)
+            self.start_task(self._remove_retired_host(receiver.host))
+
+    def _remove_retired_host(self, host):
+        """The operator takes the host away as soon as the registry says that it holds no needed copy."""
+        retired_names = self.world.store.retired_names
+        while host.info.name not in retired_names:
+            yield 0.1
+        remaining = [other for name, other in self.world.hosts.items() if name not in retired_names]
+        for address, (row, _) in host.disk.records.items():
+            if address not in self._damaged_addresses and self.history.is_promised(address[0], row):
+                domains = {other.info.failure_domain for other in remaining if other.disk.has_valid_copy(address)}
+                assert len(domains) >= 2, f"promise 1: {host.info.name} is retired, and {address} is only in {domains}"
+        self.record_event("faults: retired host removed", host.info.name)
+        host.is_removed, host.disk = True, Disk("removed")
+        self.scheduler.processes[host.info.name].crash()
+
+    def _destroy_receiver(self):
+        if receiver := self._choose_removable_receiver():
+            duration = self._crash_process(receiver, "fault: receiver crashed")
+            if not self._destroy_copies(receiver.host, list(receiver.host.disk.records)):
+                yield duration
+                self._start_process(receiver)
+                return
+            self.record_event("fault: receiver destroyed", receiver.name)
+            receiver.host.is_leaving, receiver.host.disk = True, Disk("destroyed")
+            yield duration
+            yield from self._request_drain(receiver.name, is_dead=True)
+
+    def _add_receiver(self):
+        hosts = self.world.hosts
+        if len(hosts) < 6:
+            info = ReceiverInfo(f"receiver-{len(hosts)}", "host", 1 + len(hosts), self.random.choice("abz"))
+            self.record_event("fault: receiver added", info)
+            hosts[info.name] = ReceiverHost(info)
+            Receiver(self.world, info.name)
+        yield 0

@@ -1,0 +1,235 @@
+"""What clients were told and what disks really synced, checked against the five promises as it happens.
+
+1. An acknowledged frame was synced in two failure domains, and is never lost or replaced.
+2. A wedge has one accepted result. A stale token is refused, and tokens rise.
+3. After the faults end, every wedge whose frames are all saved completes.
+4. The watermark never falls, in real time across readers. A result has all its frames.
+5. Every frame that is not saved is reported as a gap.
+
+Nothing here reads the state of a coordinator. A read is compared with what was known before it was sent.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from wedgeline.protocol.records import unpack_rows
+
+RECOVERY_SECONDS = 15.0  # After the last fault, a frame that has waited this long must have been acknowledged.
+
+
+@dataclass
+class FrameSetHistory:
+    rows: dict = field(default_factory=dict)  # The one content that a client has seen for each frame number.
+    acknowledged: set = field(default_factory=set)
+    saved: set = field(default_factory=set)  # The registry has said so.
+    failed: set = field(default_factory=set)  # The registry has confirmed a report of failure.
+    frame_count: int | None = None
+
+
+@dataclass
+class RunHistory:
+    info: object
+    watermark: int = 0
+    results: dict = field(default_factory=dict)  # Pointers, by wedge index.
+    commit_order: list = field(default_factory=list)
+    latest_tokens: dict = field(default_factory=dict)  # By wedge index.
+
+
+class KnownState(NamedTuple):
+    watermark: int
+    completed_wedges: frozenset
+    acknowledged: frozenset
+    saved: frozenset
+    failed: frozenset
+    is_finished: bool
+
+
+class History:
+    def __init__(self, scheduler):
+        self._scheduler = scheduler
+        self.runs, self.frame_sets = {}, defaultdict(FrameSetHistory)
+        self.deleted_ids = set()  # Collections whose deletion has been requested.
+        self.highest_token = 0
+        self.healing_time = None
+        self._synced = {}  # (row, failure domains), by address.
+        self._replicated_rows = set()  # (collection id, row), once one address of it was synced in two domains.
+        self._acknowledged_origins = {}  # The latest session, by (collection id, row).
+        self._grants, self._submissions, self._stale_tokens = {}, {}, set()
+
+    # Runs
+
+    def record_run(self, run):
+        self.runs.setdefault(run.run_id, RunHistory(run))
+
+    def list_live_runs(self):
+        return [run.info for run_id, run in self.runs.items() if run_id not in self.deleted_ids]
+
+    def record_deletion_request(self, run):
+        self.deleted_ids.add(run.run_id)
+        if all(other.frame_set_id != run.frame_set_id for other in self.list_live_runs()):
+            self.deleted_ids.add(run.frame_set_id)
+
+    def check_deletion(self, collection_id):
+        assert collection_id in self.deleted_ids, f"promise 1: collection {collection_id} is deleted without a request"
+
+    # Frames
+
+    def record_sync(self, failure_domain, series, row):
+        synced_row, domains = self._synced.setdefault((series, row[0]), (row, set()))
+        assert synced_row == row, f"promise 1: one address of {series} has two contents, {synced_row} and {row}"
+        domains.add(failure_domain)
+        if len(domains) > 1:
+            self._replicated_rows.add((series.collection_id, row))
+
+    def _pin_row(self, run, row):
+        assert (run.frame_set_id, row) in self._replicated_rows, f"promise 1: {row} was not synced in two domains"
+        frame_set = self.frame_sets[run.frame_set_id]
+        pinned_row = frame_set.rows.setdefault(row[0], row)
+        assert pinned_row == row, f"promise 1: frame {pinned_row} was replaced by {row}"
+        is_counted = frame_set.frame_count is None or row[0] < frame_set.frame_count
+        assert is_counted, f"promise 1: frame {row[0]} is past the frame count {frame_set.frame_count}"
+
+    def record_acknowledgment(self, run, row, session_id=None):
+        """`session_id` is None for a frame that the sender did not send, because it was already saved."""
+        if run.frame_set_id not in self.deleted_ids:
+            if session_id is not None:
+                self._acknowledged_origins[run.frame_set_id, row] = session_id
+            self._pin_row(run, row)
+            self.frame_sets[run.frame_set_id].acknowledged.add(row[0])
+
+    def record_saved_rows(self, run, rows):
+        for row in rows:
+            self._pin_row(run, row)
+            self.frame_sets[run.frame_set_id].saved.add(row[0])
+
+    def record_report(self, run, rows, failed_frames):
+        self.record_saved_rows(run, rows)
+        self.frame_sets[run.frame_set_id].failed.update(failed_frames)
+
+    def is_promised(self, series, row):
+        """Whether a client was told that the record at this address is stored."""
+        if series.collection_id in self.deleted_ids:
+            return False
+        if series.holds_frames:
+            return self._acknowledged_origins.get((series.collection_id, row)) == series.origin
+        run = self.runs.get(series.collection_id)
+        pointers = [*run.results.values(), *run.info.attachments.values()] if run else []
+        return any((pointer.series, pointer.row) == (series, row) for pointer in pointers)
+
+    def get_acknowledged_frames(self, run, partition):
+        return {number for number in self.frame_sets[run.frame_set_id].acknowledged if number in partition}
+
+    @staticmethod
+    def check_opened_session(expected_frames, saved_frames):
+        missing = sorted(expected_frames - set(saved_frames))
+        assert not missing, f"promise 1: a new session is told that the acknowledged frames {missing} are not saved"
+
+    def check_frame_timeout(self, name, row, submit_time, timeout):
+        if self.healing_time is not None:
+            waited_seconds = submit_time + timeout - max(submit_time, self.healing_time)
+            assert waited_seconds < RECOVERY_SECONDS, f"liveness: {name} got no acknowledgment for {row} after healing"
+
+    # Leases
+
+    def record_grant(self, run, grant, token_floor):
+        """`token_floor` is the highest token that any worker had when the claim was sent."""
+        self.record_run(run)
+        token, wedge = grant.token, (run.run_id, grant.wedge_index)
+        assert token > token_floor, f"promise 2: token {token} is granted after token {token_floor}"
+        assert token not in self._grants, f"promise 2: token {token} is granted twice"
+        self._grants[token], self.highest_token = wedge, max(self.highest_token, token)
+        rows = unpack_rows(grant.table)
+        self.record_saved_rows(run, rows)
+        first_frame = grant.wedge_index * run.wedge_size
+        is_consecutive = [row[0] for row in rows] == list(range(first_frame, first_frame + len(rows)))
+        assert rows and is_consecutive, f"promise 4: wedge {grant.wedge_index} is granted with the frames {rows}"
+        if len(rows) != run.wedge_size:
+            self._record_frame_count(run, first_frame + len(rows))
+        latest_tokens = self.runs[run.run_id].latest_tokens
+        latest_tokens[grant.wedge_index] = max(latest_tokens.get(grant.wedge_index, 0), token)
+        self._check_winner(*wedge)
+
+    def record_stale_token(self, grant):
+        if grant.run_id not in self.deleted_ids:
+            self._stale_tokens.add(grant.token)
+            self._check_winner(grant.run_id, grant.wedge_index)
+
+    def is_stale(self, grant):
+        latest_token = self.runs[grant.run_id].latest_tokens[grant.wedge_index]
+        return grant.token in self._stale_tokens or grant.token < latest_token
+
+    @staticmethod
+    def check_renewal(grant, was_stale):
+        assert not was_stale, f"promise 2: token {grant.token} was renewed after it became stale"
+
+    def record_submission(self, pointer):
+        self._submissions[pointer.object_id] = pointer
+
+    def record_result(self, wedge_index, pointer):
+        run_id, token = pointer.collection_id, pointer.object_id
+        is_submitted = self._submissions.get(token) == pointer and self._grants[token] == (run_id, wedge_index)
+        assert is_submitted, f"promise 2: no worker committed {pointer} for wedge {wedge_index}"
+        accepted = self.runs[run_id].results.setdefault(wedge_index, pointer)
+        assert accepted == pointer, f"promise 2: wedge {wedge_index} has two results, {accepted} and {pointer}"
+        self._check_winner(run_id, wedge_index)
+
+    def _check_winner(self, run_id, wedge_index):
+        run = self.runs[run_id]
+        if pointer := run.results.get(wedge_index):
+            token, latest_token = pointer.object_id, run.latest_tokens[wedge_index]
+            assert token not in self._stale_tokens, f"promise 2: token {token} is both stale and accepted"
+            assert token == latest_token, f"promise 2: token {token} is accepted, and token {latest_token} is granted"
+
+    # Reads
+
+    def get_known_state(self, run):
+        history, frame_set = self.runs[run.run_id], self.frame_sets[run.frame_set_id]
+        sets = map(frozenset, (history.results, frame_set.acknowledged, frame_set.saved, frame_set.failed))
+        return KnownState(history.watermark, *sets, frame_set.frame_count is not None)
+
+    def _record_frame_count(self, run, frame_count):
+        frame_set = self.frame_sets[run.frame_set_id]
+        assert frame_set.frame_count in (None, frame_count), f"promise 4: the frame count changed to {frame_count}"
+        frame_set.frame_count = frame_count
+        excluded = sorted(number for number in frame_set.rows if number >= frame_count)
+        assert not excluded, f"promise 1: the frame count {frame_count} excludes the saved frames {excluded}"
+
+    def check_status(self, run, known, status):
+        history, frame_set = self.runs[run.run_id], self.frame_sets[run.frame_set_id]
+        watermark = status.watermark
+        assert watermark >= known.watermark, f"promise 4: the watermark fell from {known.watermark} to {watermark}"
+        assert watermark not in known.completed_wedges, f"promise 4: the watermark stops at the result {watermark}"
+        history.watermark = max(history.watermark, watermark)
+        submitted = {self._grants[token] for token in self._submissions}
+        is_covered = all((run.run_id, index) in submitted for index in range(watermark))
+        assert is_covered, f"promise 4: the watermark {watermark} is past a wedge without a commit"
+        assert status.completed_wedge_count >= len(known.completed_wedges), "promise 2: status omits a result"
+        assert status.is_finished or not known.is_finished, "promise 4: a finished run is open again"
+        if status.is_finished:
+            self._record_frame_count(run, status.frame_count)
+        gaps = {number for gap in status.gaps for number in range(gap.first_frame, gap.last_frame + 1)}
+        extent = status.saved_frame_count + len(gaps)
+        saved = set(range(extent)) - gaps
+        assert len(saved) == status.saved_frame_count, f"promise 5: the gaps {gaps} are not the unsaved frames"
+        assert status.frame_count in (None, extent), f"promise 5: saved frames and gaps add up to {extent}"
+        replicated = {row[0] for collection_id, row in self._replicated_rows if collection_id == run.frame_set_id}
+        assert saved <= replicated, f"promise 5: the frames {saved - replicated} are neither stored nor gaps"
+        unlisted = sorted(number for number in known.failed if number >= extent)
+        assert status.is_finished or not unlisted, f"promise 5: the failed frames {unlisted} are not gaps"
+        missing = (known.saved | known.acknowledged if status.is_drained else known.saved) - saved
+        assert not missing, f"promise 1: status says that the frames {sorted(missing)} are not saved"
+        below_watermark = set(range(min(watermark * run.wedge_size, extent)))
+        assert below_watermark <= saved, f"promise 4: the watermark {watermark} is past a gap"
+        frame_set.saved |= saved
+
+    def check_results(self, run, known, results):
+        for result in results:
+            self.record_result(result.wedge_index, result.pointer)
+        indexes, commit_order = [result.wedge_index for result in results], self.runs[run.run_id].commit_order
+        assert len(set(indexes)) == len(indexes), f"promise 2: a wedge is listed twice in {indexes}"
+        assert [result.cursor for result in results] == list(range(1, len(results) + 1)), "promise 2: a cursor skips"
+        missing = (known.completed_wedges | set(range(known.watermark))) - set(indexes)
+        assert not missing, f"promise 2: the accepted results of the wedges {sorted(missing)} are not listed"
+        commit_order += indexes[len(commit_order) :]
+        assert commit_order[: len(indexes)] == indexes, f"promise 2: the commit order changed to {indexes}"

@@ -1,0 +1,61 @@
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.world import World
+
+SEEDS_PER_TEST = 100
+EXPECTED_EVENTS = [
+    "check: reload",
+    "check: run with gaps",
+    "fault: empty disk",
+    "fault: old disk",
+    "fault: partition, one-way",
+    "fault: power loss everywhere",
+    "fault: transaction delayed past its timeout",
+    "receiver: corrupt record dropped",
+    "receiver: records repaired",
+    "receiver: write refused after its sync",
+    "registry: archive read",
+    "registry: collection deleted",
+    "registry: coordinator deposed",
+    "registry: frames adopted",
+    "registry: lease expired",
+    "registry: packed",
+    "registry: receiver retired",
+    "registry: session sealed",
+    "registry: takeover",
+    "sender: conflicting frame refused",
+    "sender: frame resent",
+    "sender: session reopened",
+    "worker: commit refused",
+    "worker: commit repeated",
+]
+
+
+@pytest.mark.parametrize("first_seed", range(0, 300, SEEDS_PER_TEST))
+def test_promises_hold_and_rare_transitions_are_covered(first_seed):
+    coverage = Counter()
+    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        coverage.update(World(seed).run())
+    assert [event for event in EXPECTED_EVENTS if not coverage[event]] == []
+
+
+def replay_seed(seed, hash_seed):
+    return subprocess.check_output(
+        [sys.executable, "-m", "tests.simulation", "--trace", str(seed)],
+        cwd=Path(__file__).parents[2],
+        env=os.environ | {"PYTHONHASHSEED": str(hash_seed)},
+        text=True,
+    )
+
+
+@pytest.mark.parametrize("seed", [109, 129])
+def test_trace_depends_only_on_the_seed(seed):
+    trace = replay_seed(seed, hash_seed=1)
+    assert "faults: healed" in trace
+    assert trace == replay_seed(seed, hash_seed=2)

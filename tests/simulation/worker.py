@@ -1,0 +1,137 @@
+"""Model workers and readers. A worker commits even when it knows that its lease is over, to test the fence."""
+
+import contextlib
+
+from tests.simulation import records
+from tests.simulation.registry_client import RegistryClient
+from tests.simulation.scheduler import Process
+from wedgeline.errors import RunNotFoundError, StaleTokenError, UnavailableError
+from wedgeline.protocol import control
+from wedgeline.protocol.records import ObjectPointer, unpack_rows
+
+PROCESSOR = "processor"
+CLAIM_WAIT_SECONDS = 3.0
+GAP_LIMIT = 1000
+
+
+class Worker(Process):
+    def __init__(self, world, name):
+        super().__init__(world, name)
+        self._registry = RegistryClient(self)
+        self._lease_duration = self.random.choice([1.0, 2.5])
+        self._renewed_grant = None
+        self.start_task(self._run_claims())
+
+    def _run_claims(self):
+        while True:
+            request_key, token_floor = f"key-{next(self.scheduler.identifiers)}", self.history.highest_token
+            grant = yield from self._registry.call_until_answered(
+                control.ClaimWedge(request_key, self.name, PROCESSOR, "v1", self._lease_duration, CLAIM_WAIT_SECONDS)
+            )
+            if not isinstance(grant, control.Grant):
+                continue
+            try:
+                run = yield from self._registry.call_until_answered(control.GetRun(grant.run_id))
+                self.history.record_grant(run, grant, token_floor)
+                self.record_event("worker: granted", (grant.run_id, grant.wedge_index, grant.token))
+                yield from self._run_attempt(run, grant)
+            except RunNotFoundError:
+                self.history.check_deletion(grant.run_id)
+            self._renewed_grant = None
+
+    def _run_attempt(self, run, grant):
+        if self.scheduler.draw_fault(0.08):
+            self.record_event("fault: worker outlasts its lease")
+            yield self._lease_duration * self.random.uniform(0.9, 1.6)
+        self._renewed_grant = grant
+        self.start_task(self._renew_lease(grant))
+        try:
+            arguments = run.primaries, (yield from self._registry.get_membership())
+            yield from records.read_records(self, run.frame_set_id, None, unpack_rows(grant.table), *arguments)
+            yield self.random.expovariate(15)
+            if self.scheduler.draw_fault(0.04):
+                self.record_event("fault: processor failed")
+                yield from self._release_lease(grant, self.random.choice([None, "the processor failed"]))
+            payload = f"{grant.token}".encode() + grant.table
+            pointer = ObjectPointer.create(run.run_id, grant.token, payload)
+            yield from records.write_object(self, pointer, payload, *arguments)
+        except UnavailableError as error:
+            self.record_event("worker: receivers unavailable")
+            yield from self._release_lease(grant, str(error))
+            return
+        self.record_event("worker: result stored", pointer)
+        yield from self._commit_result(grant, pointer)
+        if self.scheduler.draw_chance(0.1):
+            self.start_task(self._repeat_commit(grant, pointer))
+
+    def _renew_lease(self, grant):
+        while True:
+            yield self._lease_duration / 3
+            if self._renewed_grant is not grant:
+                return
+            was_stale = self.history.is_stale(grant)
+            try:
+                yield from self._registry.call_until_answered(
+                    control.RenewLease(grant.run_id, grant.wedge_index, grant.token)
+                )
+            except StaleTokenError:
+                self.history.record_stale_token(grant)
+                return
+            self.history.check_renewal(grant, was_stale)
+
+    def _release_lease(self, grant, error):
+        request = control.ReleaseLease(grant.run_id, grant.wedge_index, grant.token, error)
+        yield from self._registry.call_until_answered(request)
+        self.history.record_stale_token(grant)
+
+    def _commit_result(self, grant, pointer):
+        self.history.record_submission(pointer)
+        try:
+            yield from self._registry.call_until_answered(control.CommitResult(grant.wedge_index, pointer, {"hits": 1}))
+        except StaleTokenError:
+            self.record_event("worker: commit refused", grant.token)
+            self.history.record_stale_token(grant)
+        else:
+            self.record_event("worker: commit accepted", grant.token)
+            self.history.record_result(grant.wedge_index, pointer)
+
+    def _repeat_commit(self, grant, pointer):
+        yield self.random.expovariate(0.5)
+        self.record_event("worker: commit repeated", grant.token)
+        yield from self._commit_result(grant, pointer)
+
+
+class Reader(Process):
+    def __init__(self, world, name):
+        super().__init__(world, name)
+        self.registry = RegistryClient(self)
+
+    def poll_runs(self):
+        while True:
+            yield self.random.expovariate(1.2)
+            if runs := self.history.list_live_runs():
+                run = self.random.choice(runs)
+                with self.tolerate_deletion(run):
+                    yield from self.read_status(run) if self.scheduler.draw_chance(0.6) else self.read_results(run)
+
+    @contextlib.contextmanager
+    def tolerate_deletion(self, run):
+        try:
+            yield
+        except RunNotFoundError:
+            self.history.check_deletion(run.run_id)
+
+    def read_status(self, run, wait_seconds=0):
+        known = self.history.get_known_state(run)
+        reply = yield from self.registry.call_until_answered(control.GetRunStatus(run.run_id, GAP_LIMIT, wait_seconds))
+        self.history.check_status(run, known, reply.status)
+        return reply.status
+
+    def read_results(self, run):
+        known, results = self.history.get_known_state(run), []
+        while True:
+            page = yield from self.registry.call_until_answered(control.ListResults(run.run_id, len(results)))
+            results += page.results
+            if page.is_drained or not page.results:
+                self.history.check_results(run, known, results)
+                return results

@@ -1,0 +1,154 @@
+"""Builds the cluster of one seed, runs it through its faults, and audits it after healing."""
+
+from tests.simulation import records
+from tests.simulation.coordinator import Coordinator
+from tests.simulation.faults import FaultInjector
+from tests.simulation.history import History
+from tests.simulation.network import Network
+from tests.simulation.receiver import Receiver, ReceiverHost
+from tests.simulation.scheduler import Scheduler
+from tests.simulation.sender import MAX_FRAME_COUNT
+from tests.simulation.store import Store
+from tests.simulation.worker import Reader, Worker
+from tests.simulation.workload import POLL_INTERVAL, User
+from wedgeline.protocol import control
+from wedgeline.protocol.placement import ReceiverInfo
+from wedgeline.protocol.records import unpack_rows
+from wedgeline.registry.state import Settings
+
+LIVENESS_TIMEOUT = 200.0  # Virtual seconds from the start. Faults end within about 40.
+
+
+class SimulationError(AssertionError):
+    def __init__(self, seed, time, cause):
+        super().__init__(
+            f"seed {seed} failed at {time:.3f} s with {type(cause).__name__}: {cause}\n"
+            f"replay it with `python -m tests.simulation --trace {seed}`"
+        )
+
+
+class World:
+    def __init__(self, seed, checks_every_step=True, write_trace=None):
+        """Without `checks_every_step`, the product's invariants are checked only after loading and with each write."""
+        self.seed, self.checks_every_step = seed, checks_every_step
+        self.scheduler = Scheduler(seed, write_trace)
+        self.history, self.network = History(self.scheduler), Network(self.scheduler)
+        choose = self.scheduler.random.choice
+        domains = choose(["ab", "abc", "abc", "abc", "aab", "aabc", "abcd"])
+        infos = [ReceiverInfo(f"receiver-{index}", "host", 1 + index, domain) for index, domain in enumerate(domains)]
+        self.registry_settings = Settings(infos, repair_delay=choose([0.3, 2.0]), pack_delay=choose([0.3, 1.0, 60.0]))
+        self.operation_limit = choose([1, 3, 2000])
+        self.sync_interval, self.sync_latency = choose([0.2, 0.5, 0.8, 0.8]), choose([0.002, 0.02, 0.08])
+        self.coordinator_names = [f"coordinator-{index}" for index in range(choose([1, 2, 2, 2, 3]))]
+        self.hosts = {info.name: ReceiverHost(info) for info in infos}
+        self.senders = []
+        self.store = Store(self)
+        for name in self.coordinator_names:
+            Coordinator(self, name)
+        for name in self.hosts:
+            Receiver(self, name)
+        for index in range(choose([1, 2, 3])):
+            Worker(self, f"worker-{index}")
+        reader = Reader(self, "reader")
+        reader.start_task(reader.poll_runs())
+        self.users = [User(self, f"user-{index}") for index in range(choose([1, 1, 1, 2]))]
+        FaultInjector(self)
+        Auditor(self, "auditor")
+
+    def run(self):
+        """Return the coverage counts, or raise `SimulationError`."""
+        try:
+            self.scheduler.run_steps()
+        except Exception as error:
+            raise SimulationError(self.seed, self.scheduler.now, error) from error
+        return self.scheduler.coverage
+
+    def scrub_disks(self):
+        for name in self.hosts:
+            if receiver := self.network.find_process(name):
+                receiver.call_later(0, receiver.scrub_records)
+
+
+class Auditor(Reader):
+    """Waits until everything has settled, then reads everything back."""
+
+    def __init__(self, world, name):
+        super().__init__(world, name)
+        self._obstacle = None
+        self.start_task(self._run_audit())
+        self.call_later(LIVENESS_TIMEOUT, self._fail_liveness)
+
+    def _fail_liveness(self):
+        raise AssertionError(f"liveness: {self._obstacle}")
+
+    def _wait_until_clear(self, find_obstacle):
+        while obstacle := find_obstacle():
+            self._obstacle = obstacle
+            yield POLL_INTERVAL
+
+    def _run_audit(self):
+        yield from self._wait_until_clear(self._find_activity)
+        self.world.scrub_disks()
+        for run in self.history.list_live_runs():
+            yield from self._audit_run(run)
+        yield from self._wait_until_clear(self._find_unfinished_maintenance)
+        self.scheduler.is_stopped = True
+
+    def _find_activity(self):
+        if self.history.healing_time is None:
+            return "the faults have not ended"
+        names = [user.name for user in self.world.users if not user.is_done]
+        names += [sender.name for sender in self.world.senders if sender.is_alive]
+        return names and f"{names} have not finished"
+
+    def _audit_run(self, run):
+        """A receiver that returned may still cause an adoption, so the reads repeat until they are consistent."""
+        while True:
+            status = yield from self.read_status(run, wait_seconds=2)
+            self._obstacle = f"promise 3: {run.name} is not drained: {status}"
+            if status.is_drained:
+                request = control.GetFrameTable(run.run_id, 0, MAX_FRAME_COUNT)
+                rows = unpack_rows((yield from self.registry.call_until_answered(request)).table)
+                results = yield from self.read_results(run)
+                reply = yield from self.registry.call_until_answered(control.GetRequiredRecords(run.run_id))
+                if (len(rows), len(results)) == (status.saved_frame_count, status.completed_wedge_count):
+                    break
+        self.history.record_saved_rows(run, rows)
+        saved = {row[0] for row in rows}
+        wedges = [
+            range(status.frame_count)[start : start + run.wedge_size]
+            for start in range(0, status.frame_count, run.wedge_size)
+        ]
+        expected = [index for index, numbers in enumerate(wedges) if saved.issuperset(numbers)]
+        completed = sorted(result.wedge_index for result in results)
+        assert completed == expected, f"promise 3: {run.name} has results for {completed}, expected {expected}"
+        assert status.counters.get("hits", 0) == len(results), f"promise 2: the counters are {status.counters}"
+        if len(saved) < status.frame_count:
+            self.record_event("check: run with gaps")
+        pointers = [result.pointer for result in results] + list(run.attachments.values())
+        addresses = [(pointer.series, pointer.row[0]) for pointer in pointers]
+        addresses += [(item.series, number) for item in reply.records for number in item.decode_numbers()]
+        yield from self._wait_until_clear(lambda: self._find_missing_copy(addresses))
+        if rows:
+            membership = yield from self.registry.get_membership()
+            yield from records.read_records(self, run.frame_set_id, None, rows, run.primaries, membership)
+
+    def _find_missing_copy(self, addresses):
+        hosts = [host for name, host in self.world.hosts.items() if name not in self.world.store.retired_names]
+        for address in addresses:
+            domains = {host.info.failure_domain for host in hosts if host.disk.has_valid_copy(address)}
+            assert domains, f"promise 1: record {address} is lost"
+            if len(domains) < 2:
+                return f"promise 1: record {address} is not repaired"
+        return None
+
+    def _find_unfinished_maintenance(self):
+        for name, host in self.world.hosts.items():
+            if name in self.world.store.retired_names:
+                continue
+            if host.is_leaving:
+                return f"the drain of {name} has not ended"
+            if any(series.collection_id in self.history.deleted_ids for series, _ in host.disk.records):
+                return f"{name} holds records of a deleted run"
+        is_checked = any(self.scheduler.processes[name].check_reload() for name in self.world.coordinator_names)
+        return None if is_checked else "no coordinator is idle"

@@ -1,0 +1,280 @@
+"""One named scenario for each race in the failover policy, on a virtual clock."""
+
+from collections import Counter, deque
+
+import pytest
+
+from wedgeline.client.failover import BATCH_OVERHEAD_BYTES, Acknowledge, FailoverPolicy, FailoverSettings, Send
+from wedgeline.protocol.placement import Membership, Placement, ReceiverInfo
+
+BATCH_SIZE = 1 << 20
+BATCH_COST = BATCH_SIZE + BATCH_OVERHEAD_BYTES
+TICK_INTERVAL = 0.025
+
+
+class Driver:
+    """A receiver's failure domain is the first letter of its name. Every method returns the actions that follow."""
+
+    def __init__(self, names=("a", "b", "c"), credit_batch_count=100, **settings):
+        self.now, self.credit = 1000.0, credit_batch_count * BATCH_COST
+        self.policy = FailoverPolicy(FailoverSettings(**settings))
+        self.receivers = {}
+        for name in names:
+            self.add_receiver(name)
+
+    def take_actions(self):
+        sends, acknowledgments = self.policy.take_actions(self.now)
+        return [*sends, *acknowledgments]
+
+    def add_receiver(self, name):
+        self.receivers[name] = ReceiverInfo(name, "host", 1, name[0])
+        self.policy.set_receivers([self.receivers[name]])
+        return self.grant_credit(name)
+
+    def grant_credit(self, name):
+        self.policy.on_credit(name, self.credit, None)
+        return self.take_actions()
+
+    def disconnect_receiver(self, name):
+        self.policy.on_disconnect(name, "connection reset")
+        return self.take_actions()
+
+    def submit_batch(self, batch_id, names=None, size=BATCH_SIZE):
+        self.policy.submit(batch_id, size, [self.receivers[name] for name in names or self.receivers])
+        return self.take_actions()
+
+    def report_copy(self, batch_id, name, via=None, failure=None):
+        self.policy.on_outcome(via or name, name, batch_id, failure, self.now)
+        return self.take_actions()
+
+    def advance_time(self, seconds):
+        actions = []
+        for _ in range(round(seconds / TICK_INTERVAL)):
+            self.now += TICK_INTERVAL
+            self.policy.on_tick(self.now)
+            actions += self.take_actions()
+        return actions
+
+
+@pytest.fixture
+def driver():
+    return Driver()
+
+
+def test_batch_is_sent_once_and_acknowledged_after_both_copies(driver):
+    assert driver.submit_batch(0) == [Send(0, "a", "b")]
+    assert driver.report_copy(0, "a") == []
+    assert driver.report_copy(0, "b", via="a") == [Acknowledge(0, ("a", "b"))]
+    assert driver.advance_time(10) == []
+
+
+def test_without_forwarding_the_sender_sends_both_copies():
+    assert Driver(is_forwarding=False).submit_batch(0) == [Send(0, "a", None), Send(0, "b", None)]
+
+
+def test_second_copy_goes_to_another_failure_domain():
+    assert Driver(["a1", "a2", "b"]).submit_batch(0) == [Send(0, "a1", "b")]
+
+
+def test_two_copies_in_one_failure_domain_are_not_acknowledged():
+    driver = Driver(["a1", "a2", "b"])
+    driver.submit_batch(0)
+    assert driver.advance_time(0.25) == [Send(0, "a2", "b")]
+    assert driver.report_copy(0, "a1") + driver.report_copy(0, "a2") == []
+    assert driver.report_copy(0, "b", via="a2") == [Acknowledge(0, ("a1", "a2", "b"))]
+
+
+def test_nothing_is_sent_while_only_one_failure_domain_is_up():
+    driver = Driver(["a1", "a2", "b"])
+    driver.disconnect_receiver("b")
+    assert driver.submit_batch(0) + driver.advance_time(5) == []
+    assert "and 1 can take frames; b: connection reset" in driver.policy.describe_problems(driver.now)
+    assert driver.grant_credit("b") == [Send(0, "a1", "b")]
+
+
+def test_repeated_outcome_is_not_a_second_copy(driver):
+    driver.submit_batch(0)
+    assert driver.report_copy(0, "a") + driver.report_copy(0, "a") == []
+
+
+def test_outcome_for_a_copy_that_was_never_sent_is_ignored(driver):
+    driver.submit_batch(0)
+    assert driver.report_copy(0, "a") + driver.report_copy(0, "c", via="a") + driver.report_copy(0, "b") == []
+
+
+def test_primary_resets_before_any_outcome(driver):
+    driver.submit_batch(0)
+    assert driver.disconnect_receiver("a") == [Send(0, "c", "b")]
+    assert driver.policy.resent_bytes == 2 * BATCH_SIZE
+
+
+def test_primary_resets_after_relaying_the_second_copy(driver):
+    driver.submit_batch(0)
+    driver.report_copy(0, "b", via="a")
+    assert driver.disconnect_receiver("a") == [Send(0, "c", None)]
+    assert driver.report_copy(0, "c") == [Acknowledge(0, ("b", "c"))]
+
+
+def test_copy_on_a_receiver_that_disconnects_no_longer_counts(driver):
+    driver.submit_batch(0)
+    driver.report_copy(0, "b", via="a")
+    assert driver.disconnect_receiver("b") == [Send(0, "c", None)]
+    assert driver.report_copy(0, "a") == []
+    assert driver.report_copy(0, "c") == [Acknowledge(0, ("a", "c"))]
+
+
+def test_failed_second_copy_is_the_only_one_sent_again(driver):
+    driver.submit_batch(0)
+    driver.report_copy(0, "a")
+    assert driver.report_copy(0, "b", via="a", failure="fdatasync failed") == [Send(0, "c", None)]
+
+
+def test_link_between_two_receivers_fails_while_the_sender_reaches_both():
+    driver = Driver(["a", "b"])
+    driver.submit_batch(0)
+    assert driver.report_copy(0, "b", via="a", failure="could not forward") == [Send(0, "b", None)]
+    assert driver.submit_batch(1) == [Send(1, "a", None), Send(1, "b", None)]
+
+
+def test_failing_receiver_is_retried_only_after_a_backoff():
+    driver = Driver(["a", "b"], is_forwarding=False)
+    driver.submit_batch(0)
+    driver.report_copy(0, "a")
+    assert driver.report_copy(0, "b", failure="fdatasync failed") + driver.advance_time(0.2) == []
+    assert driver.advance_time(0.1) == [Send(0, "b", None)]
+
+
+def test_hung_primary_gets_nothing_new_until_it_has_answered(driver):
+    driver.submit_batch(0)
+    assert driver.advance_time(0.175) == []
+    assert driver.advance_time(0.05) == [Send(0, "c", "b")]
+    assert driver.submit_batch(1) == [Send(1, "b", "c")]
+    driver.report_copy(0, "a")
+    driver.report_copy(0, "b", via="a")
+    assert driver.submit_batch(2) == [Send(2, "a", "b")]
+
+
+def test_hung_secondary_does_not_stall_its_primary(driver):
+    driver.submit_batch(0)
+    driver.report_copy(0, "a")
+    assert driver.advance_time(0.25) == [Send(0, "c", None)]
+    assert driver.submit_batch(1, "acb") == [Send(1, "a", "c")]
+
+
+def test_abandoned_attempt_succeeds_before_its_replacement(driver):
+    driver.submit_batch(0)
+    driver.report_copy(0, "a")
+    driver.advance_time(0.25)
+    assert driver.report_copy(0, "b", via="a") == [Acknowledge(0, ("a", "b"))]
+    assert driver.report_copy(0, "c") == []
+
+
+def test_hung_receiver_is_used_again_after_it_reconnects(driver):
+    driver.submit_batch(0)
+    driver.advance_time(0.25)
+    driver.disconnect_receiver("a")
+    driver.grant_credit("a")
+    assert driver.submit_batch(1) == [Send(1, "a", "b")]
+
+
+def test_cancelled_batch_is_neither_resent_nor_acknowledged(driver):
+    driver.submit_batch(0)
+    driver.submit_batch(1, "cba")
+    driver.policy.cancel(0)
+    driver.policy.cancel(1)
+    assert driver.report_copy(0, "a") + driver.report_copy(0, "b", via="a") + driver.disconnect_receiver("c") == []
+
+
+def test_receiver_added_after_the_submission_is_a_fallback():
+    driver = Driver(["a", "b"])
+    driver.submit_batch(0)
+    driver.report_copy(0, "a")
+    assert driver.disconnect_receiver("b") == []
+    assert driver.add_receiver("c") == [Send(0, "c", None)]
+
+
+def test_full_receiver_is_skipped_and_named(driver):
+    driver.policy.on_credit("a", 0, "the disk is full")
+    assert driver.submit_batch(0) == [Send(0, "b", "c")]
+    assert "a: the disk is full" in driver.policy.describe_problems(driver.now)
+
+
+def test_batch_waits_for_credit_on_both_of_its_receivers():
+    driver = Driver(credit_batch_count=1)
+    driver.submit_batch(0)
+    assert driver.submit_batch(1) + driver.report_copy(0, "a") == []
+    assert driver.report_copy(0, "b", via="a") == [Send(1, "a", "b"), Acknowledge(0, ("a", "b"))]
+
+
+def test_batch_larger_than_the_credit_is_sent_alone():
+    driver = Driver(credit_batch_count=1)
+    assert driver.submit_batch(0, size=10 * BATCH_SIZE) == [Send(0, "a", "b")]
+    assert driver.submit_batch(1) == []
+
+
+def test_retry_goes_before_batches_that_wait_for_credit():
+    driver = Driver(credit_batch_count=1)
+    driver.submit_batch(0)
+    driver.submit_batch(1)
+    assert driver.disconnect_receiver("a") == [Send(0, "c", "b")]
+
+
+def test_empty_retry_budget_delays_a_stall_until_it_refills():
+    driver = Driver("abcd", retry_budget_bytes=BATCH_COST, retry_budget_bytes_per_second=BATCH_COST / 2)
+    driver.submit_batch(0, "abcd")
+    assert driver.advance_time(0.25) == [Send(0, "c", "d")]  # Costs two copies, which is one more than the budget.
+    assert driver.advance_time(1.5) == []
+    assert driver.advance_time(1) != []
+
+
+def run_load(get_service_seconds, batch_count=600, credit_batch_count=8):
+    """Send through six receivers that each store one copy at a time. Return (seconds, copies by name, policy)."""
+    driver = Driver("abcdef", credit_batch_count)
+    receivers = list(driver.receivers.values())
+    placement = Placement(0, list(driver.receivers), Membership(1, receivers))
+    for batch_id in range(batch_count):
+        driver.policy.submit(batch_id, BATCH_SIZE, placement.get_preference_list(batch_id))
+    queues, copy_counts = {name: deque() for name in driver.receivers}, Counter()
+    start_time, acknowledged_count = driver.now, 0
+    while acknowledged_count < batch_count:
+        assert driver.now - start_time < 1000, f"only {acknowledged_count} batches were acknowledged"
+        for name, queue in queues.items():
+            while queue and queue[0][0] <= driver.now:
+                _, via, batch_id = queue.popleft()
+                driver.policy.on_outcome(via, name, batch_id, None, driver.now)
+        for action in driver.advance_time(TICK_INTERVAL):
+            if isinstance(action, Acknowledge):
+                acknowledged_count += 1
+                continue
+            for name in filter(None, (action.receiver, action.forward_to)):
+                begin_time = max(queues[name][-1][0], driver.now) if queues[name] else driver.now
+                end_time = begin_time + get_service_seconds(name, begin_time - start_time)
+                queues[name].append((end_time, action.receiver, action.batch_id))
+                copy_counts[name] += 1
+    return driver.now - start_time, copy_counts, driver.policy
+
+
+@pytest.mark.parametrize("service_seconds", [0.1, 0.5, 2.0])
+@pytest.mark.parametrize("overload_time", [0, 1])
+def test_general_overload_causes_no_retry_storm(service_seconds, overload_time):
+    _, copy_counts, policy = run_load(lambda _, time: service_seconds if time >= overload_time else 0.02)
+    assert policy.resent_bytes == 0
+    assert copy_counts.total() == 2 * 600
+
+
+def test_pause_of_every_receiver_causes_no_retry():
+    _, _, policy = run_load(lambda _, time: 5.0 if 1 <= time < 1.02 else 0.02)
+    assert policy.resent_bytes == 0
+
+
+def test_load_of_a_hung_receiver_spreads_evenly():
+    healthy_seconds = run_load(lambda *_: 0.02)[0]
+    seconds, copy_counts, _ = run_load(lambda name, _: 1e6 if name == "a" else 0.02)
+    assert copy_counts.pop("a") <= 16
+    assert max(copy_counts.values()) < 1.15 * min(copy_counts.values())
+    assert seconds < 1.5 * healthy_seconds
+
+
+def test_one_slow_disk_does_not_set_the_rate():
+    healthy_seconds = run_load(lambda *_: 0.02)[0]
+    assert run_load(lambda name, _: 0.4 if name == "a" else 0.02)[0] < 2 * healthy_seconds
