@@ -1,5 +1,6 @@
 """The read-back of a run, and the check that everything has two copies."""
 
+import math
 import subprocess
 import time
 from collections.abc import Callable
@@ -13,7 +14,8 @@ from wedgeline.qualification import history
 from wedgeline.qualification.context import POLL_SECONDS, Context, describe_result, read_status, retry_call
 from wedgeline.qualification.lease_client import REVOCATION_KINDS
 
-THREAD_COUNT = 4
+FRAME_THREAD_COUNT = 4
+HISTORY_THREAD_COUNT = 64  # Each call waits for one etcd transaction, which concurrent calls share.
 PAGE_BYTES = 256 << 20
 MAX_PAGE_FRAME_COUNT = 10_000
 
@@ -50,12 +52,14 @@ def audit_run(context: Context, run: Run) -> history.Audited:
         return [event.token for event in events if event.kind in REVOCATION_KINDS]
 
     _wait_until_drained(run, timeout)
+    wedge_indexes = range(math.ceil(load.frame_count / load.wedge_size))
+    with ThreadPoolExecutor(HISTORY_THREAD_COUNT) as executor:
+        tokens = [token for page in executor.map(read_revoked_tokens, wedge_indexes) for token in page]
     status, status_event = retry_call(lambda: read_status(run, None))
     page_size = max(min(PAGE_BYTES // load.frame_size, MAX_PAGE_FRAME_COUNT), 1)
     pages = [range(load.frame_count)[first : first + page_size] for first in range(0, load.frame_count, page_size)]
-    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+    with ThreadPoolExecutor(FRAME_THREAD_COUNT) as executor:
         frames = [frame for page in executor.map(read_frames, pages) for frame in page]
-        tokens = [token for page in executor.map(read_revoked_tokens, range(status.wedge_count)) for token in page]
     results = read_with_retries("results", lambda: [describe_result(result) for result in run.iter_results()])
     return history.Audited(
         status_event,
