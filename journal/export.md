@@ -1,0 +1,86 @@
+# Export
+
+## The problem
+
+`run delete` trusts the record that `export frames` leaves, so the export must hold everything that the cluster held. The
+same files must open in DIALS and CrystFEL, and be written at close to the disk's rate. The aim was 80% of the lower of
+the read rate and the disk's write rate. **It was missed: 41% to 50%.** The last section says why.
+
+## What a file holds
+
+The usual NXmx export keeps the pixels of one channel. That loses the other thresholds, the timestamps, `user_data`, and
+every frame that is not an image, and such a file cannot be compared with the registry's checksum, which covers the whole
+message. Storing the messages beside the images would double the size.
+
+Chosen: cut each channel's chunk out of the message, write it by direct chunk write, and keep the remainder with the
+offsets of the cuts. A frame that is not an image is all remainder, so it needs no second code path. Verification restores
+the message and compares the pinned checksum. The file is 3.9% larger than 100 synthetic frames of about 75 kB, mostly for
+the first 256 KiB chunk of the remainder dataset. External programs get the same file, so a chunk's `Event` is valid in
+both, and only the directory has to be removed from its file name.
+
+Decisions that came from asking how the record could be false:
+
+- A deleted run's name can be used again, and its export is then the only copy. So a directory is claimed by run id and
+  creation time, and files of unknown origin are never replaced.
+- A file that is rewritten to fill a gap can hold frames that the cluster has since lost. So the intact frames of the old
+  file are merged into the new one.
+- Of two exporters of one wedge, the one with the older frame table could rename last. So each wedge has a record lock.
+- A resumed export reads every existing file again instead of trusting its name. That costs a full read.
+- The master file describes the directory, not the run. Otherwise a split export would show another host's unwritten
+  wedges as masked images with no entry in the list of gaps.
+
+## Surprises
+
+- **HDF5 hides a source file that it cannot open.** With 13,200 wedge files and a limit of 1,024 descriptors, reads through
+  the master file returned the fill value from wedge 995 on, with no error. We found no remedy in the file itself. The fill
+  value is the mask value, so those images are not taken for blank shots, and the command prints the `ulimit` to use.
+- **`HDF5_PLUGIN_PATH` broke writing.** The test of the indexamajig recipe sets it, and every `create_dataset` with
+  bitshuffle then failed: hdf5plugin does not register a filter that HDF5 can already find. The first fix forced the
+  filters that `get_config()` did not list, and changed nothing, because it lists those too, as "unknown". The second
+  compares the path.
+- The real EIGER2 capture has a negative z in `detector_translation`. With its absolute value, dxtbx 3.26.0 reports the
+  start message's beam center (2049.38, 2163.62), a distance of 237.16 mm, equal pixels, and 0 valid pixels in a gap.
+
+## Speed
+
+All figures are from a 32-core VM with one disk, while other jobs ran (load average 18 to 107). The disk's own rate moved
+between 1.4 and 3.6 GB/s, so only ratios within a run mean much. h5py holds one lock for all calls, so the jobs are processes.
+
+`experiments/export_direct_io.py` writes and then verifies 8 files of 450 MB, without a cluster. Three rounds; disk 2.63 GB/s:
+
+| Method | Write GB/s | core-s/GB | Read back GB/s | core-s/GB |
+|---|---|---|---|---|
+| Buffered, one sync at the end | 1.30 to 1.53 | 2.4 to 3.3 | 1.73 to 2.70 | 0.9 to 1.6 |
+| Buffered, `POSIX_FADV_DONTNEED` every 32 MiB | **3.08 to 3.21** | 0.7 | 2.02 to 2.28 | 0.7 |
+| `O_DIRECT` through an h5py file object | 2.40 to 2.95 | 0.35 | **3.17 to 4.04** | 0.3 |
+
+The guess was that `O_DIRECT` would win both ways. It lost on writes. The product takes the two bold entries.
+
+Restoring each frame into one reused buffer, instead of joining new `bytes`, cut the read-back CPU from 1.4 to 0.3 core-s/GB
+with `O_DIRECT`, and from 1.6 to 0.7 without. For small frames, slicing the remainder dataset instead of `read_direct` cut
+the read-back of a 20 kB frame from 86 to 12 µs. The load differed between those two runs: the unchanged write took 34 and 25 µs.
+
+`benchmarks/export.py`, 800 frames of 9 MB in 16 wedges, GB/s:
+
+| Version | Jobs | Read | Disk | Verified copy | Export | Of disk | Of verified copy | core-s/GB |
+|---|---|---|---|---|---|---|---|---|
+| Buffered read-back, joined `bytes` | 8 | 6.74 | 3.58 | 1.25 | 1.05 | 29% | 84% | 5.0 |
+| Final | 8 | 5.30 | 2.19 | 1.32 | 1.04 | 48% | 79% | 3.4 |
+| Final | 8 | 5.48 | 1.74 | 1.26 | 0.88 | 50% | 70% | 3.6 |
+| Final | 8 | 4.43 | 2.21 | 1.31 | 0.91 | 41% | 69% | 3.2 |
+| Final | 16 | 3.74 | 1.36 | 0.90 | 0.69 | 51% | 76% | 4.0 |
+
+End to end, these runs show less CPU for the final version but no higher rate: the versions were not timed alternately,
+and the machine was busier for the later ones.
+
+Reading back shares the disk with writing. Even with reads as fast as writes and a source that costs nothing, that caps the
+export at half of the write rate; a plain `O_DIRECT` copy with read-back reached 35% to 72% of it. Verifying from the page
+cache could come closer to the aim, but would prove nothing about the disk, so it was not built. Not yet measured: a quiet
+machine, a separate disk for the export, and a run long enough to hide the start of the processes.
+
+## Results
+
+A tar file or JSON Lines with base64 would keep the boundaries of arbitrary results, but most results are lines of text,
+for which plain concatenation is the file that people want. So the default is concatenation, with the offsets in an index
+file. For CrystFEL, a repeated image is refused and not dropped, because nothing says which of its chunks is right. The 70
+chunks of CrystFEL's own test stream, committed as 7 wedges in reverse order, were exported byte-identical to the original.
