@@ -1,0 +1,161 @@
+"""Deliberate bugs in the product, and the check that must catch each one."""
+
+from typing import NamedTuple
+
+
+class Replacement(NamedTuple):
+    path: str  # Relative to the package.
+    old_text: str  # Occurs exactly once in the file.
+    new_text: str
+
+
+class Mutation(NamedTuple):
+    check: str  # The name of a file in scenarios/, or a pytest node id.
+    expected_failure: str  # A regular expression. Any other failure, such as a timeout, does not count as a catch.
+    replacements: list[Replacement]
+
+
+MUTATIONS = {
+    "acknowledge-one-copy": Mutation(
+        "lost-disk",
+        r"acknowledged frames .* are lost|frames without a copy|and [1-9]\d* have none",
+        [Replacement("client/failover.py", "COPY_COUNT = 2", "COPY_COUNT = 1")],
+    ),
+    "skip-sync": Mutation(
+        "tests/faults/test_acknowledgments.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
+        "acknowledged before fdatasync returned",
+        [Replacement("storage/segment.py", "files.sync_file(self._descriptor)", "pass")],
+    ),
+    "acknowledge-before-sync": Mutation(
+        "tests/faults/test_acknowledgments.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
+        "acknowledged before fdatasync returned",
+        [
+            Replacement(
+                "receiver/ingest.py",
+                "context.store.append(batch.series,",
+                "stream.send_outcome(batch.batch_id, context.name, context.store.disk_ids[0], None); "
+                "context.store.append(batch.series,",
+            )
+        ],
+    ),
+    "store-result-once": Mutation(
+        "tests/faults/test_acknowledgments.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
+        "acknowledged before fdatasync returned",
+        [Replacement("client/records.py", "while len(stored_domains) < 2:", "while len(stored_domains) < 1:")],
+    ),
+    "ignore-seals": Mutation(
+        "tests/faults/test_acknowledgments.py::test_receiver_refuses_frames_of_an_ended_session",
+        "refusal of the ended session",
+        [Replacement("receiver/admission.py", "series.origin not in open_session_ids", "False")],
+    ),
+    "skip-adoption": Mutation(
+        "unreported-frames",
+        "acknowledged frames .* are lost",
+        [Replacement("registry/sealing.py", "if not self._is_adoptable(series):", "if True:")],
+    ),
+    "accept-conflicting-duplicate": Mutation(
+        "leases",
+        "acknowledged with other bytes",
+        [Replacement("client/sender.py", "pinned_row != (number, len(payload), compute_checksum(payload))", "False")],
+    ),
+    "skip-read-checksums": Mutation(
+        "flipped-bits",
+        "other frames than were read back|other bytes than were read back",
+        [
+            Replacement("receiver/reads.py", "compute_checksum(payload) == location.checksum", "True"),
+            Replacement("client/records.py", "(number, size, compute_checksum(payload)) in requested_rows", "True"),
+        ],
+    ),
+    "skip-repair": Mutation(
+        "lost-disk",
+        r"[1-9]\d* records have one copy",
+        [Replacement("receiver/repair.py", "self._copy_records(task)", "pass")],
+    ),
+    "skip-token-check": Mutation(
+        "leases",
+        "was accepted, but",
+        [
+            Replacement(
+                "registry/scheduler.py",
+                "self._find_lease(pointer.collection_id, request.wedge_index, pointer.object_id)",
+                "next((x for x in self.leases.values() if x.wedge.wedge_index == request.wedge_index), None)",
+            )
+        ],
+    ),
+    "restart-tokens-at-takeover": Mutation(
+        "unreported-frames",
+        "had the greater token|was granted . times",
+        [
+            Replacement(
+                "registry/scheduler.py",
+                "token = self._state.allocate_id()",
+                "token = self._state.allocate_id() & 0xFFFFFF",  # Removes the epoch.
+            )
+        ],
+    ),
+    "answer-when-deposed": Mutation(
+        "tests/integration/test_registry.py::test_deposed_coordinator_wakes_and_confirms_nothing",
+        r"Done\(\) == NotActive\(\)",
+        [
+            Replacement(
+                "registry/core.py",
+                "if result.value != in_flight.transaction.new_head:",
+                "if result.value != in_flight.transaction.new_head and in_flight.batch is None:",
+            )
+        ],
+    ),
+    "answer-status-before-confirmation": Mutation(
+        "unconfirmed-batch",
+        "fell from",
+        [
+            Replacement(
+                "registry/core.py",
+                "elif call.registry_id is not None and not",
+                """elif isinstance(request, control.GetRunStatus) and not request.wait_seconds:
+            from wedgeline.registry.queries import RunQueries
+            state = self.machine.state
+            status = RunQueries(state).describe_run(state.runs[request.run_id], request.gap_limit)
+            self._answer_at_once(connection_id, call.call_id, control.RunStatusReply(status))
+        elif call.registry_id is not None and not""",
+            )
+        ],
+    ),
+    "omit-short-last-wedge": Mutation(
+        "leases",
+        "have all their frames and no result",
+        [Replacement("registry/frames.py", "frames |= bitmaps.create_range(", "bitmaps.create_range(")],
+    ),
+    "advance-watermark-past-hole": Mutation(
+        "overflow",
+        "the final watermark is",
+        [
+            Replacement(
+                "registry/wedges.py",
+                "while self.watermark in self.completed:",
+                "while self.watermark <= self.completed.max():",
+            )
+        ],
+    ),
+    "drop-refused-frame-silently": Mutation(
+        "overflow",
+        "neither an acknowledgment nor an error",
+        [
+            Replacement(
+                "client/sender.py",
+                """error = FrameRefusedError(f"the sender's buffer is full: {self._describe_problems()}")""",
+                "return True",
+            )
+        ],
+    ),
+    "omit-refused-frames-from-gaps": Mutation(
+        "overflow",
+        "neither saved nor reported as gaps",
+        [
+            Replacement(
+                "registry/frames.py",
+                "groups = [(reason, False, missing & frames) for reason, frames in self.failures.items()]",
+                "groups = []",
+            )
+        ],
+    ),
+}
