@@ -45,3 +45,17 @@ power loss everywhere with one host that stays down, the run cannot be finished 
 cannot tell that case from the faulty one, because the only trace of the frame is on the receiver that is down.
 
 **Test.** `test_copy_is_lost_before_any_inventory_of_this_epoch_lists_it` in `tests/unit/registry/test_sealing.py`.
+
+## A drain retired a receiver that held a new attachment
+
+**Found by** the deterministic simulation, in 1 of 30,000 seeds, through the check that every promised record has two
+copies on the remaining receivers when one is retired. A user stored an attachment on receivers 0 and 1, and a power loss
+delayed `CreateRun`. Meanwhile receiver 1 was drained and retired, because nothing required the attachment yet. The run
+was created with one copy. Draining both holders, or losing the other disk, would have lost it.
+
+**Cause.** The drain copied frames that are acknowledged but not reported, and waited for results that are stored but not
+committed. It overlooked the two other kinds of record that are stored before the registry requires them: attachments,
+and the archive parts that replace a packed run's keys in etcd. It now copies those too.
+
+**Test.** `test_drain_moves_an_attachment_of_a_run_that_is_only_reserved` and
+`test_drain_moves_an_archive_part_whose_summary_is_not_written` in `tests/unit/registry/test_repair.py`.

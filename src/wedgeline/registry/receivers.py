@@ -33,7 +33,7 @@ class Receivers:
         self._state, self._sessions, self._sealer, self._planner = state, sessions, sealer, planner
         self._scheduler = scheduler
         self._locations = state.locations
-        self._unreported_draining_frames: Inventory = {}
+        self._unreported_draining_records: Inventory = {}
 
     def sync_receiver(self, call: PendingCall, request: control.SyncReceiver) -> control.Reply:
         added = [(records.series, records.decode_numbers()) for records in request.added]
@@ -61,7 +61,7 @@ class Receivers:
                 self._mark_up(receiver)
         self._sealer.adopt_frames(request.descriptions)
         self._planner.collect_ended_tasks(receiver, request.repair_task_ids)
-        unreported_frames = [self._sealer.single_copy_frames, self._unreported_draining_frames]
+        unreported_records = [self._sealer.single_copy_frames, self._unreported_draining_records]
         return control.ReceiverDirective(
             self._state.membership,
             self._sessions.list_open_session_ids(),
@@ -69,7 +69,7 @@ class Receivers:
             needs_full_inventory=not is_in_stream,
             deleted_collection_ids=sorted(self._state.tombstones & receiver.collection_ids),
             describe=self._sealer.list_frames_to_describe(receiver),
-            repair_tasks=self._planner.plan_tasks(receiver, unreported_frames) if is_in_stream else [],
+            repair_tasks=self._planner.plan_tasks(receiver, unreported_records) if is_in_stream else [],
         )
 
     def _suspect_unreported_loss(self, request: control.SyncReceiver) -> None:
@@ -204,25 +204,38 @@ class Receivers:
 
     def advance_draining(self) -> None:
         """Retire each draining receiver that refuses writes and holds no needed copy."""
-        self._unreported_draining_frames = {}
+        self._unreported_draining_records = {}
         receivers = self._locations.receivers.values()
         staying = [receiver for receiver in receivers if receiver.is_up and receiver.is_staying]
         for receiver in receivers:
             if receiver.info.state != ReceiverState.DRAINING:
                 continue
-            # A frame of an active session may be acknowledged, although it is not required yet.
-            has_unreported_frames = False
-            for session in self._sessions.active.values():
-                series = session.series
-                frames = receiver.inventory.get(series, BitMap()) - self._locations.required.get(series, BitMap())
-                frames -= find_copies(series, frames, staying)[1]
-                bitmaps.add_numbers(self._unreported_draining_frames, series, frames)
-                has_unreported_frames |= bool(frames)
+            has_unreported_records = False
+            for series in self._list_growing_series(receiver):
+                numbers = receiver.inventory.get(series, BitMap()) - self._locations.required.get(series, BitMap())
+                numbers -= find_copies(series, numbers, staying)[1]
+                bitmaps.add_numbers(self._unreported_draining_records, series, numbers)
+                has_unreported_records |= bool(numbers)
             refuses_writes = receiver.is_up and receiver.applied_position > receiver.drain_position
             if receiver.disk_ids is None or (
-                refuses_writes and not has_unreported_frames and not self._holds_needed_copy(receiver, staying)
+                refuses_writes and not has_unreported_records and not self._holds_needed_copy(receiver, staying)
             ):
                 self._set_state(receiver, ReceiverState.RETIRED)
+
+    def _list_growing_series(self, receiver: Receiver) -> list[Series]:
+        """Return the series in which a writer may count on a record that is not required yet.
+
+        Those are the frames of active sessions, the attachments of runs that are only reserved, and the archive parts
+        of collections that are not packed yet.
+        """
+        state = self._state
+        reserved_ids = receiver.collection_ids.difference(state.runs, state.frame_sets, state.tombstones)
+        collection_ids = reserved_ids | state.change_times.keys()
+        return [session.series for session in self._sessions.active.values()] + [
+            series
+            for series in receiver.inventory
+            if series.collection_id in collection_ids and not series.holds_frames
+        ]
 
     def _holds_needed_copy(self, receiver: Receiver, staying: list[Receiver]) -> bool:
         if self.count_remaining_records(receiver) or self._holds_uncommitted_result(receiver):

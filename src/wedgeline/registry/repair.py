@@ -72,21 +72,21 @@ class RepairPlanner:
         bitmaps.remove_numbers(self._assigned, task.series, task.numbers)
         return task
 
-    def plan_tasks(self, target: Receiver, unreported_frames: list[Inventory]) -> list[RepairTask]:
-        """`unreported_frames` are not required yet, but need another copy. They go first."""
+    def plan_tasks(self, target: Receiver, unreported_records: list[Inventory]) -> list[RepairTask]:
+        """`unreported_records` are not required yet, but need another copy. They go first."""
         if not target.is_up or target.info.state != ReceiverState.ACTIVE:
             return []
         tasks = self.tasks.setdefault(target.info.name, {})
         planned: list[RepairTask] = []
-        for series, numbers in self._iter_work(target, unreported_frames):
+        for series, numbers in self._iter_work(target, unreported_records):
             if len(tasks) >= MAX_TASK_COUNT:
                 break
             if unassigned := numbers - self._assigned.get(series, BitMap()):
                 planned += self._plan_series(target, series, unassigned)
         return planned
 
-    def _iter_work(self, target: Receiver, unreported_frames: list[Inventory]) -> Iterator[tuple[Series, BitMap]]:
-        for inventory in unreported_frames:
+    def _iter_work(self, target: Receiver, unreported_records: list[Inventory]) -> Iterator[tuple[Series, BitMap]]:
+        for inventory in unreported_records:
             yield from inventory.items()
         locations = self._state.locations
         if any(receiver.is_in_repair_delay and not receiver.has_inventory for receiver in locations.receivers.values()):

@@ -1,10 +1,10 @@
 import pytest
 
-from tests.unit.registry.harness import REPAIR_DELAY, Harness
+from tests.unit.registry.harness import PACK_DELAY, REPAIR_DELAY, Harness
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import ReceiverState
-from wedgeline.protocol.records import Series, decode_bitmap
+from wedgeline.protocol.records import ObjectPointer, Series, decode_bitmap
 
 
 @pytest.fixture
@@ -156,6 +156,27 @@ def test_drain_waits_for_a_result_that_is_stored_but_not_committed(harness, admi
     admin.call(commit)
     harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
     assert harness.list_holders(commit.result.series, commit.result.row[0]) == [0, 1, 2]
+
+
+def test_drain_moves_an_attachment_of_a_run_that_is_only_reserved(harness, admin):
+    reservation = admin.call(control.ReserveRun("run", 1))
+    pointer = ObjectPointer.create(reservation.run_id, reservation.object_ids[0], b"geometry")
+    harness.store_object(pointer)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED, timeout=5)
+    assert harness.list_holders(pointer.series, pointer.row[0]) == [0, 1, 2]
+
+
+def test_drain_moves_an_archive_part_whose_summary_is_not_written(harness, admin, run, series):
+    admin.finish_run(run)
+    harness.archive_requests = []
+    admin.complete_wedges()
+    harness.wait_until(lambda: harness.archive_requests, timeout=2 * PACK_DELAY)
+    pointer = harness.archive_requests[0].pointer
+    harness.store_object(pointer)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED, timeout=5)
+    assert harness.list_holders(pointer.series, pointer.row[0]) == [0, 1, 2]
 
 
 def test_one_failure_domain_with_space_is_a_problem(harness, admin):
