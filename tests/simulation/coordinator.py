@@ -83,6 +83,8 @@ class Coordinator(Process):
                 self.record_event("registry: archive write", pointer)
                 outcome = request.payload
                 yield from records.write_object(self, pointer, outcome, *arguments)
+                if self.scheduler.draw_fault(0.2):
+                    yield self.random.uniform(0.5, 2)  # A large part: one copy is synced long before the other.
         except WedgelineError as error:
             outcome = error
         self._deliver_event(self.core.finish_archive_request, request, outcome)

@@ -48,6 +48,7 @@ class FaultInjector(Process):
         faults = [
             *[self._crash_sender, self._pause_sender, self._crash_coordinator, self._pause_coordinator] * 2,
             *[self._restart_receiver, self._pause_receiver, self._partition_network] * 2,
+            self._hide_single_copies,
             *[self._crash_worker, self._pause_worker, self._pause_user, self._pause_store, self._isolate_coordinator],
             *[self._reset_connections, self._cut_all_power, self._slow_disk, self._fill_disk, self._corrupt_record],
             *[self._wipe_disk, self._roll_back_disk, self._destroy_receiver, self._drain_receiver, self._add_receiver],
@@ -214,6 +215,20 @@ class FaultInjector(Process):
     def _isolate_coordinator(self):
         if coordinator := self._choose_process(Coordinator):
             yield from self._block_links([coordinator.name], [STORE_NAME], "fault: coordinator cut from the store")
+
+    def _hide_single_copies(self):
+        """A sender's last frames reach only one receiver, which the registry cannot reach until after the seal."""
+        sender, receiver = self._choose_process(Sender), self._choose_process(Receiver)
+        if sender and receiver:
+            others = [name for name in self.world.hosts if name != receiver.name]
+            links = [(receiver.name, name) for name in others + self.world.coordinator_names]
+            links += [(sender.name, name) for name in others]
+            self.record_event("fault: sender and one receiver cut off", links)
+            self.world.network.block_links(links)
+            yield 0.4
+            sender.crash()
+            yield self.random.uniform(2, 6)
+            self.world.network.unblock_links(links)
 
     def _reset_connections(self):
         for process in self.scheduler.processes.values():

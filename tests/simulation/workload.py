@@ -77,6 +77,8 @@ class User(Reader):
                 pass
             yield from self.registry.call_until_answered(control.GetMembership())
         self.record_event("user: attachment stored", pointer)
+        if self.scheduler.draw_fault(0.1):
+            yield self.random.uniform(0.5, 2)  # Further attachments are being stored.
         fields = PROCESSOR, self.random.randint(2, 5), b"{}", {"geometry": pointer}, None, source and source.run_id
         run = yield from self.registry.call_until_answered(control.CreateRun(reservation.run_id, name, *fields))
         self.history.record_run(run)
