@@ -1,7 +1,7 @@
 # Gateway
 
 A detector neither waits nor resends, its messages can arrive out of order around `start` and `end`, and a finished run
-accepts no frame past its frame count. All timings are from a shared 32-core VM at a load average of 35 to 110, where two
+accepts no frame past its frame count. All timings are from a shared 32-core VM at a load average of 30 to 110, where two
 runs of the same code differed by up to 50%.
 
 ## Parsing without a copy
@@ -49,7 +49,8 @@ empty run under the expected name, and its data in a continuation.
 
 ## Small frames: the goal of 90% is missed
 
-Large frames reach the lower of bare ZeroMQ and the sender. At 20 kB the gateway reaches 53 to 70%. Per frame, with
+Large frames reach the lower of bare ZeroMQ and the sender. At 20 kB the gateway reaches 53 to 70% in the benchmark, and
+reached 42 to 49% of bare ZeroMQ in three later pairs with discarding receivers. Per frame, with
 discarding receivers, bare ZeroMQ took 26 µs of CPU, the sender 19 µs, and the gateway 65 to 75 µs. Every `recv` releases the
 GIL, which the writer and the sender's threads then take.
 
@@ -58,7 +59,8 @@ GIL, which the writer and the sender's threads then take.
 | The reader waits while the writer passes a batch to the sender | 11,400 and 8,500 | 19,400 and 12,700 | Unchanged | Yes |
 | A ZeroMQ queue of 1,000 instead of 64 | 19,400 and 12,700 | 19,800 and 11,100 | 73 to 59 µs | No: 9 GB with large frames |
 | No garbage collection | 19,400 | 17,300 | 74 to 63 µs | No |
-| `mallopt` against heap trimming | 8,800 and 11,700 | 14,500 | 75 to 63 µs | No: within the noise; repeat on an idle machine |
+| `mallopt` against heap trimming | 17,300 and 18,300 | 22,800 and 17,900 | 70 to 65 µs | No: within the noise |
+| One completion callback per 1 MiB instead of per frame | 17,300 and 18,300 | 23,600 and 17,400 | 70 to 68 µs | No: within the noise |
 
-Not tried: one completion callback per batch instead of per frame, and reading ZeroMQ's wire protocol from a plain socket,
+These should be repeated on an idle machine. Not tried: reading ZeroMQ's wire protocol from a plain socket,
 which would receive many messages per system call and bound the queue in bytes, at the price of owning that protocol.
