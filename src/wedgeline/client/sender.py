@@ -390,6 +390,7 @@ class Sender:
                             number = batch.numbers[index]
                             pinned_row = pinned_rows.get(number)
                             self._admit_frame(number, batch.payloads[index], future, pinned_row, resolutions, True)
+                    self._submit_filling_batches(float("inf"))  # During `close`, no other thread submits them.
                     self._changed.notify_all()
                     break
             for number in unknown_numbers:
