@@ -8,6 +8,7 @@ import time
 
 import msgspec
 import pytest
+from aetcd.rpc import rpc_pb2
 
 import wedgeline
 from tests.support import wait_until
@@ -150,6 +151,26 @@ def test_repeated_transaction_is_recognized_and_applied_once(cluster):
         assert new_page.values == []
 
     call_store(cluster, repeat_transaction)
+
+
+def test_head_is_read_through_the_log_without_changing_it(cluster):
+    """etcd can lose a ReadIndex request during an election, which delayed a takeover by 6 s."""
+    for node in cluster.get_nodes():
+        if node.role == "coordinator":
+            cluster.signal_node(node.name, signal.SIGKILL)
+
+    async def get_log_index(store):
+        replies = [await member.maintenance.Status(rpc_pb2.StatusRequest()) for member in store._members]
+        return max(reply.raftIndex for reply in replies)
+
+    async def read_repeatedly(store):
+        head = await store.commit_transaction(Transaction(None, b"refused"))
+        head = await store.commit_transaction(Transaction(head.value, b"last"))
+        first_index = await get_log_index(store)
+        assert [await store.read_head() for _ in range(20)] == [head] * 20
+        assert await get_log_index(store) >= first_index + 20
+
+    call_store(cluster, read_repeatedly)
 
 
 def test_history_is_compacted_and_a_successor_still_loads(cluster, registry):

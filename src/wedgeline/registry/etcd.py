@@ -3,6 +3,9 @@
 Each member has its own channel. A request goes to the member that answered last. If that fails or is slow, the same
 request also goes to the next member, and the first answer wins. The slow attempt is not cancelled, so a hung member
 costs one `HEDGE_DELAY`, and a uniformly slow cluster still makes progress. Every request is safe to repeat.
+
+No request uses etcd's linearizable read. etcd 3.4.16 can lose a ReadIndex request during an election, and then blocks
+every linearizable read on that member for 6 s.
 """
 
 import asyncio
@@ -23,9 +26,10 @@ HEDGE_BYTES_PER_SECOND = 10e6  # A large transaction waits longer before it is r
 PAGE_HEDGE_DELAY = 0.7
 ERROR_DELAY = 0.03
 ATTEMPT_COUNT = 12
-HEAD_READ_TIMEOUT = 0.5
+HEAD_READ_TIMEOUT = 2.0
 REQUEST_TIMEOUT = 10.0
 STATUS_TIMEOUT = 2.0
+UNUSED_KEY = HEAD_KEY + b".unused"
 METADATA = (("hasleader", "true"),)  # A member without a leader fails at once.
 CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", -1),
@@ -74,8 +78,12 @@ class EtcdStore:
             await member.channel.close()
 
     async def read_head(self) -> HeadValue:
-        request = rpc_pb2.RangeRequest(key=HEAD_KEY)
-        return self._extract_head(await self._call_members("Range", request, HEDGE_DELAY, HEAD_READ_TIMEOUT))
+        """Read through the Raft log. With no comparison, the write in the failure branch is never executed."""
+        request = rpc_pb2.TxnRequest()
+        request.success.add(request_range={"key": HEAD_KEY})
+        request.failure.add(request_delete_range={"key": UNUSED_KEY})
+        response = await self._call_members("Txn", request, HEDGE_DELAY, HEAD_READ_TIMEOUT)
+        return self._extract_head(response.responses[0].response_range)
 
     async def commit_transaction(self, transaction: Transaction) -> HeadValue:
         request = rpc_pb2.TxnRequest()
@@ -103,8 +111,13 @@ class EtcdStore:
         return HeadValue(response.kvs[0].value, response.kvs[0].mod_revision) if response.kvs else HeadValue(None, 0)
 
     async def read_page(self, page: ReadPage) -> Page:
+        """A member that has not applied `page.revision` refuses the request, so a serializable read is exact."""
         request = rpc_pb2.RangeRequest(
-            key=page.start_key, range_end=compute_prefix_end(page.prefix), limit=page.limit, revision=page.revision
+            key=page.start_key,
+            range_end=compute_prefix_end(page.prefix),
+            limit=page.limit,
+            revision=page.revision,
+            serializable=True,
         )
         response = await self._call_members("Range", request, PAGE_HEDGE_DELAY, REQUEST_TIMEOUT)
         return Page([entry.value for entry in response.kvs], response.kvs[-1].key + b"\0" if response.more else None)
