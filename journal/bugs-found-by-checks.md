@@ -59,3 +59,19 @@ and the archive parts that replace a packed run's keys in etcd. It now copies th
 
 **Test.** `test_drain_moves_an_attachment_of_a_run_that_is_only_reserved` and
 `test_drain_moves_an_archive_part_whose_summary_is_not_written` in `tests/unit/registry/test_repair.py`.
+
+## A takeover took 8 s after the etcd leader was cut off
+
+**Found by** partitions on separate machines, under load. When the host of the active coordinator was cut off from the
+other two registry hosts, commits paused for 1.4, 2.1, 7.5 and 8.1 s. No promise was broken.
+
+**Cause.** In both slow cases, and in neither fast one, both surviving etcd members logged "timed out waiting for read
+index response" 6 s after the election. A ReadIndex request had been lost during the election. etcd 3.4.16 does not repeat
+it, and every later linearizable read on that member waits behind it. Writes worked, but the standbys could not read the
+head, so they never counted it as unchanged. A first guess, TCP backoff left from the previous partition, was wrong.
+
+**Fix.** The head is read by a transaction that goes through the Raft log and changes nothing. Pages are serializable
+reads at a fixed revision. This costs etcd about 20 more log entries a second.
+
+**Test.** `test_head_is_read_through_the_log_without_changing_it` in `tests/integration/test_registry.py`. It checks the
+mechanism, not the race.
