@@ -10,7 +10,7 @@ class Replacement(NamedTuple):
 
 
 class Mutation(NamedTuple):
-    check: str  # The name of a file in scenarios/, or a pytest node id.
+    check: str  # A scenario in scenarios/ or in the package, or a pytest node id.
     expected_failure: str  # A regular expression. Any other failure, such as a timeout, does not count as a catch.
     replacements: list[Replacement]
 
@@ -18,16 +18,21 @@ class Mutation(NamedTuple):
 MUTATIONS = {
     "acknowledge-one-copy": Mutation(
         "lost-disk",
-        r"acknowledged frames .* are lost|frames without a copy|and [1-9]\d* have none",
+        r"promise 1: .*(are lost|without a copy|[1-9]\d* have none)",
         [Replacement("client/failover.py", "COPY_COUNT = 2", "COPY_COUNT = 1")],
     ),
     "skip-sync": Mutation(
-        "tests/faults/test_acknowledgments.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
+        "tests/faults/test_receiver_protocol.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
         "acknowledged before fdatasync returned",
         [Replacement("storage/segment.py", "files.sync_file(self._descriptor)", "pass")],
     ),
+    "skip-directory-sync": Mutation(
+        "tests/unit/storage/test_io_errors.py::test_failure_is_not_retried_and_fails_directory",
+        "DID NOT RAISE",
+        [Replacement("storage/segment.py", "files.sync_directory(self.segment.directory.path)", "pass")],
+    ),
     "acknowledge-before-sync": Mutation(
-        "tests/faults/test_acknowledgments.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
+        "tests/faults/test_receiver_protocol.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
         "acknowledged before fdatasync returned",
         [
             Replacement(
@@ -39,14 +44,19 @@ MUTATIONS = {
         ],
     ),
     "store-result-once": Mutation(
-        "tests/faults/test_acknowledgments.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
+        "tests/faults/test_receiver_protocol.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
         "acknowledged before fdatasync returned",
         [Replacement("client/records.py", "while len(stored_domains) < 2:", "while len(stored_domains) < 1:")],
     ),
     "ignore-seals": Mutation(
-        "tests/faults/test_acknowledgments.py::test_receiver_refuses_frames_of_an_ended_session",
+        "tests/faults/test_receiver_protocol.py::test_receiver_refuses_frames_of_an_ended_session",
         "refusal of the ended session",
         [Replacement("receiver/admission.py", "series.origin not in open_session_ids", "False")],
+    ),
+    "skip-seal-check-after-sync": Mutation(
+        "tests/faults/test_receiver_protocol.py::test_session_that_ends_during_fdatasync_gets_no_acknowledgment",
+        "acknowledged after the end of the session",
+        [Replacement("receiver/ingest.py", "context.admission.check_write(entry.series) or outcome", "outcome")],
     ),
     "skip-adoption": Mutation(
         "unreported-frames",
@@ -66,9 +76,14 @@ MUTATIONS = {
             Replacement("client/records.py", "(number, size, compute_checksum(payload)) in requested_rows", "True"),
         ],
     ),
+    "skip-client-checksum": Mutation(
+        "tests/faults/test_receiver_protocol.py::test_reader_rejects_a_copy_that_is_corrupted_in_transit",
+        "read with corrupt bytes",
+        [Replacement("client/records.py", "(number, size, compute_checksum(payload)) in requested_rows", "True")],
+    ),
     "skip-repair": Mutation(
         "lost-disk",
-        r"[1-9]\d* records have one copy",
+        r"promise 1: .* [1-9]\d* records have one copy",
         [Replacement("receiver/repair.py", "self._copy_records(task)", "pass")],
     ),
     "skip-token-check": Mutation(
@@ -104,18 +119,20 @@ MUTATIONS = {
             )
         ],
     ),
-    "answer-status-before-confirmation": Mutation(
+    "answer-reads-before-confirmation": Mutation(
         "unconfirmed-batch",
         "fell from",
         [
             Replacement(
                 "registry/core.py",
                 "elif call.registry_id is not None and not",
-                """elif isinstance(request, control.GetRunStatus) and not request.wait_seconds:
-            from wedgeline.registry.queries import RunQueries
-            state = self.machine.state
-            status = RunQueries(state).describe_run(state.runs[request.run_id], request.gap_limit)
-            self._answer_at_once(connection_id, call.call_id, control.RunStatusReply(status))
+                """elif type(request).__name__.startswith(("Get", "List")) and not getattr(request, "wait_seconds", 0):
+            from types import SimpleNamespace
+            try:
+                reply = self.machine._handlers[type(request)](SimpleNamespace(deadline=0), request)
+            except WedgelineError as error:
+                reply = Failure.create(error)
+            self._answer_at_once(connection_id, call.call_id, reply)
         elif call.registry_id is not None and not""",
             )
         ],

@@ -32,6 +32,11 @@ def copy_package(output_directory, replacements):
         path.write_text(source)
 
 
+def resolve_scenario(name):
+    path = SCENARIO_DIRECTORY / f"{name}.toml"
+    return str(path) if path.exists() else name
+
+
 def run_check(check, replacements, output_directory):
     """Return the failures that `check` reports, one line each. The logs stay in `output_directory`."""
     copy_package(output_directory, replacements)
@@ -42,7 +47,7 @@ def run_check(check, replacements, output_directory):
         read_failures = read_test_failures
     else:
         report_path = output_directory / "history" / "report.json"
-        command = [*WEDGELINE_COMMAND, "qualify", "run", SCENARIO_DIRECTORY / f"{check}.toml", report_path.parent]
+        command = [*WEDGELINE_COMMAND, "qualify", "run", resolve_scenario(check), report_path.parent]
         read_failures = read_violations
     exit_status = run_command(command, output_directory)
     failures = read_failures(report_path) if report_path.exists() else []

@@ -5,9 +5,9 @@ import pytest
 from tests.mutations.catalog import MUTATIONS, Replacement
 from tests.mutations.runner import (
     REPOSITORY_DIRECTORY,
-    SCENARIO_DIRECTORY,
     copy_package,
     find_expected_failure,
+    resolve_scenario,
     run_check,
 )
 from wedgeline.qualification.scenario import load_scenario
@@ -21,7 +21,7 @@ def test_replacements_apply_and_check_exists(name, tmp_path):
     if test_name:
         assert f"def {test_name}(" in (REPOSITORY_DIRECTORY / path).read_text()
     else:
-        assert load_scenario(str(SCENARIO_DIRECTORY / f"{mutation.check}.toml")).load.frame_count
+        assert load_scenario(resolve_scenario(mutation.check)).load.frame_count
 
 
 def test_replacement_without_a_match_is_refused(tmp_path):

@@ -265,6 +265,7 @@ class FaultInjector:
         if is_data_loss:
             self._sleep(1)  # Frames that were acknowledged just before the loss are reported by then.
             if problem := wait_for_two_copies(self._context, self._cluster.config_path, is_live=True):
+                self._record(history.CopiesChecked(problem))
                 raise UnavailableError(f"{timeout:g} s after {fault.action}, two copies are not restored: {problem}")
         deadline = time.monotonic() + timeout
         while fault.target == Target.ETCD and not self._is_etcd_healthy(self._cluster):

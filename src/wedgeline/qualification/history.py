@@ -197,7 +197,10 @@ class Audited(_Event):
 
 
 class CopiesChecked(_Event):
-    """Whether status and `wedgeline verify` found two copies of everything, after the last fault."""
+    """Whether status and `wedgeline verify` found two copies of everything after the last fault.
+
+    After an earlier loss of data, only a problem is recorded.
+    """
 
     problem: str | None
 
