@@ -23,6 +23,7 @@ FAILOVER_SETTINGS = FailoverSettings()
 TICK_INTERVAL = 0.025
 CONNECT_WAIT = 0.5
 WARNING_DELAY = 2.0
+WARNING_INTERVAL = 10.0
 MAX_CHECKSUM_FAILURE_COUNT = 6
 
 # (batch, error or None, whether any receiver may hold it)
@@ -76,7 +77,7 @@ class Replicator:
         self._outcomes: list[Outcome] = []
         # Counts only time in which this process ran, so that frames do not time out while the sender is paused.
         self._tick_clock = self._acknowledgment_time = 0.0
-        self._has_warned = False
+        self._next_warning_time = 0.0
         self._closed = threading.Event()
         self._placement = Placement(run.frame_set_id, (), Membership(-1, []))
         self.update_membership(membership)
@@ -141,7 +142,7 @@ class Replicator:
             self._streams[name].send(_Transmission(batch_id, submission, forward_to))
         for batch_id, _ in acknowledgments:
             self._outcomes.append((self._submissions.pop(batch_id).batch, None, True))
-            self._acknowledgment_time, self._has_warned = self._tick_clock, False
+            self._acknowledgment_time = self._tick_clock
 
     def _fail_batch(self, batch_id: int, error: errors.WedgelineError) -> None:
         self._policy.cancel(batch_id)
@@ -210,8 +211,8 @@ class Replicator:
             batch_id, oldest = next(iter(self._submissions.items()))
             start_time = oldest.send_time or max(oldest.submit_time, self._acknowledgment_time)
             age = self._tick_clock - start_time
-            if age > WARNING_DELAY and not self._has_warned:
-                self._has_warned = True
+            if age > WARNING_DELAY and now >= self._next_warning_time:
+                self._next_warning_time = now + WARNING_INTERVAL
                 logger.warning("frames of run %s are waiting: %s", self._run.name, self._policy.describe_problems(now))
             if age <= self._timeout:
                 return
