@@ -216,7 +216,8 @@ class FailoverPolicy:
         for peer in self._peers.values():
             if peer is not suspect and peer.credit:
                 oldest = next(iter(self._get_route(peer, peer).attempts.values()), None)
-                latencies.append(max(peer.latency, now - (oldest.start_time or now) if oldest else 0))
+                if oldest or peer.latency:  # A receiver that has had no batch yet says nothing about the latency.
+                    latencies.append(max(peer.latency, now - (oldest.start_time or now) if oldest else 0))
         median_latency = statistics.median_high(latencies)
         return max(self._settings.minimum_stall_timeout, self._settings.latency_factor * median_latency)
 

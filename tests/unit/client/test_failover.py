@@ -278,3 +278,10 @@ def test_load_of_a_hung_receiver_spreads_evenly():
 def test_one_slow_disk_does_not_set_the_rate():
     healthy_seconds = run_load(lambda *_: 0.02)[0]
     assert run_load(lambda name, _: 0.4 if name == "a" else 0.02)[0] < 2 * healthy_seconds
+
+
+def test_receivers_that_have_had_no_batch_do_not_shorten_the_stall_timeout():
+    driver = Driver("abcdefghij")
+    for batch_id, names in enumerate(("ab", "cd", "ef")):
+        driver.submit_batch(batch_id, names)
+    assert driver.advance_time(2) == []
