@@ -20,7 +20,8 @@ from wedgeline.registry.locations import Inventory, Receiver
 from wedgeline.registry.state import State
 
 TASK_SIZE = 48_000_000
-MAX_TASK_COUNT = 16  # For one target: 3.8 GB/s at five syncs a second.
+MAX_TASK_COUNT = 16  # For one target. It syncs again as soon as a task ends.
+SYNC_BYTES = 3 * TASK_SIZE // 2  # No further task in one sync, or the first targets to sync would take all the work.
 UNKNOWN_RECORD_SIZE = 4_000_000
 SERIES_SCAN_COUNT = 64  # Series that one sync examines.
 INITIAL_BACKOFF = 0.5
@@ -76,14 +77,21 @@ class RepairPlanner:
         """`unreported_records` are not required yet, but need another copy. They go first."""
         if not target.is_up or target.info.state != ReceiverState.ACTIVE:
             return []
-        tasks = self.tasks.setdefault(target.info.name, {})
+        self.tasks.setdefault(target.info.name, {})
         planned: list[RepairTask] = []
-        for series, numbers in self._iter_work(target, unreported_records):
-            if len(tasks) >= MAX_TASK_COUNT:
-                break
+        byte_limit = self._count_planned_bytes(target) + SYNC_BYTES
+        work = self._iter_work(target, unreported_records)
+        while self._accepts_task(target, byte_limit) and (item := next(work, None)):
+            series, numbers = item
             if unassigned := numbers - self._assigned.get(series, BitMap()):
-                planned += self._plan_series(target, series, unassigned)
+                planned += self._plan_series(target, series, unassigned, byte_limit)
         return planned
+
+    def _count_planned_bytes(self, target: Receiver) -> int:
+        return sum(task.byte_count for task in self.tasks[target.info.name].values())
+
+    def _accepts_task(self, target: Receiver, byte_limit: int) -> bool:
+        return len(self.tasks[target.info.name]) < MAX_TASK_COUNT and self._count_planned_bytes(target) < byte_limit
 
     def _iter_work(self, target: Receiver, unreported_records: list[Inventory]) -> Iterator[tuple[Series, BitMap]]:
         for inventory in unreported_records:
@@ -100,7 +108,7 @@ class RepairPlanner:
             yield series, locations.repairable.get(series, BitMap())
         self._scan_offsets[target.info.name] += SERIES_SCAN_COUNT
 
-    def _plan_series(self, target: Receiver, series: Series, numbers: BitMap) -> list[RepairTask]:
+    def _plan_series(self, target: Receiver, series: Series, numbers: BitMap, byte_limit: int) -> list[RepairTask]:
         state, tasks = self._state, self.tasks[target.info.name]
         holders = [receiver for receiver in state.locations.receivers.values() if series in receiver.inventory]
         for holder in holders:
@@ -114,8 +122,8 @@ class RepairPlanner:
         ]
         record_size = max(state.locations.get_mean_size(series), 1) if series in state.locations.required else None
         planned = []
-        while numbers and sources and len(tasks) < MAX_TASK_COUNT:
-            free_bytes = self._get_free_bytes(target)
+        while numbers and sources and self._accepts_task(target, byte_limit):
+            free_bytes = target.health.free_bytes - self._count_planned_bytes(target) if target.health else 0
             if free_bytes < (record_size or 1):
                 break
             record_count = min(TASK_SIZE, free_bytes) // (record_size or UNKNOWN_RECORD_SIZE)
@@ -133,7 +141,3 @@ class RepairPlanner:
             tasks[self._next_task_id] = Task(source, series, selected, len(selected) * (record_size or 1))
             planned.append(RepairTask(self._next_task_id, source.info.name, RecordSet.create(series, selected)))
         return planned
-
-    def _get_free_bytes(self, target: Receiver) -> int:
-        planned_bytes = sum(task.byte_count for task in self.tasks[target.info.name].values())
-        return target.health.free_bytes - planned_bytes if target.health else 0

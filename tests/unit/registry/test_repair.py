@@ -1,3 +1,5 @@
+from unittest import mock
+
 import pytest
 
 from tests.unit.registry.harness import PACK_DELAY, REPAIR_DELAY, Harness
@@ -5,6 +7,7 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.records import ObjectPointer, Series, decode_bitmap
+from wedgeline.registry import repair
 
 
 @pytest.fixture
@@ -186,3 +189,15 @@ def test_one_failure_domain_with_space_is_a_problem(harness, admin):
     status = admin.get_cluster_status()
     assert status.free_frame_bytes == 0
     assert "fewer than two failure domains" in status.problems[0]
+
+
+def test_repair_is_shared_by_every_target():
+    harness = Harness(domains="abcdefgh")
+    admin = harness.create_client()
+    run = admin.create_run()
+    series = Series(run.frame_set_id, admin.save_frames(run, range(12 * 4096)))  # Twelve tasks of 4 MB.
+    harness.advance_time(1)
+    with mock.patch.object(repair, "SYNC_BYTES", 6_000_000):
+        admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+        harness.wait_until(lambda: count_damage(admin, run) == (0, 0))
+    assert [len(receiver.rows.get(series, ())) for receiver in harness.receivers[2:]] == [2 * 4096] * 6
