@@ -15,6 +15,10 @@ class InvalidRequestError(WedgelineError, ValueError):
     """An argument is malformed, exceeds a limit or contradicts the state of the run."""
 
 
+class PreconditionError(InvalidRequestError):
+    """The arguments are valid, but the operation is refused because it could lose data."""
+
+
 class AuthenticationError(WedgelineError):
     """The peer did not prove the cluster secret, or the credential does not permit the operation."""
 

@@ -133,7 +133,7 @@ def test_reprocess_shares_frames_until_the_last_run_is_deleted(cluster):
         assert kept.attachments["mask"] == b"mask"
         assert all(kept.read_frame(number) == create_frame(number, FRAME_SIZE) for number in range(FRAME_COUNT))
 
-        assert "--force" in run_cli("run", "delete", kept.name, cluster=cluster, expected_status=2).stderr
+        assert "--force" in run_cli("run", "delete", kept.name, cluster=cluster, expected_status=1).stderr
         assert measure_disk_usage(cluster) >= stored_bytes
         run_cli("run", "delete", kept.name, "--force", cluster=cluster)
         assert client.list_runs() == []

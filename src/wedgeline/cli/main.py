@@ -8,7 +8,7 @@ from cyclopts import App, CycloptsError, Parameter
 
 from wedgeline.cli.common import EXIT_FAILURE, EXIT_USAGE
 from wedgeline.cli.terminal import escape_text
-from wedgeline.errors import InvalidRequestError, WedgelineError
+from wedgeline.errors import InvalidRequestError, PreconditionError, WedgelineError
 
 # Each target is a function that returns an exit status or None, or an App with subcommands.
 COMMANDS = {
@@ -53,6 +53,8 @@ def _exit_with_error(message: object, exit_status: int) -> NoReturn:
 def main() -> None:
     try:
         sys.exit(create_app()(print_error=False, exit_on_error=False))
+    except PreconditionError as error:
+        _exit_with_error(error, EXIT_FAILURE)
     except (CycloptsError, InvalidRequestError) as error:
         _exit_with_error(error, EXIT_USAGE)
     except BrokenPipeError:

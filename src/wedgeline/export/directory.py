@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from wedgeline.client.run import Run
-from wedgeline.errors import InvalidRequestError, StorageError
+from wedgeline.errors import PreconditionError, StorageError
 from wedgeline.export.files import evict_file, replace_atomically
 from wedgeline.formats.nxmx import get_master_file_name, get_wedge_file_name
 from wedgeline.protocol.limits import validate_name
@@ -83,7 +83,7 @@ class ExportDirectory:
                 bool(self.list_wedge_indexes()) or self.master_path.exists() or self.attachment_directory.exists()
             )
         if is_foreign:
-            raise InvalidRequestError(
+            raise PreconditionError(
                 f"{self.path} has files named {self.run_name}_* that are not an export of this run; "
                 "choose another directory"
             )

@@ -2,7 +2,7 @@
 
 import heapq
 
-from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError
+from wedgeline.errors import InvalidRequestError, PreconditionError, RunExistsError, RunNotFoundError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap
 from wedgeline.registry import bitmaps, schema
@@ -116,12 +116,12 @@ class Catalog:
         frame_set = run.frame_set
         if len(frame_set.run_ids) == 1 and not request.force:
             if unexported_count := len(frame_set.saved - frame_set.exported):
-                raise InvalidRequestError(
+                raise PreconditionError(
                     f"run {run.info.name} is the last run over {unexported_count} frames that have no verified export; "
                     "use `wedgeline export frames` first, or pass --force"
                 )
             if frame_set.active_sessions:
-                raise InvalidRequestError(
+                raise PreconditionError(
                     f"run {run.info.name} has a sender whose frames may be unreported; close it first, or pass --force"
                 )
         self._scheduler.forget_run(run)

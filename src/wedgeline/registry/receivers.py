@@ -3,7 +3,7 @@
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.errors import InvalidRequestError
+from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
@@ -187,7 +187,7 @@ class Receivers:
             others = [other for other in self._locations.receivers.values() if other is not receiver]
             domains = {other.info.failure_domain for other in others if other.info.state == ReceiverState.ACTIVE}
             if len(domains) < 2:
-                raise InvalidRequestError(
+                raise PreconditionError(
                     f"without {request.name}, fewer than two failure domains would accept copies; add a receiver first"
                 )
             receiver.drain_position = self._state.batches.position
