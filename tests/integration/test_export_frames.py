@@ -18,6 +18,7 @@ from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
 from wedgeline.errors import StorageError
 from wedgeline.export import wedges
 from wedgeline.export.directory import ExportDirectory
+from wedgeline.export.frames import export_frames
 from wedgeline.export.master import get_gap_frames
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.formats.wedge_file import iter_intact_frames
@@ -58,6 +59,11 @@ def export(shared_cluster, tmp_path):
 
 def restore_frames(directory):
     return dict(frame for path in directory.glob("*_data_*.h5") for frame in iter_intact_frames(path))
+
+
+def is_settled(status):
+    """With two of three receivers down, tell whether the registry has noticed both."""
+    return status.under_replicated_frame_count + status.lost_frame_count == status.saved_frame_count
 
 
 def check_master(directory, frame_count=10, masked_frames=()):
@@ -207,12 +213,48 @@ def test_follow_reports_gaps_and_keeps_the_whole_wedges(client, export, tmp_path
     assert not run.get_status().is_exported
 
 
+def test_follow_waits_out_outages_of_the_registry_and_of_receivers(create_cluster, tmp_path, monkeypatch):
+    def fail_once(*_):
+        monkeypatch.undo()
+        raise wedgeline.UnavailableError("the registry did not answer")
+
+    cluster = create_cluster(cluster_settings={"repair_delay": "1h"})
+    frames = {number: random.Random(number).randbytes(600_000) for number in range(12)}  # One stripe each.
+    with wedgeline.connect(cluster.config_path) as client, ThreadPoolExecutor() as executor:
+        run = create_run(client, frames, None, frames.get, wedge_size=1, attachments={})
+        for name in ("receiver-0", "receiver-1"):
+            cluster.signal_node(name, signal.SIGKILL)
+        status = wait_until(lambda: (status := run.get_status()).lost_frames and is_settled(status) and status)
+        monkeypatch.setattr(wedgeline.Run, "get_wedge_map", fail_once)
+        following = executor.submit(export_frames, client, run.name, tmp_path, follow=True, job_count=1)
+        try:
+            readable_count = len(frames) - status.lost_frame_count
+            wait_until(lambda: following.done() or len(list(tmp_path.glob("*_data_*.h5"))) >= readable_count)
+            cluster.start()
+            wait_until(lambda: not run.get_status().lost_frames)
+        finally:
+            run.finish()
+        assert following.result().unexported_frames == []
+    assert restore_frames(tmp_path) == frames
+
+
+@pytest.mark.skipif(h5py.version.hdf5_version_tuple < (2,), reason="HDF5 1.x hides every error of a virtual source")
+def test_reader_of_the_master_file_gets_an_error_for_a_wedge_file_that_it_cannot_open(client, export, tmp_path):
+    report = export(create_run(client))
+    (path,) = tmp_path.glob("*_data_000001.h5")
+    path.unlink()
+    with h5py.File(report["master_file"]) as file:
+        assert np.array_equal(file["/entry/data/data"][3], SERIES.compute_image(3))
+        with pytest.raises(OSError):
+            file["/entry/data/data"][4]
+
+
 def test_export_of_a_deleted_run_with_the_same_name_is_not_replaced(client, export, tmp_path):
     old_run = create_run(client)
     export(old_run)
     old_run.delete()
     new_run = create_run(client, get_payload=lambda number: b"new", name=old_run.name)
-    assert "choose another directory" in export(new_run, expected_status=2)
+    assert "choose another directory" in export(new_run, expected_status=1)
     check_master(tmp_path)
     assert not new_run.get_status().is_exported
 
@@ -221,7 +263,7 @@ def test_files_of_another_program_are_not_replaced(client, export, tmp_path):
     run = create_run(client)
     path = tmp_path / f"{run.name}_data_000001.h5"
     path.write_bytes(b"other data")
-    assert "choose another directory" in export(run, expected_status=2)
+    assert "choose another directory" in export(run, expected_status=1)
     assert path.read_bytes() == b"other data"
 
 
@@ -274,8 +316,7 @@ def test_lost_frames_are_listed_and_exported_copies_of_them_are_kept(create_clus
 
     def get_lost_frames():
         status = run.get_status()
-        is_settled = status.under_replicated_frame_count + status.lost_frame_count == len(frames)
-        return is_settled and set(get_gap_frames(status.lost_frames))
+        return is_settled(status) and set(get_gap_frames(status.lost_frames))
 
     with wedgeline.connect(cluster.config_path) as client:
         run = create_run(client, range(6), 12, frames.get, wedge_size=12, attachments={})

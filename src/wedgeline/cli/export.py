@@ -122,7 +122,7 @@ def _print_frame_export(export: "FrameExport") -> None:
     if export.has_images and export.wedge_file_count + SPARE_DESCRIPTOR_COUNT > USUAL_DESCRIPTOR_LIMIT:
         print(
             f"run `ulimit -n {export.wedge_file_count + SPARE_DESCRIPTOR_COUNT}` before reading the master file: HDF5 "
-            "keeps each wedge file open, and silently returns masked images once it cannot open more"
+            "keeps each wedge file open, and before version 2.0 it returns masked images once it cannot open more"
         )
     if export.verified_frame_count and not export.has_images:
         print("no frame is a Stream V2 image, so there is no /entry/data/data; see /entry/frames in each wedge file")

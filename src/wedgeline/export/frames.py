@@ -1,5 +1,6 @@
 """Exports the frames of a run: chooses the wedges, records what was verified and writes the master file."""
 
+import logging
 import os
 import time
 from collections.abc import Callable
@@ -10,7 +11,7 @@ from pyroaring import BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run, format_gaps
-from wedgeline.errors import IncompleteRunError
+from wedgeline.errors import IncompleteRunError, UnavailableError
 from wedgeline.export.directory import ExportDirectory
 from wedgeline.export.intervals import list_intervals
 from wedgeline.export.master import MasterWriter, get_frame_extent, get_gap_frames
@@ -20,6 +21,8 @@ from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.protocol.status import Gap, RunStatus, WedgeState
+
+logger = logging.getLogger(__name__)
 
 DEFAULT_JOB_COUNT = 8
 MAX_JOB_COUNT = 256
@@ -47,13 +50,13 @@ class FrameExport(msgspec.Struct, kw_only=True):
 
 
 class _WedgeQueue:
-    """Submits each wedge of the partition once, and records the frames that come back verified."""
+    """Exports each selected wedge of the partition once, and records the frames that come back verified."""
 
     def __init__(
         self, run: Run, pool: ExportPool, partition: Partition, report_progress: Callable[[int, int], None]
     ) -> None:
         self._run, self._pool, self._partition, self._report_progress = run, pool, partition, report_progress
-        self._known_wedges, self._waiting_wedges = BitMap(), BitMap()
+        self._started_wedges, self._waiting_wedges = BitMap(), BitMap()
         self._frame_count: int | None = None
         self._lost_frames, self._unrecorded_frames = BitMap(), BitMap()
         self.verified_wedge_count = self.verified_frame_count = self.written_wedge_count = self.written_bytes = 0
@@ -62,33 +65,46 @@ class _WedgeQueue:
     def remaining_count(self) -> int:
         return len(self._waiting_wedges) + self._pool.pending_count
 
-    def add_wedges(self, wedge_indexes: BitMap, status: RunStatus) -> None:
+    def select_wedges(self, wedge_indexes: BitMap, status: RunStatus) -> None:
+        """Replace the waiting wedges. Those that are in progress or done stay so."""
         self._frame_count, self._lost_frames = status.frame_count, get_gap_frames(status.lost_frames)
-        self._waiting_wedges.update(index for index in wedge_indexes - self._known_wedges if index in self._partition)
-        self._known_wedges |= wedge_indexes
+        self._waiting_wedges = BitMap(
+            index for index in wedge_indexes - self._started_wedges if index in self._partition
+        )
 
     def run_for(self, seconds: float) -> None:
-        """Work until `seconds` have passed or no wedge remains."""
+        """Work until `seconds` have passed or no wedge remains. A wedge that timed out can be selected again."""
         deadline = time.monotonic() + seconds
         while self.remaining_count and time.monotonic() < deadline:
             while self._waiting_wedges and self._pool.pending_count < MAX_PENDING_COUNT:
                 self._submit_wedge(self._waiting_wedges.min())
-            for outcome in self._pool.collect_outcomes(deadline - time.monotonic()):
+            self._collect_outcomes(deadline - time.monotonic())
+            self._report_progress(self.verified_wedge_count, self.verified_wedge_count + self.remaining_count)
+        if self._unrecorded_frames:
+            self._run.record_export(self._unrecorded_frames)
+            self._unrecorded_frames = BitMap()
+
+    def _collect_outcomes(self, timeout: float) -> None:
+        error = None
+        for wedge_index, outcome in self._pool.collect_outcomes(timeout).items():
+            if isinstance(outcome, UnavailableError):
+                self._started_wedges.remove(wedge_index)
+                error = outcome
+            else:
                 self._unrecorded_frames |= outcome.verified_frames
                 self.verified_wedge_count += 1
                 self.verified_frame_count += len(outcome.verified_frames)
                 self.written_wedge_count += outcome.written_bytes > 0
                 self.written_bytes += outcome.written_bytes
-            self._report_progress(self.verified_wedge_count, self.verified_wedge_count + self.remaining_count)
-        if self._unrecorded_frames:
-            self._run.record_export(self._unrecorded_frames)
-            self._unrecorded_frames = BitMap()
+        if error:
+            raise error
 
     def _submit_wedge(self, wedge_index: int) -> None:
         first_frame, stop = wedge_index * self._run.wedge_size, (wedge_index + 1) * self._run.wedge_size
         frame_numbers = range(first_frame, stop if self._frame_count is None else min(stop, self._frame_count))
         self._pool.submit_wedge(wedge_index, frame_numbers, self._lost_frames & BitMap(frame_numbers))
         self._waiting_wedges.remove(wedge_index)
+        self._started_wedges.add(wedge_index)
 
 
 def export_frames(
@@ -103,7 +119,7 @@ def export_frames(
 ) -> FrameExport:
     """Write or verify the file of each wedge whose index is in `partition`, then write the master file.
 
-    With `follow`, export each wedge once its frames are all saved, until the run is finished.
+    With `follow`, export each wedge once its frames are all saved, until the run is finished, through any outage.
     The work is done in spawned processes, so a calling script needs an `if __name__ == "__main__"` guard.
     """
     job_count = min(DEFAULT_JOB_COUNT, len(os.sched_getaffinity(0))) if job_count is None else job_count
@@ -121,7 +137,7 @@ def export_frames(
         if follow:
             status = _follow_run(run, queue, master_writer)
         if allow_incomplete or not _describe_missing(status):
-            queue.add_wedges(_list_nonempty_wedges(status), status)
+            queue.select_wedges(_list_nonempty_wedges(status), status)
         while queue.remaining_count:
             queue.run_for(POLL_INTERVAL)
     master = master_writer.write_master(status)
@@ -145,33 +161,42 @@ def export_frames(
 
 
 def _follow_run(run: Run, queue: _WedgeQueue, master_writer: MasterWriter) -> RunStatus:
-    """Return the status of the finished run. Every wedge whose frames are all saved has then been added to `queue`."""
-    next_master_time, master_wedge_count, is_finished = 0.0, 0, False
+    """Return the status of the finished run, once every wedge whose frames are all saved and reachable is exported."""
+    next_master_time, master_wedge_count, was_finished = 0.0, 0, False
     while True:
         next_poll_time = time.monotonic() + POLL_INTERVAL
-        states = run.get_wedge_map()
-        status = run.get_status()  # After the map, so that a short last wedge in the map has its frame count here.
-        whole_wedges = (
-            index for index, state in enumerate(states) if state not in (WedgeState.FILLING, WedgeState.GAP)
-        )
-        queue.add_wedges(BitMap(whole_wedges), status)
-        if is_finished:
-            return status
-        if is_finished := status.is_finished:
+        try:
+            states = run.get_wedge_map()
+            status = run.get_status()  # After the map, so that a short last wedge in the map has its frame count here.
+            whole_wedges = BitMap(
+                index for index, state in enumerate(states) if state not in (WedgeState.FILLING, WedgeState.GAP)
+            )
+            queue.select_wedges(whole_wedges - _list_wedges(get_gap_frames(status.lost_frames), run.wedge_size), status)
+            is_done = was_finished and not queue.remaining_count
+            queue.run_for(POLL_INTERVAL)
+        except UnavailableError as error:
+            logger.warning("the export waits for the cluster: %s", error)
             continue
-        queue.run_for(POLL_INTERVAL)
+        if is_done:
+            return status
+        was_finished = status.is_finished
         if queue.verified_wedge_count > master_wedge_count and (start_time := time.monotonic()) >= next_master_time:
             master_writer.write_master(status)
             master_wedge_count = queue.verified_wedge_count
             next_master_time = start_time + max(MASTER_INTERVAL, 10 * (time.monotonic() - start_time))
-        time.sleep(max(next_poll_time - time.monotonic(), 0))
+        if not was_finished:
+            time.sleep(max(next_poll_time - time.monotonic(), 0))
+
+
+def _list_wedges(frames: BitMap, wedge_size: int) -> BitMap:
+    wedge_indexes = BitMap()
+    for numbers in iter_ranges(frames):
+        wedge_indexes.add_range(numbers[0] // wedge_size, numbers[-1] // wedge_size + 1)
+    return wedge_indexes
 
 
 def _list_nonempty_wedges(status: RunStatus) -> BitMap:
-    wedge_indexes = BitMap()
-    for numbers in iter_ranges(get_gap_frames(status.gaps).flip(0, get_frame_extent(status))):
-        wedge_indexes.add_range(numbers[0] // status.wedge_size, numbers[-1] // status.wedge_size + 1)
-    return wedge_indexes
+    return _list_wedges(get_gap_frames(status.gaps).flip(0, get_frame_extent(status)), status.wedge_size)
 
 
 def _describe_missing(status: RunStatus) -> list[str]:

@@ -1,6 +1,9 @@
 """The master file: virtual datasets over the wedge files, the instrument, and the list of masked frames.
 
 It describes the files that are in the directory, not the run, so it is true at any moment of a live or split export.
+
+A virtual dataset reaches each wedge file through an external link to its root group. HDF5 2.0 then reports a file that
+it cannot open, whereas a file that is named directly would read as the fill value (journal/export.md).
 """
 
 from dataclasses import dataclass
@@ -25,6 +28,7 @@ from wedgeline.formats.wedge_file import FRAMES_PATH, read_contents
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.protocol.status import Gap, RunStatus
 
+WEDGES_PATH = f"{FRAMES_PATH}/wedges"
 NOT_EXPORTED_REASON = "not exported yet"
 OTHER_FORMAT_REASON = "exported, but not an image with the channels of the run's first image"
 GAP_DTYPE = np.dtype([("first_frame", "<u4"), ("last_frame", "<u4"), ("reason", h5py.string_dtype())])
@@ -74,6 +78,7 @@ class MasterWriter:
                 replace_atomically(self._directory.master_path, is_locked=True) as temporary_path,
                 h5py.File(temporary_path, "w", locking=False) as file,
             ):
+                self._link_wedge_files(create_group(file, WEDGES_PATH, "NXcollection"))
                 for channel_index, channel in enumerate(contents.channels):
                     self._write_virtual_dataset(file, channel_index, channel, contents)
                 write_entry(file, status.name, contents.channels, self._start)
@@ -118,6 +123,11 @@ class MasterWriter:
         unexported_frames = absent_frames - get_gap_frames(gaps)
         return MasterContents(frame_count, len(summaries), channels, gaps, unexported_frames, other_format_frames)
 
+    def _link_wedge_files(self, group: h5py.Group) -> None:
+        for wedge_index in self._summaries:
+            file_name = self._directory.get_wedge_path(wedge_index).name  # Relative, so the directory can be moved.
+            group[f"{wedge_index:06d}"] = h5py.ExternalLink(file_name, "/")
+
     def _write_virtual_dataset(
         self, file: h5py.File, channel_index: int, channel: Channel, contents: MasterContents
     ) -> None:
@@ -125,8 +135,8 @@ class MasterWriter:
         layout = h5py.VirtualLayout((contents.frame_count, *channel.shape), channel.dtype)
         for wedge_index, summary in self._summaries.items():
             if _get_array_types(summary.channels) == _get_array_types(contents.channels):
-                file_name = self._directory.get_wedge_path(wedge_index).name  # Relative, so the directory can be moved.
-                source = h5py.VirtualSource(file_name, path, (len(summary.frame_numbers), *channel.shape))
+                source_path = f"{WEDGES_PATH}/{wedge_index:06d}{path}"
+                source = h5py.VirtualSource(".", source_path, (len(summary.frame_numbers), *channel.shape))
                 first_frame, stop = summary.frame_numbers.start, min(summary.frame_numbers.stop, contents.frame_count)
                 layout[first_frame:stop] = source[: stop - first_frame]
         file.create_virtual_dataset(path, layout, fillvalue=channel.mask_value)
@@ -139,8 +149,6 @@ class MasterWriter:
         ):
             rows += [(numbers[0], numbers[-1], reason) for numbers in iter_ranges(frames)]
         group["gaps"] = np.array(sorted(rows), GAP_DTYPE)
-        file_names = [self._directory.get_wedge_path(wedge_index).name for wedge_index in self._summaries]
-        group["wedge_files"] = np.array(file_names, h5py.string_dtype())
         write_field(group, "frame_count", contents.frame_count)
         write_field(group, "expected_frame_count", status.expected_frame_count)
         write_field(group, "wedge_size", status.wedge_size)

@@ -13,7 +13,7 @@ from pyroaring import BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import WedgelineError
+from wedgeline.errors import UnavailableError, WedgelineError
 from wedgeline.export.directory import ExportDirectory
 from wedgeline.export.wedges import WedgeExporter, WedgeOutcome
 from wedgeline.protocol.control import RunInfo
@@ -29,7 +29,7 @@ class ExportPool:
         self._pipe_reader, self._pipe_writer = context.Pipe(duplex=False)
         self._executor = ProcessPoolExecutor(job_count, context, _initialize_child, (self._pipe_reader,))
         self._arguments = (config, run_info, directory)
-        self._futures: set[Future[WedgeOutcome]] = set()
+        self._futures: dict[Future[WedgeOutcome], int] = {}  # With the wedge index.
 
     def __enter__(self) -> Self:
         return self
@@ -45,15 +45,20 @@ class ExportPool:
 
     def submit_wedge(self, wedge_index: int, frame_numbers: range, lost_frames: BitMap) -> None:
         future = self._executor.submit(_export_wedge, *self._arguments, wedge_index, frame_numbers, lost_frames)
-        self._futures.add(future)
+        self._futures[future] = wedge_index
 
-    def collect_outcomes(self, timeout: float) -> list[WedgeOutcome]:
-        """Wait until one wedge is done or `timeout` expires. Raise the error of a wedge that failed."""
-        done, self._futures = wait(self._futures, timeout, FIRST_COMPLETED)
-        try:
-            return [future.result() for future in done]
-        except BrokenProcessPool:
-            raise WedgelineError("an export process was killed; repeat the command to resume") from None
+    def collect_outcomes(self, timeout: float) -> dict[int, WedgeOutcome | UnavailableError]:
+        """Wait until one wedge has ended or `timeout` expires. Raise any error that a retry cannot cure."""
+        outcomes: dict[int, WedgeOutcome | UnavailableError] = {}
+        for future in wait(self._futures, timeout, FIRST_COMPLETED).done:
+            wedge_index = self._futures.pop(future)
+            try:
+                outcomes[wedge_index] = future.result()
+            except UnavailableError as error:
+                outcomes[wedge_index] = error
+            except BrokenProcessPool:
+                raise WedgelineError("an export process was killed; repeat the command to resume") from None
+        return outcomes
 
 
 def _initialize_child(pipe_reader: Connection) -> None:
