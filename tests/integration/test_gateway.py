@@ -7,9 +7,18 @@ import urllib.request
 
 import numpy as np
 import pytest
+import zmq
 
 from tests.support import run_cli, wait_until
-from tests.support.gateway import Detector, assert_images, create_series, list_gaps, manage_gateways, read_sample
+from tests.support.gateway import (
+    Detector,
+    GatewayProcess,
+    assert_images,
+    create_series,
+    list_gaps,
+    manage_gateways,
+    read_sample,
+)
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.synthetic.stream_v2 import emit_series
 
@@ -194,6 +203,40 @@ def test_restart_after_sigkill_resumes_the_open_run(start_gateway, detector, cli
     assert list(gateway.wait_for_finished_runs(client, 1)) == ["1"]
     assert_images(run, series, [*range(10), *range(15, 30)])
     assert list_gaps(run) == [(10, 14)]
+
+
+@pytest.mark.parametrize("has_next_series", [True, False])
+def test_restart_finishes_a_run_whose_series_ended_meanwhile(start_gateway, detector, client, has_next_series):
+    gateway, series = start_gateway(), create_series(30)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
+    run = wait_for_saved_frames(gateway, client, 10)
+    gateway.kill()
+    other_run = client.create_run(f"{run.name}-other", "other", metadata=run.metadata | {"endpoints": ["tcp://other"]})
+    gateway = start_gateway("--silence-timeout", "1h" if has_next_series else "1s", prefix=gateway.prefix)
+    if has_next_series:
+        detector.send_messages(create_series(5, series_id=2).encode_start())
+    assert gateway.wait_for_events("run_finished")[0]["run"] == run.name
+    assert (
+        run.get_status().finish_reason == "the gateway was down when the series ended; saved 10 of 30 expected frames"
+    )
+    assert not other_run.get_status().is_finished
+    assert len(gateway.list_events("run_finished")) == 1
+
+
+def test_gateway_reconnects_after_a_protocol_error(shared_cluster, tmp_path, client):
+    with zmq.Context() as context, context.socket(zmq.PUB) as other_socket:
+        other_socket.bind("tcp://127.0.0.1:*")
+        endpoint = other_socket.last_endpoint.decode()
+        with other_socket.get_monitor_socket(zmq.EVENT_DISCONNECTED) as monitor:
+            gateway = GatewayProcess(shared_cluster, tmp_path, [endpoint])
+            monitor.poll(60_000)
+    try:
+        with Detector(endpoint) as detector:
+            gateway.wait_for_events("connected")
+            detector.send_series(series := create_series(3))
+            assert_images(gateway.wait_for_finished_runs(client, 1)["1"], series, range(3))
+    finally:
+        gateway.kill()
 
 
 def test_sigterm_finishes_the_run_and_a_restart_continues_it(start_gateway, detector, client):

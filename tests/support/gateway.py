@@ -27,11 +27,11 @@ def read_sample(message_type):
 
 
 class Detector:
-    def __init__(self):
+    def __init__(self, endpoint="tcp://127.0.0.1:*"):
         self.context = zmq.Context()
         self.socket = self.context.socket(zmq.PUSH)
         self.socket.sndtimeo = 60_000
-        self.socket.bind("tcp://127.0.0.1:*")
+        self.socket.bind(endpoint)
         self.endpoint = self.socket.last_endpoint.decode()
 
     def __enter__(self):

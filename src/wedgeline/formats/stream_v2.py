@@ -17,6 +17,7 @@ import numpy as np
 
 from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.cbor import Tag, decode_cbor
+from wedgeline.protocol.records import Payload
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -35,7 +36,6 @@ _CHUNK_HEADER = struct.Struct(">QI")  # Uncompressed size and block size, in byt
 _BLOCK_HEADER = struct.Struct(">I")  # Compressed size of the block.
 
 Compression: TypeAlias = Literal["bslz4", "lz4"]
-Payload: TypeAlias = bytes | bytearray | memoryview
 _T = TypeVar("_T")
 
 

@@ -3,7 +3,8 @@
 import re
 
 from wedgeline.formats import cbor
-from wedgeline.formats.stream_v2 import ImageMessage, Payload, SeriesKey
+from wedgeline.formats.stream_v2 import ImageMessage, SeriesKey
+from wedgeline.protocol.records import Payload
 
 MAX_PATTERN_SIZE = 4096
 _VARIABLE_FIELDS = (b"real_time", b"start_time", b"stop_time")

@@ -18,10 +18,11 @@ from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.client.sender import Sender
 from wedgeline.errors import ProtocolError, RunExistsError, WedgelineError
-from wedgeline.formats.stream_v2 import START_ATTACHMENT, Payload, parse_image
+from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image
 from wedgeline.gateway.series import Image, Series
 from wedgeline.gateway.settings import GatewaySettings, format_run_name
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.protocol.records import Payload
 
 logger = logging.getLogger(__name__)
 
@@ -97,31 +98,8 @@ class SeriesRuns:
                 part.sender = None
 
     def finish_open_run(self, reason: str) -> None:
-        """Finish at the highest image that arrived. The images after it were either lost or never taken."""
-        if not self.parts or self.parts[-1].frame_count is not None:
-            return
-        run = self.parts[-1].run
-        saved_count, expected_count = run.get_status(0, NO_TIMEOUT).saved_frame_count, run.info.expected_frame_count
-        if expected_count is None:
-            reason += f"; saved {saved_count} frames, and the expected count is unknown"
-        else:
-            reason += f"; saved {saved_count} of {expected_count} expected frames"
-        if START_ATTACHMENT not in run.attachments:
-            reason += "; the start message is missing"
-        run.finish(reason=reason, timeout=None)
-        status = run.get_status(0, NO_TIMEOUT)
-        logger.log(
-            logging.WARNING if status.missing_frame_count or saved_count != expected_count else logging.INFO,
-            "finished a run",
-            extra={
-                "event": "run_finished",
-                "run": run.name,
-                "reason": reason,
-                "saved_frame_count": status.saved_frame_count,
-                "missing_frame_count": status.missing_frame_count,
-                "expected_frame_count": expected_count,
-            },
-        )
+        if self.parts and self.parts[-1].frame_count is None:
+            finish_run(self.parts[-1].run, reason)
 
     def _create_part(self) -> RunPart:
         attachments: dict[str, Payload]
@@ -135,7 +113,7 @@ class SeriesRuns:
             series, settings, first_image_id = self._series, self._settings, 0
             base_name = format_run_name(settings.name_template, series.key, series.start, series.arrival_time)
             processor, wedge_size, attachments = settings.processor, settings.wedge_size, dict(settings.attachments)
-            metadata = _describe_series(series)
+            metadata = _describe_series(series) | {"endpoints": list(settings.endpoints)}
             if series.start_payload is not None:
                 attachments[START_ATTACHMENT] = series.start_payload
         metadata |= {"part": len(self.parts) + 1, "first_image_id": first_image_id}
@@ -150,6 +128,31 @@ class SeriesRuns:
         logger.info("created a run", extra={"event": "run_created", "run": run.name, **metadata})
         self.parts.append(RunPart(run, first_image_id))
         return self.parts[-1]
+
+
+def finish_run(run: Run, reason: str) -> None:
+    """Finish at the highest image that arrived. The images after it were either lost or never taken."""
+    saved_count, expected_count = run.get_status(0, NO_TIMEOUT).saved_frame_count, run.info.expected_frame_count
+    if expected_count is None:
+        reason += f"; saved {saved_count} frames, and the expected count is unknown"
+    else:
+        reason += f"; saved {saved_count} of {expected_count} expected frames"
+    if START_ATTACHMENT not in run.attachments:
+        reason += "; the start message is missing"
+    run.finish(reason=reason, timeout=None)
+    status = run.get_status(0, NO_TIMEOUT)
+    logger.log(
+        logging.WARNING if status.missing_frame_count or saved_count != expected_count else logging.INFO,
+        "finished a run",
+        extra={
+            "event": "run_finished",
+            "run": run.name,
+            "reason": reason,
+            "saved_frame_count": status.saved_frame_count,
+            "missing_frame_count": status.missing_frame_count,
+            "expected_frame_count": expected_count,
+        },
+    )
 
 
 def _describe_series(series: Series) -> dict[str, Any]:

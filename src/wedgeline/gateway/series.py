@@ -17,10 +17,11 @@ from datetime import datetime
 from pyroaring import BitMap
 
 from wedgeline.errors import ProtocolError
-from wedgeline.formats.stream_v2 import Payload, SeriesKey, StartMessage
+from wedgeline.formats.stream_v2 import SeriesKey, StartMessage
 from wedgeline.gateway.buffer import BufferBudget
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_FRAME_SIZE, MAX_OBJECT_SIZE
+from wedgeline.protocol.records import Payload
 from wedgeline.units import format_duration
 
 MAX_SERIES_COUNT = 512  # Series that are open or not yet saved. Each has a thread.

@@ -5,14 +5,15 @@ import time
 
 from wedgeline.client.client import Client
 from wedgeline.errors import ProtocolError, UnavailableError
-from wedgeline.formats.stream_v2 import ImageMessage, Payload, SeriesKey, StartMessage, parse_message
+from wedgeline.formats.stream_v2 import ImageMessage, SeriesKey, StartMessage, parse_message
+from wedgeline.gateway.abandoned import AbandonedRunFinisher
 from wedgeline.gateway.buffer import BufferBudget
 from wedgeline.gateway.layout import ImageLayout, create_layout
 from wedgeline.gateway.series import Series, SeriesTracker
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.source import Source, SourceGroup
 from wedgeline.gateway.writer import SeriesWriter
-from wedgeline.protocol.records import format_ranges, iter_ranges
+from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +36,7 @@ class Gateway:
         self._layouts: dict[str, ImageLayout | None] = {}  # By endpoint, as is the next.
         self._layout_keys: dict[str, SeriesKey] = {}
         self._writers: list[SeriesWriter] = []
+        self._finisher = AbandonedRunFinisher(client, settings, lambda: [writer.series.key for writer in self._writers])
         self._saved_frame_count = self._oversized_run_count = 0  # Of writers that have ended.
         self._rejected_message_count = self._reported_rejection_count = self._reported_drop_count = 0
         self._last_rejection: dict[str, object] = {}
@@ -45,9 +47,11 @@ class Gateway:
     def serve(self) -> None:
         """Return after `stop`, when everything is saved. Raise `UnavailableError` after `shutdown_timeout`."""
         logger.info("the gateway started", extra={"event": "started", "endpoints": list(self._settings.endpoints)})
+        self._finisher.start()
         try:
             self._receive_until_stopped()
         finally:
+            self._finisher.is_stopping.set()
             self._sources.close()
             self._tracker.close_all()
             self._wait_for_writers()
@@ -111,6 +115,7 @@ class Gateway:
             self._tracker.add_image(endpoint, message.series, message.image_id, payload, now)
         elif isinstance(message, StartMessage):
             self._layout_keys.pop(endpoint, None)
+            self._finisher.has_new_series.set()
             self._tracker.add_start(endpoint, message, payload, now)
         else:
             self._tracker.add_end(endpoint, message.series, now)

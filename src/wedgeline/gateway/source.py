@@ -1,10 +1,11 @@
 """One ZeroMQ PULL connection to a detector."""
 
 import logging
+import time
 from collections.abc import Iterator
 
 from wedgeline.errors import ConfigurationError, InvalidRequestError
-from wedgeline.formats.stream_v2 import Payload
+from wedgeline.protocol.records import Payload
 
 try:
     import zmq
@@ -15,6 +16,7 @@ except ImportError:
 logger = logging.getLogger(__name__)
 
 MAX_COPIED_SIZE = 32 << 10  # Below this, a copy is cheaper than a view, which can also pin a larger buffer.
+RECONNECT_TIMEOUT = 1.0  # ZeroMQ announces its own retry at once after a disconnection.
 _NO_WAIT = int(zmq.NOBLOCK)
 
 
@@ -28,7 +30,10 @@ class Source:
         self.socket.tcp_keepalive, self.socket.tcp_keepalive_cnt = 1, 5
         self.socket.tcp_keepalive_idle = self.socket.tcp_keepalive_intvl = 2
         self.socket.ipv6 = "[" in endpoint
-        self.monitor = self.socket.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED | zmq.EVENT_DISCONNECTED)
+        self.monitor = self.socket.get_monitor_socket(
+            zmq.EVENT_HANDSHAKE_SUCCEEDED | zmq.EVENT_DISCONNECTED | zmq.EVENT_CONNECT_RETRIED
+        )
+        self._reconnect_time: float | None = None
         self._previous_size = 0
         try:
             self.socket.connect(endpoint)
@@ -53,12 +58,25 @@ class Source:
                 return
 
     def handle_connection_event(self) -> None:
-        is_connected = recv_monitor_message(self.monitor)["event"] == zmq.EVENT_HANDSHAKE_SUCCEEDED
+        event = recv_monitor_message(self.monitor)["event"]
+        self._reconnect_time = time.monotonic() + RECONNECT_TIMEOUT if event == zmq.EVENT_DISCONNECTED else None
+        is_connected = event == zmq.EVENT_HANDSHAKE_SUCCEEDED
         if is_connected:
             logger.info("connected to the detector", extra={"event": "connected", "endpoint": self.endpoint})
         elif self.is_connected:
             logger.warning("the detector disconnected", extra={"event": "disconnected", "endpoint": self.endpoint})
         self.is_connected = is_connected
+
+    def reconnect_if_abandoned(self) -> None:
+        """ZeroMQ never reconnects after a protocol error. Call only with an empty queue, which this would discard."""
+        if self._reconnect_time is not None and time.monotonic() > self._reconnect_time:
+            self._reconnect_time = None
+            logger.error(
+                "the endpoint did not answer as a ZeroMQ PUSH socket; check its port",
+                extra={"event": "protocol_error", "endpoint": self.endpoint},
+            )
+            self.socket.disconnect(self.endpoint)
+            self.socket.connect(self.endpoint)
 
 
 class SourceGroup:
@@ -79,6 +97,8 @@ class SourceGroup:
         for source in self.sources:
             if source.monitor in ready_sockets:
                 source.handle_connection_event()
+            elif source.socket not in ready_sockets:
+                source.reconnect_if_abandoned()
         return [source for source in self.sources if source.socket in ready_sockets]
 
     def close(self) -> None:
