@@ -18,14 +18,8 @@ from wedgeline.synthetic.detector import Detector, Schedule
 
 
 def measure_peak_rate(client):
-    """Return the frames per second that the cluster takes now. The run is deleted again."""
-    stream = Stream.create(client, 700, processor="none")
-    rate = stream.send_frames().frames_per_second
-    stream.run.delete(force=True)
-    while any(receiver.health.used_bytes > 10**6 for receiver in client.get_status().receivers):
-        time.sleep(0.1)
-    time.sleep(2)
-    return rate
+    """Return the frames per second that the cluster takes now."""
+    return Stream.create(client, 500, processor="none").send_frames().frames_per_second
 
 
 def measure_failover(settings):
@@ -69,8 +63,7 @@ def measure_join_storm(settings, process_count=30, worker_count=150, wedge_size=
         for process in processes:
             process.start()
         backlog = Stream.create(client, worker_count * wedge_size, processor="backlog", wedge_size=wedge_size)
-        backlog.send_frames()
-        rate = 0.9 * measure_peak_rate(client)
+        rate = 0.9 * backlog.send_frames().frames_per_second
         stream = Stream.create(client, int(rate * 8), rate=rate)
         start_time = time.monotonic() + 4
         for index in range(process_count):

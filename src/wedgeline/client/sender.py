@@ -174,7 +174,7 @@ class Sender:
             return "the sender session was sealed, and the registry has not opened a new one yet"
         if self._session.unreported_frame_count >= MAX_UNREPORTED_FRAME_COUNT:
             return f"the registry has not confirmed the last {MAX_UNREPORTED_FRAME_COUNT} frames"
-        return self._replicator.describe_problems() if self._unresolved else None
+        return self._replicator.problems if self._unresolved else None
 
     def _validate_frame(self, frame_number: int, payload: Payload, copy: bool) -> tuple[int, Payload]:
         try:

@@ -41,6 +41,8 @@ class Endpoint(Protocol):
 
 def configure_socket(tcp_socket: socket.socket) -> None:
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # BBR, where it is the default, halves a stream's rate on a local network. Reno is the one that any user may select.
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_LINK_TIMEOUT // 2)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
