@@ -1,0 +1,35 @@
+"""A receiver that writes through the page cache and serves reads with sendfile. See journal/read-path.md.
+
+It does not verify what it serves, so a corrupt copy is noticed only by the reader and by the scrub.
+"""
+
+import os
+import sys
+
+import cyclopts
+
+from wedgeline.cli.receiver import run_receiver
+from wedgeline.protocol import data
+from wedgeline.protocol.records import pack_rows, unpack_rows
+from wedgeline.receiver import cache, reads
+from wedgeline.storage import files
+
+COMMAND = [sys.executable, "-m", "experiments.page_cache_receiver"]
+
+
+def serve_records(context, connection, request):
+    rows = unpack_rows(request.table)
+    locations = context.store.locate(request.collection_id, request.origin, rows)
+    connection.send_message(data.Records(pack_rows(row for row, found in zip(rows, locations, strict=True) if found)))
+    for location in filter(None, locations):
+        with files.open_descriptor(context.store._catalog.get_segment(location.segment_id).path, os.O_RDONLY) as source:
+            offset, end = location.offset, location.offset + location.size
+            while offset < end:
+                offset += os.sendfile(connection.socket.fileno(), source, offset, end - offset)
+
+
+if __name__ == "__main__":
+    os.O_DIRECT = 0
+    reads.serve_records = serve_records
+    cache.RecentEntries.add_entry = lambda *_: None
+    cyclopts.run(run_receiver)
