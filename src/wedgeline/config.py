@@ -138,6 +138,10 @@ def _get_node(nodes: list[_Node], name: str, kind: str) -> _Node:
     raise ConfigurationError(f"no {kind} is named {name!r}; the names are {', '.join(node.name for node in nodes)}")
 
 
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
 def _read_text(path: Path, kind: str) -> str:
     try:
         return path.read_text(encoding="utf-8-sig")

@@ -17,13 +17,15 @@ def configure_logging(node_name: str) -> None:
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
 
 
-def start_metrics_server(host: str, port: int | None, get_metrics: Callable[[], Mapping[str, float]]) -> None:
-    """Serve `get_metrics()` from a thread, unless `port` is None.
+def start_metrics_server(
+    host: str, port: int | None, get_metrics: Callable[[], Mapping[str, float]]
+) -> Callable[[], None]:
+    """Serve `get_metrics()` from a thread, unless `port` is None. Return a function that stops the server.
 
     Names get the prefix `wedgeline_`. A name that ends in `_total` is a counter; any other is a gauge.
     """
     if port is None:
-        return
+        return lambda: None
     # Imported here because the import would add 40 ms to the start of every worker.
     from prometheus_client import REGISTRY, start_http_server
     from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -34,8 +36,15 @@ def start_metrics_server(host: str, port: int | None, get_metrics: Callable[[], 
                 family = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
                 yield family(f"wedgeline_{name}", name.replace("_", " "), value=value)
 
-    REGISTRY.register(Collector())
+    REGISTRY.register(collector := Collector())
     try:
-        start_http_server(port, host)
+        server, _ = start_http_server(port, host)
     except OSError as error:
         raise ConfigurationError(f"cannot serve metrics on {host}:{port}: {error.strerror}") from None
+
+    def stop_server() -> None:
+        server.shutdown()
+        server.server_close()
+        REGISTRY.unregister(collector)
+
+    return stop_server

@@ -1,3 +1,5 @@
+import asyncio
+import contextlib
 import json
 import re
 import shutil
@@ -9,9 +11,14 @@ import pytest
 from cryptography import x509
 
 from tests.support import run_cli
+from tests.support.monitoring import read_until, run_json_command, start_command
 from wedgeline import config as config_module
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.config import Role, load_config
+from wedgeline.registry.election import decode_head
+from wedgeline.registry.etcd import EtcdStore
+from wedgeline.registry.schema import encode_stored
+from wedgeline.registry.store import Transaction
 
 REGISTRY_OPTIONS = ["--registry", "ctl1:/etcd", "--registry", "ctl2:/etcd", "--registry", "daq1:/etcd"]
 RECEIVER_OPTIONS = ["--receiver", "daq1:/a,/b", "--receiver", "daq2:/a"]
@@ -119,6 +126,34 @@ def test_check_examines_the_directories_of_stopped_local_nodes(tmp_path):
     details = " ".join(finding["detail"] for finding in run_check(cluster.config_path, 1))
     assert f"free for {tmp_path}/receiver-0" in details
     assert f"{tmp_path}/receiver-1 is not a writable directory" in details
+
+
+def test_halted_coordinators_resume_after_recover(tmp_path):
+    async def halt_registry():
+        store, value, head = EtcdStore(cluster.config), None, None
+        while head is None or head.halt_reason is None:  # A refused transaction returns the present head.
+            halted_value = encode_stored(msgspec.structs.replace(head, halt_reason="a rollback")) if head else b""
+            value = (await store.commit_transaction(Transaction(value, halted_value))).value
+            head = decode_head(value)
+        await store.close()
+
+    cluster = LocalCluster.create(tmp_path, receiver_count=0)
+    with contextlib.ExitStack() as stack:
+        stack.callback(shutil.rmtree, tmp_path)
+        nodes = [
+            stack.enter_context(
+                start_command("registry", "serve", "--name", node.name, config_path=cluster.config_path)
+            )
+            for node in cluster.config.registry_nodes
+        ]
+        run_cli("status", "--timeout", "120s", cluster=cluster)
+        asyncio.run(halt_registry())
+        for node in nodes:
+            read_until(node.stdout, "has halted")
+        run_cli("registry", "recover", cluster=cluster)
+        assert run_json_command("status", "--timeout", "120s", cluster=cluster)["epoch"] > 1000
+        for node in nodes:
+            read_until(node.stdout, "started as a standby")
 
 
 def test_every_configuration_key_is_documented():

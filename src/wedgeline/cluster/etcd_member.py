@@ -13,7 +13,7 @@ import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 from wedgeline.cluster.tether import tether_command
-from wedgeline.config import ClusterConfig, RegistryNodeConfig
+from wedgeline.config import ClusterConfig, RegistryNodeConfig, format_address
 from wedgeline.errors import ConfigurationError, UnavailableError
 from wedgeline.registry.etcd import load_tls_credentials
 from wedgeline.transport.connection import describe_error
@@ -44,10 +44,6 @@ _FIXED_FLAGS = {
     "log-outputs": "stderr",
     "log-level": "warn",
 }
-
-
-def format_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def get_peer_url(node: RegistryNodeConfig) -> str:

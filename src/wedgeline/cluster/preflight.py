@@ -15,7 +15,7 @@ import msgspec
 
 from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_binary import find_etcd_binary
-from wedgeline.cluster.registry_node import is_local_host
+from wedgeline.cluster.hosts import is_local_host
 from wedgeline.config import ClusterConfig, Credential, NodeConfig, ReceiverConfig, RegistryNodeConfig, Role
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error

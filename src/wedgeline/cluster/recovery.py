@@ -30,7 +30,7 @@ def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
         epoch = asyncio.run(raise_epoch_past(config, seen_epoch))
         return (
             f"etcd has a quorum. Cleared any halt and raised the epoch to {epoch} ({evidence}). "
-            "Restart each registry node whose coordinator has halted."
+            "Halted coordinators resume by themselves; start any that has exited."
         )
 
     reports = probes.probe_nodes(functools.partial(probes.get_guard_report, include_log=True), candidates, credential)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import signal
-import socket
 from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any, Literal
@@ -12,10 +11,11 @@ from typing import Any, Literal
 import uvloop
 
 from wedgeline.cluster.etcd_binary import ensure_etcd_binary
+from wedgeline.cluster.hosts import find_local_node_name
 from wedgeline.cluster.layout import BOOTSTRAP_MARKER
 from wedgeline.cluster.tasks import run_until_first_ends
 from wedgeline.config import ClusterConfig, load_config
-from wedgeline.errors import ConfigurationError, RegistryMismatchError
+from wedgeline.errors import RegistryMismatchError
 from wedgeline.observability import configure_logging
 
 logger = logging.getLogger(__name__)
@@ -25,30 +25,9 @@ HALT_REMINDER_INTERVAL = 60.0
 Component = Literal["etcd", "coordinator"]
 
 
-def is_local_host(host: str) -> bool:
-    try:
-        family, _, _, _, address = socket.getaddrinfo(host, 0)[0]
-        with socket.socket(family) as probe_socket:
-            probe_socket.bind(address)
-    except OSError:
-        return False
-    return True
-
-
-def resolve_node_name(config: ClusterConfig, name: str | None) -> str:
-    """Return `name`, or if it is None, the name of the only registry node on this host."""
-    if name is not None:
-        return config.get_registry_node(name).name
-    names = [node.name for node in config.registry_nodes if is_local_host(node.host)]
-    if len(names) != 1:
-        all_names = ", ".join(node.name for node in config.registry_nodes)
-        raise ConfigurationError(f"{len(names)} registry nodes are on this host; pass --name with one of {all_names}")
-    return names[0]
-
-
 def serve_registry_node(config_path: Path, name: str | None, only: Component | None) -> None:
     config = load_config(config_path)
-    name = resolve_node_name(config, name)
+    name = config.get_registry_node(name or find_local_node_name(config.registry_nodes, "registry node")).name
     configure_logging(name)
     coroutines: list[Coroutine[Any, Any, object]] = []
     if only != "coordinator":
@@ -64,17 +43,22 @@ def serve_registry_node(config_path: Path, name: str | None, only: Component | N
 
 async def _serve_coordinator(config: ClusterConfig, name: str, exit_if_halted: bool) -> None:
     from wedgeline.registry.coordinator import serve_coordinator
+    from wedgeline.registry.recovery import wait_until_recovered
 
-    try:
-        await serve_coordinator(config, name)
-    except RegistryMismatchError as error:
-        if exit_if_halted:
-            raise
-        while True:  # etcd stays up, because `registry recover` clears the halt through it.
-            logger.critical(
-                "the coordinator has halted; recover the registry, then restart this node", extra={"error": str(error)}
-            )
-            await asyncio.sleep(HALT_REMINDER_INTERVAL)
+    while True:
+        try:
+            return await serve_coordinator(config, name)
+        except RegistryMismatchError as error:
+            if exit_if_halted:
+                raise
+            # etcd stays up, because `registry recover` clears the halt through it.
+            await run_until_first_ends(wait_until_recovered(config), _log_halt(error))
+
+
+async def _log_halt(error: RegistryMismatchError) -> None:
+    while True:
+        logger.critical("the coordinator has halted until the registry is recovered", extra={"error": str(error)})
+        await asyncio.sleep(HALT_REMINDER_INTERVAL)
 
 
 async def _wait_for_termination() -> None:

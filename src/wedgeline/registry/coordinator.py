@@ -1,6 +1,7 @@
 """The coordinator process: connects `CoordinatorCore` to sockets, clocks, etcd and the receivers."""
 
 import asyncio
+import contextlib
 import gc
 import itertools
 import logging
@@ -22,11 +23,13 @@ from wedgeline.registry.core import TICK_INTERVAL, CloseConnection, CoordinatorC
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.state import Settings
 from wedgeline.registry.store import ReadHead, ReadPage, StoreRequest, StoreResult
+from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
 from wedgeline.transport.listener import Listener
 
 logger = logging.getLogger(__name__)
 
 STATUS_INTERVAL = 1.0
+STANDBY_SILENCE_TIMEOUT = 5.0
 COMPACTION_INTERVAL = 2.0  # etcd blocks writes while it compacts, for longer the more there is to discard.
 ARCHIVE_TIMEOUT = 10.0
 TURN_SECONDS = 0.03  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
@@ -35,9 +38,10 @@ TURN_SECONDS = 0.03  # Further calls wait for the next turn of the loop, so that
 class Coordinator:
     def __init__(self, config: ClusterConfig, node_name: str) -> None:
         self._node = node = config.get_registry_node(node_name)
-        credential = config.load_credential()
+        self._peers = [peer for peer in config.registry_nodes if peer is not node]
+        self._credential = credential = config.load_credential()
         receivers = [ReceiverInfo(entry.name, entry.host, entry.port, entry.domain) for entry in config.receivers]
-        settings = Settings(receivers, config.repair_delay, config.pack_delay)
+        settings = Settings(receivers, config.repair_delay, config.pack_delay, credential.key)
         self._core = CoordinatorCore(node_name, settings, secrets.token_hex(16))
         self._store = EtcdStore(config, node_name)
         self._records = RecordClient(credential, self._get_membership)
@@ -52,13 +56,14 @@ class Coordinator:
         self._metrics: dict[str, float] = {}
 
     async def serve_forever(self) -> None:
+        stop_metrics_server = start_metrics_server(self._node.bind_host, self._node.metrics_port, lambda: self._metrics)
         try:
-            start_metrics_server(self._node.bind_host, self._node.metrics_port, lambda: self._metrics)
             logger.info("started as a standby", extra={"port": self._node.port})
             for coroutine in (
                 self._listener.serve_forever(),
                 self._run_ticks(),
                 self._watch_store(),
+                self._watch_standbys(),
                 self._compact_store(),
             ):
                 self._start_task(coroutine)
@@ -72,6 +77,7 @@ class Coordinator:
             self._records.close()
             await asyncio.gather(*self._tasks, return_exceptions=True)
             await self._store.close()
+            stop_metrics_server()
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(coroutine)
@@ -157,6 +163,23 @@ class Coordinator:
             connection.abort()
             del self._connections[connection_id]
             self._deliver_event(partial(self._core.close_connection, connection_id))
+
+    # Standbys
+
+    async def _watch_standbys(self) -> None:
+        contact_times: dict[str, float] = {}
+        while True:
+            await asyncio.sleep(STATUS_INTERVAL)
+            for peer in self._peers:
+                with contextlib.suppress(*CONNECTION_ERRORS):
+                    if self._core.is_active:
+                        (await asyncio.to_thread(Connection.open, peer, self._credential)).close()
+                    contact_times[peer.name] = time.monotonic()
+                contact_times.setdefault(peer.name, time.monotonic())
+            threshold = time.monotonic() - STANDBY_SILENCE_TIMEOUT
+            self._core.store_status.silent_standbys = [
+                name for name in contact_times if contact_times[name] < threshold
+            ]
 
     # etcd
 

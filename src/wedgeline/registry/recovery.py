@@ -1,6 +1,7 @@
 """The registry's part of `wedgeline registry recover`."""
 
 import asyncio
+import contextlib
 import secrets
 
 import msgspec
@@ -12,6 +13,7 @@ from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.store import Transaction
 
 RECOVERY_TIMEOUT = 30.0
+HALT_POLL_INTERVAL = 1.0
 
 
 def create_recovery(head_value: bytes | None, minimum_epoch: int, writer_id: str) -> tuple[Transaction, int]:
@@ -41,5 +43,19 @@ async def raise_epoch(config: ClusterConfig, minimum_epoch: int) -> int:
             if head_value == transaction.new_head:
                 return epoch
         raise UnavailableError(f"could not raise the epoch within {RECOVERY_TIMEOUT:g} s: {problem}")
+    finally:
+        await store.close()
+
+
+async def wait_until_recovered(config: ClusterConfig) -> None:
+    """Return when the head holds no halt."""
+    store = EtcdStore(config)
+    try:
+        while True:
+            await asyncio.sleep(HALT_POLL_INTERVAL)
+            with contextlib.suppress(UnavailableError):
+                head = decode_head((await store.read_head()).value)
+                if head is not None and head.halt_reason is None:
+                    return
     finally:
         await store.close()
