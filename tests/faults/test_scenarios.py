@@ -81,6 +81,14 @@ def test_roles_are_recorded_separately_and_checked_together(cluster, tmp_path):
     assert "FAILED" in run_cli("qualify", "check", tmp_path / "history" / "driver", expected_status=1).stdout
 
 
+def test_other_hosts_exit_when_the_driver_fails(shared_cluster, tmp_path):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(DISTRIBUTED_SCENARIO + '[checks]\ntimeout = "1s"\n')
+    for role, message in (("driver", "sender-0 is absent"), ("reader", "the driver's host failed: sender-0")):
+        arguments = ("qualify", "record", scenario, tmp_path / role, "--role", role, "--name", "failing-driver")
+        assert message in run_cli(*arguments, cluster=shared_cluster, expected_status=1).stderr
+
+
 def test_demo_cleans_up_after_ctrl_c(tmp_path):
     with subprocess.Popen([*WEDGELINE_COMMAND, "demo", "--directory", tmp_path]) as demo:
         try:

@@ -9,11 +9,11 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 
 import wedgeline
-from wedgeline import Partition, RunNotFoundError, UnavailableError
+from wedgeline import Partition, RunExistsError, RunNotFoundError, UnavailableError
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.qualification import history
-from wedgeline.qualification.context import POLL_SECONDS, Context
+from wedgeline.qualification.context import MARKER_PROCESSOR, POLL_SECONDS, Context
 from wedgeline.qualification.driver import Driver
 from wedgeline.qualification.faults import AbortedError, FaultInjector
 from wedgeline.qualification.nodes import SCENARIO_FILE, ClientNode, ServerNode, kill_nodes
@@ -93,6 +93,8 @@ class Runner:
             kill_nodes(self._clients)
         if self._failures and isinstance(self._failures[0], ConfigurationError):
             raise self._failures[0]
+        if self._failures and self._driver:
+            self._end_other_hosts(str(self._failures[0]))
         return str(self._failures[0]) if self._failures else None
 
     def _start_thread(self, task: Callable[[], None]) -> threading.Thread:
@@ -116,10 +118,21 @@ class Runner:
             return self._context.client.get_run(self._context.name, PROGRESS_TIMEOUT)
         return None
 
+    def _end_other_hosts(self, failure: str) -> None:
+        """Finish the control run with a reason. It does not exist yet if the driver failed before the first run."""
+        client, name = self._context.client, self._context.name
+        with contextlib.suppress(UnavailableError):
+            with contextlib.suppress(RunExistsError):
+                client.create_run(name, MARKER_PROCESSOR)
+            client.get_run(name).finish(reason=f"the driver's host failed: {failure:.500}")
+
     def _is_finished(self) -> bool:
         with contextlib.suppress(UnavailableError):
-            run = self._find_control_run()
-            return run is not None and run.get_status(0, PROGRESS_TIMEOUT).is_finished
+            if run := self._find_control_run():
+                status = run.get_status(0, PROGRESS_TIMEOUT)
+                if status.finish_reason:
+                    self._failures.append(WedgelineError(status.finish_reason))
+                return status.is_finished
         return False
 
     def _check_processes(self) -> None:
