@@ -32,8 +32,19 @@ Decisions that came from asking how the record could be false:
 ## Surprises
 
 - **HDF5 hides a source file that it cannot open.** With 13,200 wedge files and a limit of 1,024 descriptors, reads through
-  the master file returned the fill value from wedge 995 on, with no error. We found no remedy in the file itself. The fill
-  value is the mask value, so those images are not taken for blank shots, and the command prints the `ulimit` to use.
+  the master file returned the fill value from wedge 995 on, with no error. The fill value is the mask
+  value, so those images are not taken for blank shots, and the command prints the `ulimit` to use. Three layouts were
+  then read with 60 files, one of them deleted, and a limit of 30 descriptors:
+
+  | Source of each mapping | HDF5 1.12.2, 1.14.2, 1.14.4, 1.14.6 | HDF5 2.0.0 |
+  |---|---|---|
+  | The wedge file, by name | Fill value | Fill value |
+  | An external link to its dataset | Fill value | Fill value |
+  | A path through an external link to its root group (chosen) | Fill value | **Error** |
+
+  None avoids the limit. For HDF5 1.x only fewer, larger files would, at the cost of exporting one wedge at a time.
+- **`--follow` could succeed with frames left out.** A wedge whose receivers were down at that moment was exported
+  without their frames and never selected again. Such a wedge now waits until its frames are reachable.
 - **`HDF5_PLUGIN_PATH` broke writing.** The test of the indexamajig recipe sets it, and every `create_dataset` with
   bitshuffle then failed: hdf5plugin does not register a filter that HDF5 can already find. The first fix forced the
   filters that `get_config()` did not list, and changed nothing, because it lists those too, as "unknown". The second
