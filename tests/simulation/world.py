@@ -36,7 +36,9 @@ class World:
         choose = self.scheduler.random.choice
         domains = choose(["ab", "abc", "abc", "abc", "aab", "aabc", "abcd"])
         infos = [ReceiverInfo(f"receiver-{index}", "host", 1 + index, domain) for index, domain in enumerate(domains)]
-        self.registry_settings = Settings(infos, repair_delay=choose([0.3, 2.0]), pack_delay=choose([0.3, 1.0, 60.0]))
+        self.registry_settings = Settings(
+            infos, repair_delay=choose([0.3, 2.0]), pack_delay=choose([0.3, 1.0, 60.0]), admin_key=b"key"
+        )
         self.operation_limit = choose([1, 3, 2000])
         self.sync_interval, self.sync_latency = choose([0.2, 0.5, 0.8, 0.8]), choose([0.002, 0.02, 0.08])
         self.coordinator_names = [f"coordinator-{index}" for index in range(choose([1, 2, 2, 2, 3]))]

@@ -51,7 +51,7 @@ class RegistryConnection:
         seen_position: Position = Position(),  # noqa: B008 - immutable
     ) -> None:
         self.registry_id = registry_id
-        self.seen_position = seen_position
+        self._seen = seen_position, b""  # With its proof. One value, because other threads read it.
         self._coordinators = list(coordinators)
         self.credential = credential
         self._client_id = secrets.token_hex(16)
@@ -64,6 +64,10 @@ class RegistryConnection:
         self._latest_membership_version = 0
         self._closed = threading.Event()
         threading.Thread(target=self._maintain_connection, name="wedgeline-registry", daemon=True).start()
+
+    @property
+    def seen_position(self) -> Position:
+        return self._seen[0]
 
     @property
     def is_closed(self) -> bool:
@@ -132,7 +136,8 @@ class RegistryConnection:
         return call_id, pending
 
     def _create_call(self, call_id: int, encoded_request: bytes) -> control.Call:
-        return control.Call(call_id, self.registry_id, self.seen_position, msgspec.Raw(encoded_request))
+        position, proof = self._seen
+        return control.Call(call_id, self.registry_id, position, msgspec.Raw(encoded_request), proof)
 
     def _send_call(self, call_id: int, encoded_request: bytes) -> None:
         if self._connection is not None:
@@ -242,7 +247,7 @@ class RegistryConnection:
     def _deliver_answer(self, answer: control.Answer) -> None:
         if answer.registry_id is not None and self.registry_id in (None, answer.registry_id):
             self.registry_id = answer.registry_id
-            self.seen_position = max(self.seen_position, answer.position)
+            self._seen = max(self._seen, (answer.position, answer.position_proof))
             self._latest_membership_version = answer.membership_version
         if pending := self._pending.pop(answer.call_id, None):
             pending.answer.set_result(answer.reply)

@@ -486,23 +486,26 @@ class Call(msgspec.Struct, frozen=True, array_like=True):
     """`registry_id` and `seen_position` are what the caller had seen before it built the request.
 
     Another `registry_id` gets `RegistryMismatchError`. If the registry's history lacks `seen_position`, it has lost
-    confirmed writes, and it stops. `request` is decoded separately, so that an invalid one gets a `Failure`.
+    confirmed writes, and it stops. It believes a worker credential only with the `position_proof` of the `Answer` that
+    carried that position. `request` is decoded separately, so that an invalid one gets a `Failure`.
     """
 
     call_id: int
     registry_id: str | None
     seen_position: Position
     request: msgspec.Raw
+    position_proof: bytes = b""
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True):
-    """`registry_id` is None, and the other two fields are zero, unless the reply waited for a batch."""
+    """`registry_id` is None, and the fields after it are zero or empty, unless the reply waited for a batch."""
 
     call_id: int
     reply: Reply
     registry_id: str | None = None
     position: Position = Position()
     membership_version: int = 0
+    position_proof: bytes = b""
 
 
 call_decoder = msgspec.msgpack.Decoder(Call)

@@ -14,6 +14,7 @@ It reports the outcome of each store and archive request exactly once, in any or
 """
 
 import enum
+import hmac
 from dataclasses import dataclass
 from typing import get_args
 
@@ -180,7 +181,12 @@ class CoordinatorCore:
             )
             self.machine.refuse_call(connection_id, call.call_id, mismatch)
         elif call.registry_id is not None and not self.machine.has_position(call.seen_position):
-            self._start_halt(f"client {self._client_ids[connection_id]!r}", call.seen_position)
+            proof = self.machine.compute_position_proof(call.seen_position)
+            if role == Role.ADMIN or hmac.compare_digest(call.position_proof, proof):
+                self._start_halt(f"client {self._client_ids[connection_id]!r}", call.seen_position)
+            else:
+                refusal = AuthenticationError("seen_position is not in the registry's history, and has no valid proof")
+                self.machine.refuse_call(connection_id, call.call_id, refusal)
         else:
             try:
                 self.machine.receive_request(connection_id, call.call_id, request)

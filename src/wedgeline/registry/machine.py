@@ -8,6 +8,7 @@ memory at once. That is safe because no answer leaves before the writes that pre
 the whole machine is discarded when a transaction is refused.
 """
 
+import hashlib
 import math
 from collections import Counter
 from collections.abc import Callable
@@ -150,6 +151,11 @@ class StateMachine:
         epoch = self._epochs.get(position.epoch)
         return epoch is not None and epoch.first_batch <= position.batch <= epoch.last_batch
 
+    def compute_position_proof(self, position: Position) -> bytes:
+        """Return a message authentication code that shows that a coordinator has issued `position`."""
+        message = f"position {self.state.head.registry_id} {position.epoch} {position.batch}".encode()
+        return hashlib.blake2s(message, digest_size=16, key=self.state.settings.admin_key).digest()
+
     # Events
 
     def open_connection(self, connection_id: int, client_id: str) -> None:
@@ -274,9 +280,9 @@ class StateMachine:
 
     def _send_answer(self, connection_id: int, call_id: int, reply: control.Reply) -> None:
         state = self.state
-        answer = control.Answer(
-            call_id, reply, state.head.registry_id, state.batches.position, state.membership.version
-        )
+        position = state.batches.position
+        proof = self.compute_position_proof(position)
+        answer = control.Answer(call_id, reply, state.head.registry_id, position, state.membership.version, proof)
         data = encode_message(answer)
         if len(data) - PREFIX_SIZE > MAX_CONTROL_MESSAGE_SIZE:
             error = InvalidRequestError(

@@ -127,6 +127,8 @@ class Overview:
         for name, is_up in status.registry_nodes.items():
             if not is_up:
                 yield f"the etcd member of {name} does not answer; start `wedgeline registry serve` on that node"
+            elif name in self._store_status.silent_standbys:
+                yield f"the standby coordinator of {name} does not answer; restart `wedgeline registry serve` there"
         for name, receiver in self._state.locations.receivers.items():
             if receiver.is_retired or receiver.is_awaited:
                 continue

@@ -23,14 +23,16 @@ class Settings:
     receivers: list[ReceiverInfo]  # The membership of a new registry.
     repair_delay: float
     pack_delay: float
+    admin_key: bytes = field(repr=False)
 
 
 @dataclass
 class StoreStatus:
-    """What the coordinator last saw of etcd. It is only displayed."""
+    """What the coordinator last saw of etcd and of the standbys. It is only displayed."""
 
     members: dict[str, bool] = field(default_factory=dict)
     size_bytes: int = 0
+    silent_standbys: list[str] = field(default_factory=list)
 
 
 class State:

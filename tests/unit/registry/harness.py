@@ -78,7 +78,7 @@ class Outcome:
 class ModelClient:
     def __init__(self, harness, client_id, role=Role.ADMIN):
         self.harness, self.client_id, self.role = harness, client_id, role
-        self.registry_id, self.seen_position = None, Position()
+        self.registry_id, self.seen_position, self.position_proof = None, Position(), b""
         self.node = self.connection_id = None
         self._outcomes = {}
 
@@ -101,7 +101,7 @@ class ModelClient:
         call_id = next(self.harness.identifiers)
         outcome = self._outcomes[call_id] = Outcome()
         encoded = msgspec.Raw(msgspec.msgpack.encode(request))
-        call = control.Call(call_id, self.registry_id, self.seen_position, encoded)
+        call = control.Call(call_id, self.registry_id, self.seen_position, encoded, self.position_proof)
         self.node.core.receive_call(self.connection_id, self.role, call)
         self.harness.exchange_messages()
         return outcome
@@ -117,6 +117,8 @@ class ModelClient:
     def receive_answer(self, answer):
         if answer.registry_id is not None and self.registry_id in (None, answer.registry_id):
             self.registry_id, self.seen_position = answer.registry_id, max(self.seen_position, answer.position)
+            if answer.position == self.seen_position:
+                self.position_proof = answer.position_proof
         self._outcomes.pop(answer.call_id).reply = answer.reply
 
     def create_run(self, name="run", wedge_size=10, source=None, processor="processor"):
@@ -255,7 +257,7 @@ class Harness:
         self.clients = {}
         self.archive_objects, self.is_archive_reachable, self.archive_requests = {}, True, None
         infos = [ReceiverInfo(f"receiver-{index}", "host", 1 + index, domain) for index, domain in enumerate(domains)]
-        self._settings, self._operation_limit = Settings(infos, REPAIR_DELAY, PACK_DELAY), operation_limit
+        self._settings, self._operation_limit = Settings(infos, REPAIR_DELAY, PACK_DELAY, b"key"), operation_limit
         self.receivers = [ModelReceiver(self, info) for info in infos]
         self.nodes = []
         for index in range(node_count):

@@ -1,8 +1,10 @@
 import pytest
 
 from tests.unit.registry.harness import Harness
-from wedgeline.errors import RegistryMismatchError, StaleTokenError
+from wedgeline.config import Role
+from wedgeline.errors import AuthenticationError, RegistryMismatchError, StaleTokenError
 from wedgeline.protocol import control
+from wedgeline.protocol.messages import Position
 from wedgeline.registry.core import Phase
 from wedgeline.registry.invariants import check_invariants
 from wedgeline.registry.recovery import create_recovery
@@ -197,6 +199,28 @@ def test_rollback_is_detected_although_the_epoch_is_used_again(harness, admin):
     assert get_epoch(harness) == admin.seen_position.epoch
     assert admin.send(control.GetRun("run")).reply is None
     harness.wait_until(lambda: all(node.core.phase == Phase.HALTED for node in harness.nodes))
+
+
+def test_worker_credential_halts_the_registry_with_a_position_that_it_was_given(harness):
+    for receiver in harness.receivers:
+        receiver.stop()
+    snapshot = dict(harness.store.values)
+    worker = harness.create_client("worker", Role.WORKER)
+    worker.call(control.GetMembership())
+    harness.store.values = snapshot
+    restart_all_nodes(harness)
+    assert worker.send(control.GetMembership()).reply is None
+    harness.wait_until(lambda: all(node.core.phase == Phase.HALTED for node in harness.nodes))
+
+
+def test_worker_credential_cannot_halt_the_registry_with_a_false_position(harness, admin):
+    worker = harness.create_client("worker", Role.WORKER)
+    worker.call(control.GetMembership())
+    worker.seen_position = Position(99, 0)
+    with pytest.raises(AuthenticationError, match="no valid proof"):
+        worker.call(control.GetMembership())
+    harness.advance_time(2)
+    assert admin.create_run().name == "run"
 
 
 def test_recovery_clears_the_halt_and_adopts_frames_of_forgotten_sessions(harness, admin, run):
