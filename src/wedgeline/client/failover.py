@@ -169,10 +169,11 @@ class FailoverPolicy:
             for route in self._routes.values()
             if route.attempts and (start_time := next(iter(route.attempts.values())).start_time) is not None
         }
+        latencies = self._estimate_latencies(now) if start_times else {}
         for route, start_time in start_times.items():
             if now - start_time < settings.minimum_stall_timeout or self._retry_budget <= 0:
                 continue
-            timeout = self._get_stall_timeout(route.target, now)
+            timeout = self._get_stall_timeout(route.target, latencies)
             is_silent = now - max(start_time, route.progress_time) > timeout
             if is_silent or now - start_time > timeout * settings.slow_attempt_factor:
                 self._stall_route(route)
@@ -211,14 +212,16 @@ class FailoverPolicy:
         route = self._get_route(peer, peer)
         return None if route.is_usable(now) else "not answering" if route.abandoned_ids else route.last_failure
 
-    def _get_stall_timeout(self, suspect: _Peer, now: float) -> float:
-        latencies = [0.0]
+    def _estimate_latencies(self, now: float) -> dict[_Peer, float]:
+        latencies = {}
         for peer in self._peers.values():
-            if peer is not suspect and peer.credit:
-                oldest = next(iter(self._get_route(peer, peer).attempts.values()), None)
-                if oldest or peer.latency:  # A receiver that has had no batch yet says nothing about the latency.
-                    latencies.append(max(peer.latency, now - (oldest.start_time or now) if oldest else 0))
-        median_latency = statistics.median_high(latencies)
+            oldest = next(iter(self._get_route(peer, peer).attempts.values()), None)
+            if peer.credit and (oldest or peer.latency):  # One that has had no batch says nothing about the latency.
+                latencies[peer] = max(peer.latency, now - (oldest.start_time or now) if oldest else 0)
+        return latencies
+
+    def _get_stall_timeout(self, suspect: _Peer, latencies: dict[_Peer, float]) -> float:
+        median_latency = statistics.median_high([0.0, *(latencies[peer] for peer in latencies if peer is not suspect)])
         return max(self._settings.minimum_stall_timeout, self._settings.latency_factor * median_latency)
 
     def _stall_route(self, stalled: _Route) -> None:
@@ -255,7 +258,7 @@ class FailoverPolicy:
                 continue
             if peer.outstanding_cost and peer.outstanding_cost + batch.cost > peer.credit:
                 is_slow = peer.latency > self._settings.minimum_stall_timeout
-                if is_slow and peer.latency > self._get_stall_timeout(peer, now):
+                if is_slow and peer.latency > self._get_stall_timeout(peer, self._estimate_latencies(now)):
                     continue  # One slow disk must not set the rate of the run.
                 return None
             domains.add(peer.info.failure_domain)
