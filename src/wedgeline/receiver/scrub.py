@@ -11,6 +11,7 @@ logger = logging.getLogger(__name__)
 
 PASS_INTERVAL = 10.0
 INGEST_SLOWDOWN = 10
+MAX_CPU_SHARE = 0.05  # With small records, `scrub_rate` alone would let the scrub hold the GIL most of the time.
 
 
 def run_scrub(context: ReceiverContext) -> None:
@@ -27,7 +28,9 @@ def run_scrub(context: ReceiverContext) -> None:
 
 
 def _scrub_collection(context: ReceiverContext, collection_id: int) -> None:
+    cpu_time = time.thread_time()
     for step in context.store.scan(collection_id):
         context.totals["scrubbed_bytes"] += step.byte_count
-        slowdown = INGEST_SLOWDOWN if context.arbiter.is_ingest_active() else 1
-        time.sleep(step.byte_count / context.config.scrub_rate * slowdown)
+        delay = max(step.byte_count / context.config.scrub_rate, (time.thread_time() - cpu_time) / MAX_CPU_SHARE)
+        time.sleep(delay * (INGEST_SLOWDOWN if context.arbiter.is_ingest_active() else 1))
+        cpu_time = time.thread_time()
