@@ -60,6 +60,8 @@ def select_partition(numbers: BitMap, partition: Partition) -> BitMap:
 
 def find_full_blocks(numbers: BitMap, block_size: int) -> BitMap:
     """Return each index for which `numbers` holds the `block_size` numbers from `index * block_size` on."""
+    if numbers and numbers.max() - numbers.min() < len(numbers):  # One range, as in nearly every run.
+        return create_range(-(-numbers.min() // block_size), (numbers.max() + 1) // block_size)
     starts, length = numbers, 1  # `starts` holds each number that begins `length` consecutive ones.
     while starts and length < block_size:
         step = min(length, block_size - length)
