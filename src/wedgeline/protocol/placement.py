@@ -10,6 +10,7 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_PARTITION_COUNT, vali
 
 # (exclusive limit on frame size, frames per stripe). Larger frames have a stripe each.
 STRIPE_SIZES = ((8 << 10, 1024), (32 << 10, 256), (128 << 10, 64), (512 << 10, 16))
+MAX_OBJECT_STRIPE_SIZE = 64
 
 
 class ReceiverState(enum.StrEnum):
@@ -63,19 +64,26 @@ def get_stripe(number: int, size: int) -> tuple[int, int]:
     return 1, number
 
 
+def get_object_stripe(number: int, size: int) -> tuple[int, int]:
+    """Objects are written singly, by many workers at once. Long stripes would send all of them to two receivers."""
+    stripe_size = min(get_stripe(number, size)[0], MAX_OBJECT_STRIPE_SIZE)
+    return stripe_size, number // stripe_size
+
+
 class Placement:
     """Preference lists for one collection.
 
     `primaries` is the receiver list fixed at the creation of the run. The first entry of a list rotates over them
     by stripe index. The second and third entries rotate independently over the other failure domains, so that the
-    load of a dead receiver spreads evenly. Receivers that joined later come last. Retired ones are omitted.
+    load of a dead receiver spreads evenly. Receivers that joined later come last. Retired ones are omitted,
+    as are primaries that an outdated `membership` lacks.
     """
 
     def __init__(self, collection_id: int, primaries: Sequence[str], membership: Membership) -> None:
         receivers = {receiver.name: receiver for receiver in membership.receivers}
         self.membership_version = membership.version
         self._offset = collection_id
-        self._primaries = [receivers[name] for name in primaries] or membership.receivers
+        self._primaries = [receivers[name] for name in primaries if name in receivers] or membership.receivers
         self._fallbacks = [receiver for receiver in membership.receivers if receiver not in self._primaries]
         self._groups: dict[int, tuple[list[ReceiverInfo], list[ReceiverInfo]]] = {}
 
