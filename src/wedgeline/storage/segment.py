@@ -158,7 +158,8 @@ class SegmentWriter:
             os.posix_fallocate(self._descriptor, self._end_offset, size)
         except OSError as error:
             # Preallocation is optional: the write itself decides whether there is space.
-            if error.errno not in {*files.NO_SPACE_ERRNOS, errno.EOPNOTSUPP, errno.EINVAL}:
+            # On a file system without fallocate, the emulation in glibc fails with EINVAL or EBADF.
+            if error.errno not in {*files.NO_SPACE_ERRNOS, errno.EOPNOTSUPP, errno.EINVAL, errno.EBADF}:
                 raise
         self._allocated_size = self._end_offset + size
 

@@ -1,6 +1,7 @@
 """A fixed arena of page-aligned buffers, which `O_DIRECT` requires and which never page-fault on the data path."""
 
 import bisect
+import contextlib
 import ctypes
 import mmap
 import threading
@@ -14,7 +15,8 @@ _POPULATE_STEP = 16 << 20
 
 def _map_memory(size: int) -> mmap.mmap:
     memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
-    memory.madvise(mmap.MADV_HUGEPAGE)
+    with contextlib.suppress(OSError):  # A kernel without transparent huge pages refuses the advice.
+        memory.madvise(mmap.MADV_HUGEPAGE)
     return memory
 
 

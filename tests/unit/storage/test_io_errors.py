@@ -85,7 +85,7 @@ def test_descriptor_shortage_fails_no_directory_and_drops_no_record(store, monke
     assert store.read_records(OBJECTS) == {0: b"a"}
 
 
-@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EOPNOTSUPP])
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EOPNOTSUPP, errno.EBADF])
 def test_short_transfers_without_preallocation(store, monkeypatch, error_number):
     def shorten_call(call):
         return lambda descriptor, buffers, offset: call(descriptor, [buffers[0][:ALIGNMENT]], offset)

@@ -1,3 +1,4 @@
+import mmap
 import random
 from concurrent.futures import ThreadPoolExecutor
 
@@ -50,3 +51,8 @@ def test_cache_yields_to_ingest_and_readers_pin_at_most_a_quarter():
     assert [view and bytes(view) for view in views] == [b"\0\0\0", b"\1\1\1", *[None] * 6]
     cache.unpin_buffers(pinned)
     assert pool.allocate(2 * PAGE_SIZE).offset == 0
+
+
+def test_pool_works_on_a_kernel_without_huge_pages(monkeypatch):
+    monkeypatch.setattr(mmap, "MADV_HUGEPAGE", 9999)  # Such a kernel treats the advice as unknown.
+    assert len(BufferPool(4 * PAGE_SIZE).allocate(1).view) == PAGE_SIZE
