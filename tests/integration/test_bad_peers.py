@@ -142,3 +142,14 @@ def test_stalled_peers_hold_no_buffer_and_starve_nobody(cluster):
 def wait_for_close(connection):
     while True:
         receive_reply(connection, data.Credit)
+
+
+def test_stored_object_cannot_be_replaced(shared_cluster, client):
+    run = client.create_run("replaced-object", processor="replaced-object", attachments={"mask": b"mask"})
+    pointer = run.info.attachments["mask"]
+    with wedgeline.connect(shared_cluster.worker_config_path) as worker:
+        address = pointer.collection_id, pointer.object_id
+        worker.records.write_object(*address, b"mask", run.info.primaries)
+        with pytest.raises(wedgeline.InvalidRequestError, match="different bytes"):
+            worker.records.write_object(*address, b"other bytes", run.info.primaries)
+    assert run.attachments["mask"] == b"mask"

@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future
 
+from pyroaring import BitMap
+
 from wedgeline.config import Credential, ReceiverConfig
 from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE, validate_range
@@ -91,6 +93,9 @@ class IncomingEntry:
         try:
             if error := context.admission.check_write(self.series, is_repair) or self.check_checksums():
                 raise error
+            held_rows = context.store.describe(self.series, BitMap(row[0] for row in self.rows), len(self.rows))
+            if conflicting_rows := set(unpack_rows(held_rows)) - set(self.rows):
+                raise InvalidRequestError(f"record {min(conflicting_rows)[0]} is already stored with different bytes")
             outcome: Future[EntryLocation | StorageError] = Future()
             context.store.append(
                 self.series, self.table, self.buffer.view, outcome.set_result, may_use_reserve=not is_repair
