@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -123,3 +124,32 @@ def test_changed_zero_copy_payload_is_never_stored_under_the_wrong_checksum(clie
                 buffer[-1] = (buffer[-1] + 1) % 256
     for number, future in enumerate(futures):
         assert (run.read_frame(number) is None) == isinstance(future.exception(), wedgeline.InvalidRequestError)
+
+
+def test_frames_outlast_an_outage_unless_a_thread_waits_for_them(cluster, monkeypatch):
+    monkeypatch.setattr(wedgeline.client.sender, "AWAITED_FRAME_TIMEOUT", 0.5)
+    with wedgeline.connect(cluster.config_path) as client:
+        sender = client.create_run("run", processor="run").open_sender()
+        for index in range(2):
+            cluster.signal_node(f"receiver-{index}", signal.SIGKILL)
+        assert isinstance(sender.send_frame(0, b"awaited").exception(60), wedgeline.UnavailableError)
+        futures = sender.send_frames(0, [b"awaited", b"buffered"])
+        assert not wait(futures, 2).done
+        cluster.start_node("receiver-0")
+        assert not wait(futures, 60).not_done
+        sender.close()
+
+
+def test_claim_waits_out_a_registry_outage_until_its_own_timeout(cluster, monkeypatch):
+    monkeypatch.setattr(wedgeline.client.client, "CLAIM_GRACE_SECONDS", 0.2)
+    monkeypatch.setattr(wedgeline.client.client, "MAX_WAIT_SECONDS", 0.2)
+    with wedgeline.connect(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:
+        with client.create_run("run", processor="run", wedge_size=1).open_sender() as sender:
+            sender.send_frame(0, b"frame")
+        signal_coordinators(cluster, signal.SIGSTOP)
+        claim = executor.submit(client.claim_wedge, "run", timeout=120)
+        with pytest.raises(wedgeline.UnavailableError, match=r"within 0\.2 s"):
+            client.claim_wedge("other", timeout=0)
+        assert not wait([claim], 1).done
+        signal_coordinators(cluster, signal.SIGCONT)
+        assert claim.result().wedge_index == 0

@@ -114,7 +114,7 @@ def simulate_detector(
         target = create_or_resume_run(client, run, processor, wedge_size, frames, frame_settings, integration)
         source, problem = FrameSource(frame_settings), None
         try:
-            with target.open_sender(buffer, on_overflow, share) as sender:
+            with target.open_sender(buffer, on_overflow, share, timeout=30) as sender:
                 frame_numbers = list_unsaved_frames(target.get_status(), frames, share)
                 own_schedule = Schedule(schedule.rate / share.count, -(-burst_size // share.count))
                 detector = Detector(source, frame_numbers, own_schedule)

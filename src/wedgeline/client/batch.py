@@ -38,6 +38,11 @@ class FrameBatch:
         self.futures.append(future)
         self.size += len(payload)
 
+    def discard_partial_frame(self) -> None:
+        """Undo an `add_frame` that was interrupted."""
+        del self.numbers[len(self.futures) :], self.payloads[len(self.futures) :]
+        self.size = sum(map(len, self.payloads))
+
     def get_rows(self) -> list[Row]:
         """Compute each checksum once, so that every copy names the same one even if a zero-copy payload changes."""
         with self._rows_lock:

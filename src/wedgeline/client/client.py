@@ -22,6 +22,7 @@ from wedgeline.protocol.status import ClusterStatus
 
 DEFAULT_LEASE_DURATION = 10.0
 DEFAULT_WEDGE_SIZE = 100
+CLAIM_GRACE_SECONDS = 10.0  # How long past its timeout a claim waits for an answer, so that it outlasts a takeover.
 
 
 def connect(cluster_file: str | os.PathLike[str] | None = None, timeout: float = DEFAULT_TIMEOUT) -> "Client":
@@ -118,8 +119,9 @@ class Client:
                 lease_duration,
                 min(remaining_seconds, MAX_WAIT_SECONDS),
             )
+            grace_seconds = max(remaining_seconds - request.wait_seconds, CLAIM_GRACE_SECONDS)
             try:
-                reply = self.registry.call_any(request)
+                reply = self.registry.call_any(request, None if timeout is None else grace_seconds)
                 if isinstance(reply, control.Grant):
                     return Lease(self.registry, self.records, self._get_run_info(reply.run_id), reply)
             except RunNotFoundError:
@@ -128,7 +130,7 @@ class Client:
                 self.cancel_claim(request.request_key)
                 raise
             assert isinstance(reply, control.NoWork)
-            if remaining_seconds <= MAX_WAIT_SECONDS or request_key:
+            if remaining_seconds <= MAX_WAIT_SECONDS or time.monotonic() >= deadline or request_key:
                 self.last_refusal = reply
                 return None
 

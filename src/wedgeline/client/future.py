@@ -6,6 +6,7 @@ the attributes `_condition`, `_state` and `_waiters`.
 """
 
 import functools
+import logging
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
@@ -14,12 +15,15 @@ from typing import Any
 
 from wedgeline.errors import WedgelineError
 
+logger = logging.getLogger(__name__)
+
 _LOCK = threading.RLock()
 
 
 class FrameFuture(Future[None]):
     """Resolved at the acknowledgment of one frame. It cannot be cancelled."""
 
+    waiting_thread_ids: set[int] = set()  # A sender replaces it with one set for all its futures.
     _condition = threading.Condition(_LOCK)
     _state = RUNNING
     _result = None
@@ -51,9 +55,13 @@ class FrameFuture(Future[None]):
 
     def _wait_until_done(self, timeout: float | None) -> None:
         if self._state != FINISHED:
-            with self._condition:
-                if not self._condition.wait_for(lambda: self._state == FINISHED, timeout):
-                    raise TimeoutError
+            try:
+                self.waiting_thread_ids.add(threading.get_ident())
+                with _LOCK:
+                    if not self._condition.wait_for(lambda: self._state == FINISHED, timeout):
+                        raise TimeoutError
+            finally:
+                self.waiting_thread_ids.discard(threading.get_ident())
 
 
 def resolve_futures(futures: Sequence[FrameFuture], error: WedgelineError | None) -> None:
@@ -67,5 +75,8 @@ def resolve_futures(futures: Sequence[FrameFuture], error: WedgelineError | None
                     (waiter.add_result if error is None else waiter.add_exception)(future)
         FrameFuture._condition.notify_all()
     for future in futures:
-        if future._done_callbacks:
-            future._invoke_callbacks()  # type: ignore[attr-defined]
+        for callback in future._done_callbacks:
+            try:
+                callback(future)
+            except BaseException:  # `SystemExit` too: it would end this thread, on which every other frame depends.
+                logger.exception("the callback of a frame's future raised")

@@ -6,11 +6,12 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from wedgeline.client.records import RecordClient, get_byte_view
+from wedgeline.client.records import RecordClient
 from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, RegistryConnection
+from wedgeline.client.validation import get_byte_view, validate_counters
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, StaleTokenError
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import MAX_COUNTER_COUNT, MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_name, validate_range
+from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
 from wedgeline.protocol.records import ROW, ObjectPointer, Payload, unpack_rows
 
 if TYPE_CHECKING:
@@ -41,16 +42,6 @@ def iter_table_frames(
 def get_frame_numbers(grant: control.Grant) -> range:
     first_frame = ROW.unpack_from(grant.table)[0]
     return range(first_frame, first_frame + len(grant.table) // ROW.size)
-
-
-def validate_counters(counters: Mapping[str, int]) -> dict[str, int]:
-    validate_range("the number of counters", len(counters), 0, MAX_COUNTER_COUNT)
-    for name, value in counters.items():
-        validate_name("counter name", name)
-        if not hasattr(value, "__index__"):
-            raise InvalidRequestError(f"counter {name} is {type(value).__name__}, expected an integer")
-        validate_range(f"counter {name}", value, -(2**62), 2**62)
-    return {name: int(value) for name, value in counters.items()}
 
 
 class Lease:

@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from functools import partial
+from typing import TypeVar
 
 from pyroaring import BitMap
 
@@ -15,7 +16,14 @@ from wedgeline.config import Credential
 from wedgeline.errors import AuthenticationError, InvalidRequestError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_range
-from wedgeline.protocol.placement import Membership, Placement, ReceiverInfo, ReceiverState, get_stripe
+from wedgeline.protocol.placement import (
+    Membership,
+    Placement,
+    ReceiverInfo,
+    ReceiverState,
+    get_object_stripe,
+    get_stripe,
+)
 from wedgeline.protocol.records import (
     ObjectPointer,
     Payload,
@@ -36,13 +44,7 @@ OBJECT_HEDGE_DELAY = 0.25
 AVOIDANCE_SECONDS = 5.0  # A receiver that failed is tried last for this long.
 RETRY_DELAY = 0.1
 
-
-def get_byte_view(parameter: str, payload: object) -> memoryview:
-    try:
-        view = memoryview(payload)  # type: ignore[arg-type]
-        return view.cast("B") if view.nbytes else memoryview(b"")
-    except TypeError:
-        raise InvalidRequestError(f"{parameter} is {type(payload).__name__}, expected a C-contiguous buffer") from None
+_Value = TypeVar("_Value")
 
 
 class RecordClient:
@@ -65,9 +67,10 @@ class RecordClient:
     ) -> Iterator[tuple[int, bytes]]:
         """Yield (number, payload) for each row in order, verified, with bounded prefetch."""
         placement = Placement(collection_id, primaries, self._get_membership())
+        find_stripe = get_stripe if origin is None else get_object_stripe
         window: deque[tuple[int, Future[list[tuple[int, bytes]]]]] = deque()
         try:
-            for (_, stripe_index), group in itertools.groupby(rows, lambda row: get_stripe(row[0], row[1])):
+            for (_, stripe_index), group in itertools.groupby(rows, lambda row: find_stripe(row[0], row[1])):
                 stripe_rows = list(group)
                 size = sum(row[1] for row in stripe_rows)
                 while window and (
@@ -76,7 +79,7 @@ class RecordClient:
                     yield from window.popleft()[1].result()
                 receivers = placement.get_preference_list(stripe_index)
                 arguments = (collection_id, origin, stripe_rows, receivers, priority, timeout)
-                window.append((size, self._executor.submit(self._fetch_stripe, *arguments)))
+                window.append((size, self._submit_task(self._fetch_stripe, *arguments)))
             while window:
                 yield from window.popleft()[1].result()
         finally:
@@ -121,6 +124,14 @@ class RecordClient:
         self.connections.close()
         self._executor.shutdown(wait=False)
 
+    def _submit_task(self, function: Callable[..., _Value], *arguments: object) -> Future[_Value]:
+        try:
+            return self._executor.submit(function, *arguments)
+        except RuntimeError:
+            if self.connections.is_closed:
+                raise UnavailableError("the client is closed") from None
+            raise
+
     def _sort_by_health(self, receivers: Iterable[ReceiverInfo]) -> list[ReceiverInfo]:
         threshold = time.monotonic() - AVOIDANCE_SECONDS
         return sorted(receivers, key=lambda receiver: self._failure_times.get(receiver.name, threshold) > threshold)
@@ -141,9 +152,12 @@ class RecordClient:
         while True:
             for receiver in self._sort_by_health(receivers):
                 request = data.ReadRecords(collection_id, origin, pack_rows(missing_rows), priority)
-                exchange = partial(_read_records, request, QUEUE_TIMEOUT * scale)
+                # Half of the remaining time, so that the other copy gets an attempt too.
+                attempt_timeout = max((deadline - time.monotonic()) / 2, RETRY_DELAY)
+                exchange = partial(_read_records, request, min(QUEUE_TIMEOUT * scale, attempt_timeout))
+                silence_timeout = min(SILENCE_TIMEOUT * scale, attempt_timeout)
                 try:
-                    payloads |= self.connections.run_exchange(receiver, SILENCE_TIMEOUT * scale, exchange)
+                    payloads |= self.connections.run_exchange(receiver, silence_timeout, exchange)
                     problems.pop(receiver.name, None)
                 except CONNECTION_ERRORS as error:
                     self._failure_times[receiver.name] = time.monotonic()
@@ -151,6 +165,8 @@ class RecordClient:
                 missing_rows = [row for row in missing_rows if row[0] not in payloads]
                 if not missing_rows:
                     return [(row[0], payloads[row[0]]) for row in rows]
+                if time.monotonic() > deadline:
+                    break
             if time.monotonic() + RETRY_DELAY * scale > deadline or self.connections.is_closed:
                 numbers = format_ranges(iter_ranges(BitMap(row[0] for row in missing_rows)))
                 raise UnavailableError(
@@ -159,10 +175,9 @@ class RecordClient:
                 )
             time.sleep(RETRY_DELAY * scale)
             scale = min(scale * 2, 8)
-            # A receiver that joined since the read began may hold a repaired copy.
-            known = {receiver.name for receiver in receivers}
+            # Since the read began, a receiver may have changed its address, or joined and received a repaired copy.
             current = Placement(collection_id, (), self._get_membership()).get_preference_list(0)
-            receivers = [*receivers, *(receiver for receiver in current if receiver.name not in known)]
+            receivers = list({receiver.name: receiver for receiver in (*receivers, *current)}.values())
 
     def _write_two_copies(
         self,
@@ -174,7 +189,7 @@ class RecordClient:
     ) -> bool:
         """Make one pass over the preference list, adding a receiver whenever one fails or is late."""
         placement = Placement(pointer.collection_id, primaries, self._get_membership())
-        preferred = placement.get_preference_list(get_stripe(*pointer.row[:2])[1])
+        preferred = placement.get_preference_list(get_object_stripe(*pointer.row[:2])[1])
         candidates = self._sort_by_health(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
         exchange = partial(_write_object, pointer, payload)
         hedge_delay = OBJECT_HEDGE_DELAY + pointer.size / 100e6
@@ -188,9 +203,7 @@ class RecordClient:
                     domains.add(receiver.failure_domain)
                     candidates.remove(receiver)
                     timeout = max(deadline - time.monotonic(), RETRY_DELAY)
-                    running[self._executor.submit(self.connections.run_exchange, receiver, timeout, exchange)] = (
-                        receiver
-                    )
+                    running[self._submit_task(self.connections.run_exchange, receiver, timeout, exchange)] = receiver
             if not running or time.monotonic() > deadline:
                 return False
             done, _ = wait(running, hedge_delay, FIRST_COMPLETED)

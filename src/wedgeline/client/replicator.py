@@ -71,11 +71,11 @@ class Replicator:
         run: control.RunInfo,
         membership: Membership,
         credential: Credential,
-        timeout: float,
+        get_timeout: Callable[[], float],
         on_outcomes: Callable[[list[Outcome]], None],
         on_sealed: Callable[[int], None],
     ) -> None:
-        self._run, self._credential, self._timeout = run, credential, timeout
+        self._run, self._credential, self._get_timeout = run, credential, get_timeout
         self._on_outcomes, self._on_sealed = on_outcomes, on_sealed
         self._events: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._policy = FailoverPolicy(FAILOVER_SETTINGS)
@@ -227,7 +227,7 @@ class Replicator:
             if age > WARNING_DELAY and self._tick_clock >= self._next_warning_time:
                 self._next_warning_time = self._tick_clock + WARNING_INTERVAL
                 logger.warning("frames of run %s are waiting: %s", self._run.name, self.problems)
-            if age <= self._timeout:
+            if age <= (timeout := self._get_timeout()):
                 return
-            error = errors.UnavailableError(f"not acknowledged in {self._timeout:g} s: {self.problems}")
+            error = errors.UnavailableError(f"not acknowledged in {timeout:g} s: {self.problems}")
             self._fail_batch(batch_id, error)

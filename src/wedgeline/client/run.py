@@ -10,9 +10,10 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.client.lease import Frame, iter_table_frames
-from wedgeline.client.records import RecordClient, get_byte_view
+from wedgeline.client.records import RecordClient
 from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryConnection
 from wedgeline.client.sender import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
+from wedgeline.client.validation import get_byte_view
 from wedgeline.errors import IncompleteRunError, InvalidRequestError, UnavailableError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.limits import validate_name, validate_range
@@ -108,11 +109,12 @@ class Run:
         buffer_bytes: int = DEFAULT_BUFFER_BYTES,
         on_overflow: OverflowPolicy = "block",
         partition: Partition | None = None,
-        timeout: float = DEFAULT_TIMEOUT,
+        timeout: float | None = None,
     ) -> Sender:
         """Become the only writer of `partition` (default: every frame).
 
-        A frame fails with `UnavailableError` once nothing could be acknowledged for `timeout` seconds.
+        A frame fails with `UnavailableError` once nothing could be acknowledged for `timeout` seconds. The default is
+        10 minutes, or 30 s while a thread waits in `flush`, `close`, or `result` or `exception` of a future.
         """
         return Sender(self._registry, self.info, partition or Partition(), buffer_bytes, on_overflow, timeout)
 

@@ -1,6 +1,5 @@
 """The frame writer: a bounded buffer in which each frame stays until it is acknowledged or has failed."""
 
-import operator
 import threading
 import time
 from collections.abc import Iterable
@@ -12,10 +11,10 @@ from pyroaring import BitMap
 
 from wedgeline.client.batch import FrameBatch
 from wedgeline.client.future import FrameFuture, resolve_futures
-from wedgeline.client.records import get_byte_view
-from wedgeline.client.registry_connection import RegistryConnection
+from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, RegistryConnection
 from wedgeline.client.replicator import Outcome, Replicator
 from wedgeline.client.session import SenderSession
+from wedgeline.client.validation import validate_frame
 from wedgeline.errors import (
     FrameConflictError,
     FrameRefusedError,
@@ -25,7 +24,7 @@ from wedgeline.errors import (
     WedgelineError,
 )
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_FRAME_SIZE, validate_range
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
 from wedgeline.protocol.placement import Membership, Partition, get_stripe
 from wedgeline.protocol.records import Payload, Row, compute_checksum, format_ranges, iter_ranges
 
@@ -34,6 +33,9 @@ DEFAULT_BUFFER_BYTES = 4 << 30
 MAX_BUFFERED_FRAME_COUNT = 1 << 17
 MAX_UNREPORTED_FRAME_COUNT = 1 << 22  # Bounds memory during a registry outage: an hour at 1,100 frames/s.
 BATCH_DELAY = 0.004  # How long a batch of small frames waits for the rest of its stripe while others are in flight.
+# A frame may be irreplaceable, so by default it outlasts the reboot of a host, unless a thread waits for an outcome.
+DEFAULT_FRAME_TIMEOUT = 600.0
+AWAITED_FRAME_TIMEOUT = DEFAULT_TIMEOUT
 
 OverflowPolicy = Literal["block", "refuse"]
 _Resolution = tuple[list[FrameFuture], WedgelineError | None]
@@ -58,12 +60,14 @@ class Sender:
         partition: Partition,
         buffer_bytes: int,
         on_overflow: OverflowPolicy,
-        timeout: float,
+        timeout: float | None,
     ) -> None:
         if on_overflow not in ("block", "refuse"):
             raise InvalidRequestError(f"on_overflow is {on_overflow!r}, expected 'block' or 'refuse'")
         validate_range("buffer_bytes", buffer_bytes, 1, 1 << 50)
+        self._frame_timeout, timeout = timeout, DEFAULT_TIMEOUT if timeout is None else timeout
         validate_range("timeout", timeout, 0.1, 1e9)
+        self._waiting_thread_ids: set[int] = set()
         self._run_name, self._partition = run.name, partition
         self._buffer_bytes, self._is_blocking = buffer_bytes, on_overflow == "block"
         self._lock = threading.RLock()
@@ -76,10 +80,12 @@ class Sender:
         self._buffered_bytes = self._buffered_frame_count = self._acknowledged_frame_count = 0
         self._failed_frames, self._conflicting_frames = BitMap(), BitMap()
         self._first_error: WedgelineError | None = None
-        self._is_closed = False
+        self._is_closed = self._is_stopped = False
         membership = registry.get_membership(timeout)
         self._session = SenderSession(registry, run, partition, timeout, self._changed)
-        self._replicator = Replicator(run, membership, registry.credential, timeout, self._settle, self._mark_sealed)
+        self._replicator = Replicator(
+            run, membership, registry.credential, self._get_frame_timeout, self._settle_batches, self._mark_sealed
+        )
         self._session.start(self)
         threading.Thread(target=self._submit_late_batches, name="wedgeline-batches", daemon=True).start()
 
@@ -99,8 +105,9 @@ class Sender:
 
         A mutable `payload` is copied. With `copy=False` it is not, and must stay unchanged until the future is done.
         """
-        number, payload = self._validate_frame(frame_number, payload, copy)
+        number, payload = validate_frame(frame_number, payload, copy, self._partition)
         future: FrameFuture = FrameFuture()
+        future.waiting_thread_ids = self._waiting_thread_ids
         with self._lock:
             if self._has_space(len(payload)) and self._is_new_frame(number):
                 self._buffer_frame(number, payload, future)
@@ -140,8 +147,7 @@ class Sender:
             if not self._get_unsaved_frames():
                 raise
         finally:
-            self._has_filling_batch.set()
-            self._replicator.close()
+            self.stop_threads()
             with self._lock:
                 self._session.stop()
                 self.suspend_frames()
@@ -165,6 +171,9 @@ class Sender:
                 self._describe_problems(),
             )
 
+    def _get_frame_timeout(self) -> float:
+        return self._frame_timeout or (AWAITED_FRAME_TIMEOUT if self._waiting_thread_ids else DEFAULT_FRAME_TIMEOUT)
+
     def _get_unsaved_frames(self) -> BitMap:
         with self._lock:
             return (self._failed_frames - self._session.saved_frames) | self._conflicting_frames
@@ -175,23 +184,6 @@ class Sender:
         if self._session.unreported_frame_count >= MAX_UNREPORTED_FRAME_COUNT:
             return f"the registry has not confirmed the last {MAX_UNREPORTED_FRAME_COUNT} frames"
         return self._replicator.problems if self._unresolved else None
-
-    def _validate_frame(self, frame_number: int, payload: Payload, copy: bool) -> tuple[int, Payload]:
-        try:
-            number = operator.index(frame_number)
-        except TypeError:
-            raise InvalidRequestError(f"frame_number is {frame_number!r}, expected an integer") from None
-        if type(payload) is memoryview:
-            is_bytes = type(payload.obj) is bytes and payload.format == "B" and payload.strides == (1,)
-        else:
-            is_bytes = type(payload) is bytes
-        view = payload if is_bytes else get_byte_view("payload", payload)
-        if not (0 <= number < MAX_FRAME_COUNT and 0 < len(view) <= MAX_FRAME_SIZE):
-            validate_range("frame_number", number, 0, MAX_FRAME_COUNT - 1)
-            validate_range("the size of a frame", len(view), 1, MAX_FRAME_SIZE)
-        if self._partition.count > 1 and number not in self._partition:
-            raise InvalidRequestError(f"frame {number} is outside this sender's {self._partition}")
-        return number, bytes(view) if copy and not is_bytes else view
 
     def _has_space(self, size: int) -> bool:
         return (
@@ -267,39 +259,60 @@ class Sender:
 
     def _buffer_frame(self, number: int, payload: Payload, future: FrameFuture) -> None:
         stripe = stripe_size, stripe_index = get_stripe(number, len(payload))
-        was_idle = not self._pending
-        if entry := self._filling.get(stripe):
-            batch = entry[0]
-        else:
-            batch = FrameBatch(stripe_index)
+        was_idle, session_id = not self._pending, self._session.session_id
+        entry = self._filling.get(stripe)
+        batch = entry[0] if entry else FrameBatch(stripe_index)
+        try:
             self._unresolved[batch] = None
-        batch.add_frame(number, payload, future)
-        self._buffered_bytes += len(payload)
-        self._buffered_frame_count += 1
-        if self._session.session_id is None:
-            self._suspended.append(batch)
-            self._session.wake()
-            return
-        self._pending[number] = batch
-        if was_idle or (number + 1) % stripe_size == 0:
+            batch.add_frame(number, payload, future)
+            self._buffered_bytes += len(payload)
+            self._buffered_frame_count += 1
+            if session_id is None:
+                self._suspended.append(batch)
+                self._session.wake()
+                return
+            self._pending[number] = batch
+            if was_idle or (number + 1) % stripe_size == 0:
+                self._filling.pop(stripe, None)
+                self._replicator.submit(batch, session_id)
+            elif entry is None:
+                self._filling[stripe] = batch, time.monotonic()
+                self._has_filling_batch.set()
+        except BaseException:
             self._filling.pop(stripe, None)
+            self._recover_batch(batch)
+            raise
+
+    def _recover_batch(self, batch: FrameBatch) -> None:
+        """Queue `batch` and recount the buffer, after `KeyboardInterrupt` has ended a change at an unknown step."""
+        batch.discard_partial_frame()
+        if not batch.numbers:
+            self._unresolved.pop(batch, None)
+        elif self._session.session_id is not None:
+            self._pending.update(dict.fromkeys(batch.numbers, batch))
             self._replicator.submit(batch, self._session.session_id)
-        elif entry is None:
-            self._filling[stripe] = batch, time.monotonic()
-            self._has_filling_batch.set()
+        elif batch not in self._suspended:
+            self._suspended.append(batch)
+        batches = {*self._pending.values(), *self._suspended}
+        self._buffered_bytes = sum(batch.size for batch in batches)
+        self._buffered_frame_count = sum(len(batch.list_futures()) for batch in batches)
 
     def _submit_filling_batches(self, created_before: float) -> None:
         for stripe, (batch, creation_time) in list(self._filling.items()):
             if creation_time <= created_before and self._session.session_id is not None:
-                del self._filling[stripe]
-                self._replicator.submit(batch, self._session.session_id)
+                try:
+                    del self._filling[stripe]
+                    self._replicator.submit(batch, self._session.session_id)
+                except BaseException:
+                    self._recover_batch(batch)
+                    raise
 
     def _submit_late_batches(self) -> None:
-        while self._has_filling_batch.wait() and not self._is_closed:
+        while self._has_filling_batch.wait() and not self._is_stopped:
             time.sleep(BATCH_DELAY / 2)
             with self._lock:
                 self._submit_filling_batches(time.monotonic() - BATCH_DELAY)
-                if not self._filling and not self._is_closed:
+                if not self._filling and not self._is_stopped:
                     self._has_filling_batch.clear()
 
     def _record_failure(self, numbers: list[int], error: WedgelineError, rows: Iterable[Row] = ()) -> WedgelineError:
@@ -317,9 +330,10 @@ class Sender:
         self._buffered_bytes -= batch.size
         self._buffered_frame_count -= len(batch.futures) + len(batch.duplicates)
 
-    def _settle(self, outcomes: list[Outcome]) -> None:
+    def _settle_batches(self, outcomes: list[Outcome]) -> None:
         with self._lock:
-            outcomes = [outcome for outcome in outcomes if not outcome[0].is_settled]
+            # After an interrupt, a batch may have been submitted twice.
+            outcomes = list({outcome[0]: outcome for outcome in outcomes if not outcome[0].is_settled}.values())
             for batch, error, was_sent in outcomes:
                 batch.is_settled = True
                 self._release_batch(batch)
@@ -352,6 +366,12 @@ class Sender:
 
     def update_membership(self, membership: Membership) -> None:
         self._replicator.update_membership(membership)
+
+    def stop_threads(self) -> None:
+        with self._lock:
+            self._is_stopped = True
+            self._has_filling_batch.set()
+            self._replicator.close()
 
     def suspend_frames(self) -> None:
         self._replicator.cancel_all()
@@ -390,7 +410,6 @@ class Sender:
                             number = batch.numbers[index]
                             pinned_row = pinned_rows.get(number)
                             self._admit_frame(number, batch.payloads[index], future, pinned_row, resolutions, True)
-                    self._submit_filling_batches(float("inf"))  # During `close`, no other thread submits them.
                     self._changed.notify_all()
                     break
             for number in unknown_numbers:

@@ -35,6 +35,7 @@ class SessionOwner(Protocol):
     def resume_frames(self, session_id: int, missing_frames: BitMap) -> None: ...
     def fail_suspended_frames(self, error: WedgelineError) -> None: ...
     def update_membership(self, membership: Membership) -> None: ...
+    def stop_threads(self) -> None: ...
 
 
 class SenderSession:
@@ -188,6 +189,7 @@ class SenderSession:
                         self.mark_sealed(self.session_id or 0)
                         self._lock.notify_all()
                     self._has_ended.set()
+                    self._owner.stop_threads()
                 self._owner.fail_suspended_frames(error)
 
     def _advance_session(self, is_idle: bool) -> None:

@@ -13,10 +13,11 @@ from pathlib import Path
 
 import msgspec
 
-from wedgeline.client.lease import Frame, get_frame_numbers, iter_table_frames, validate_counters
-from wedgeline.client.records import RecordClient, get_byte_view
+from wedgeline.client.lease import Frame, get_frame_numbers, iter_table_frames
+from wedgeline.client.records import RecordClient
 from wedgeline.client.registry_connection import DEFAULT_TIMEOUT
 from wedgeline.client.run import Attachments
+from wedgeline.client.validation import get_byte_view, validate_counters
 from wedgeline.config import Credential
 from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range

@@ -1,0 +1,91 @@
+"""Interrupts, callbacks that exit, and closing a client that is in use."""
+
+import itertools
+import sys
+import threading
+from concurrent.futures import wait
+
+import pytest
+
+import wedgeline
+from tests.support import wait_until
+
+
+def call_with_interrupt(event_index, function, *arguments):
+    """Raise KeyboardInterrupt at one of the points in the client where a signal handler can run."""
+    event_indexes = itertools.count()
+
+    def interrupt_call(frame, event, _):
+        is_signal_point = event in ("call", "c_return") and "wedgeline/client" in frame.f_code.co_filename
+        if is_signal_point and next(event_indexes) == event_index:
+            raise KeyboardInterrupt
+
+    sys.setprofile(interrupt_call)
+    try:
+        function(*arguments)
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.setprofile(None)
+    return False
+
+
+def check_call_ends(function):
+    thread = threading.Thread(target=function, daemon=True)
+    thread.start()
+    thread.join(30)
+    assert not thread.is_alive()
+
+
+@pytest.mark.parametrize("earlier_frame_count", [0, 1, 3])
+def test_interrupt_anywhere_in_send_frame_loses_no_other_frame(client, earlier_frame_count):
+    run = client.create_run(f"interrupt-{earlier_frame_count}", processor="interrupt")
+    sender = run.open_sender()
+    for event_index in itertools.count():
+        number = event_index * 10 + earlier_frame_count
+        futures = sender.send_frames(event_index * 10, [b"earlier"] * earlier_frame_count)
+        if not call_with_interrupt(event_index, sender.send_frame, number, b"interrupted"):
+            break
+        futures.append(sender.send_frame(number + 1, b"later"))
+        check_call_ends(sender.flush)
+        assert [future.exception(0) for future in futures] == [None] * len(futures)
+        status = sender.get_status()
+        assert (status.buffered_bytes, status.buffered_frame_count) == (0, 0)
+        assert run.read_frame(number) in (None, b"interrupted")
+    sender.close()
+    assert event_index > 10
+
+
+def test_callback_that_exits_does_not_stop_the_sender(client):
+    sender = client.create_run("exiting-callback", processor="exiting-callback").open_sender()
+    sender_thread = threading.current_thread()
+    futures = []
+    for number in range(200):
+        futures.append(sender.send_frame(number, b"frame"))
+        futures[-1].add_done_callback(lambda _: threading.current_thread() is sender_thread or sys.exit(1))
+    assert not wait(futures, 30).not_done
+    assert sender.send_frame(200, b"frame").exception(30) is None
+    sender.close()
+
+
+def test_closing_the_client_ends_the_threads_of_its_senders(shared_cluster):
+    earlier_threads = set(threading.enumerate())
+    with wedgeline.connect(shared_cluster.config_path) as client:
+        sender = client.create_run("closed-client", processor="closed-client").open_sender()
+        sender.send_frame(0, b"frame").result(60)
+    wait_until(lambda: set(threading.enumerate()) <= earlier_threads, 30)
+    assert isinstance(sender.send_frame(1, b"frame").exception(30), wedgeline.UnavailableError)
+    with pytest.raises(wedgeline.UnsavedFramesError):
+        sender.close()
+
+
+def test_lease_of_a_closed_client_raises_unavailable_error(shared_cluster):
+    with wedgeline.connect(shared_cluster.config_path) as client:
+        run = client.create_run("closed-lease", processor="closed-lease", wedge_size=1)
+        with run.open_sender() as sender:
+            sender.send_frame(0, b"frame")
+        lease = client.claim_wedge("closed-lease", timeout=60)
+    with pytest.raises(wedgeline.UnavailableError, match="closed"):
+        list(lease.iter_frames())
+    with pytest.raises(wedgeline.UnavailableError, match="closed"):
+        lease.commit(b"result")
