@@ -3,6 +3,7 @@
 import asyncio
 import heapq
 import itertools
+import select
 import socket
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -12,16 +13,20 @@ from wedgeline.protocol.codec import encode_message
 
 KEEPALIVE_INTERVAL = 0.3
 AGING_PERIOD = 4  # Every this many requests, the one that has waited longest is served, so that none starves.
+BLOCKED_CHECK_INTERVAL = 0.02
 
 _QUEUED = encode_message(data.Queued())
 
 
 class RequestQueue:
-    """A waiting request costs no thread and no buffer."""
+    """A waiting request costs no thread and no buffer.
 
-    def __init__(self, name: str, thread_count: int) -> None:
-        self._executor = ThreadPoolExecutor(thread_count, name)
-        self._idle_thread_count = thread_count
+    Up to `spare_thread_count` requests whose peer reads slowly do not count against `thread_count`.
+    """
+
+    def __init__(self, name: str, thread_count: int, spare_thread_count: int = 0) -> None:
+        self._executor = ThreadPoolExecutor(thread_count + spare_thread_count, name)
+        self._idle_thread_count, self._spare_thread_count = thread_count, spare_thread_count
         self._waiters: dict[int, asyncio.Future[None]] = {}  # By ticket, oldest first.
         self._heap: list[tuple[int, int]] = []  # (priority, ticket); may hold tickets that have left.
         self._tickets = itertools.count()
@@ -37,12 +42,22 @@ class RequestQueue:
             self._idle_thread_count -= 1
         else:
             await self._wait_for_thread(tcp_socket, priority)
+        is_on_spare_thread = False
         try:
             tcp_socket.setblocking(True)
-            await asyncio.get_running_loop().run_in_executor(self._executor, serve)
+            serving = asyncio.get_running_loop().run_in_executor(self._executor, serve)
+            while self._spare_thread_count and not is_on_spare_thread and not serving.done():
+                await asyncio.wait([serving], timeout=BLOCKED_CHECK_INTERVAL)
+                if not serving.done() and self._spare_thread_count and _is_send_buffer_full(tcp_socket):
+                    self._spare_thread_count, is_on_spare_thread = self._spare_thread_count - 1, True
+                    self._release_thread()
+            await serving
         finally:
             tcp_socket.setblocking(False)
-            self._release_thread()
+            if is_on_spare_thread:
+                self._spare_thread_count += 1
+            else:
+                self._release_thread()
 
     async def _wait_for_thread(self, tcp_socket: socket.socket, priority: int) -> None:
         loop = asyncio.get_running_loop()
@@ -69,3 +84,9 @@ class RequestQueue:
         self._waiters.pop(ticket).set_result(None)
         if len(self._heap) > 2 * len(self._waiters) + 1024:
             self._heap = sorted(entry for entry in self._heap if entry[1] in self._waiters)
+
+
+def _is_send_buffer_full(tcp_socket: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(tcp_socket, select.POLLOUT)
+    return not poller.poll(0)

@@ -40,6 +40,7 @@ STALL_TIMEOUT = 2.0  # A peer that stops in the middle of a message loses its co
 MAINTENANCE_INTERVAL = 0.1
 MAX_STREAM_COUNT = 1024
 READ_THREAD_COUNT = 8
+SLOW_READER_COUNT = 16  # With READ_THREAD_COUNT, as many 9 MB frames as the default read pool holds.
 OBJECT_THREAD_COUNT = 32
 
 
@@ -52,7 +53,7 @@ class Receiver:
         self._link = RegistryLink(cluster, self._context, self._get_health)
         self._streams = RequestQueue("stream", MAX_STREAM_COUNT)
         self._object_requests = RequestQueue("object", OBJECT_THREAD_COUNT)
-        self._frame_reads = RequestQueue("read", READ_THREAD_COUNT)
+        self._frame_reads = RequestQueue("read", READ_THREAD_COUNT, SLOW_READER_COUNT)
         self._repair_reads = RequestQueue("repair-read", 4)
         self._verifications = RequestQueue("verify", 2)
         self._version = importlib.metadata.version("wedgeline")
