@@ -17,6 +17,9 @@ The problem: a person at the beamline has to see in a glance whether processing 
 
 ## What was wrong at first
 
+- The page had no login, only a check of the `Host` header, so every user of a shared host could read it. The data is now
+  under a secret path, which also defeats DNS rebinding and made that check and its option unnecessary. A cookie was
+  rejected, because browsers send it to every port of a host.
 - The first verdict said "Draining" whenever a backlog and a worker existed. That is wrong if the workers have another
   fingerprint. It now looks at leases and completions, and says "Not served".
 - Gaps were thin pink crosses on the dark background. With Chromium's achromatopsia emulation, a row of them nearly

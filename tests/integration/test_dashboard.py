@@ -9,8 +9,9 @@ import socket
 import subprocess
 import threading
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import urlsplit
+from urllib.parse import urljoin, urlsplit
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -61,7 +62,7 @@ def start_dashboard(cluster, *options, port=0):
 
 @contextlib.contextmanager
 def serve_in_process(client):
-    with StatusMonitor(client, 60) as monitor, DashboardServer(monitor, "127.0.0.1", 0) as server:
+    with StatusMonitor(client, 60) as monitor, DashboardServer(monitor, "127.0.0.1", 0, "secret") as server:
         threading.Thread(target=server.serve_forever).start()
         try:
             yield server.url
@@ -71,7 +72,7 @@ def serve_in_process(client):
 
 @pytest.fixture(scope="module")
 def url(shared_cluster):
-    with start_dashboard(shared_cluster, "--allow-host", "beamline.test") as url:
+    with start_dashboard(shared_cluster) as url:
         yield url
 
 
@@ -94,9 +95,9 @@ def page():
     assert [message.text for message in messages if "/api/" not in message.location["url"]] == []
 
 
-def send_request(url, path, method="GET", headers=None):
+def send_request(url, path, method="GET"):
     with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=60)) as connection:
-        connection.request(method, path, headers=headers or {})
+        connection.request(method, urlsplit(url).path.rstrip("/") + path)
         response = connection.getresponse()
         return response.status, response.read()
 
@@ -107,11 +108,20 @@ def click_state(page, state):
     page.locator("#map").click(position=position)
 
 
-def test_server_listens_on_loopback_and_checks_the_host_header(url):
+def test_server_listens_on_loopback_and_serves_data_only_under_its_secret(url):
     assert urlsplit(url).hostname == "127.0.0.1"
-    for path in ("/", "/api/snapshot"):
-        assert send_request(url, path, headers={"Host": "other.test"})[0] == 403
-        assert send_request(url, path, headers={"Host": "beamline.test:8750"})[0] == 200
+    for page_url in (url, url.removesuffix("/")):
+        with urllib.request.urlopen(page_url, timeout=60) as response:
+            assert (response.url, response.headers.get_content_type()) == (url, "text/html")
+    assert send_request(url, "/api/snapshot")[0] == 200
+    for other_url in (urljoin(url, "/"), urljoin(url, f"/{'0' * 32}/")):
+        for path in ("/api/snapshot", "/api/history?run=absent&wedge=0"):
+            assert send_request(other_url, path)[0] == 403
+
+
+def test_page_without_the_secret_says_so(page, url):
+    page.goto(urljoin(url, "/"))
+    expect(page.locator("#stale")).to_contain_text("lacks the secret")
 
 
 @pytest.mark.parametrize(

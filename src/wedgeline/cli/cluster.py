@@ -7,6 +7,7 @@ from pathlib import Path
 from cyclopts import App
 
 from wedgeline.cli.common import EXIT_FAILURE, ClusterFile, JsonFlag, print_json
+from wedgeline.cli.terminal import print_table
 from wedgeline.cluster import deployment, preflight
 from wedgeline.cluster.etcd_binary import install_etcd
 from wedgeline.cluster.layout import CONFIG_FILE
@@ -93,15 +94,12 @@ def download_etcd() -> None:
 
 
 @app.command(name="check")
-def check_cluster(*, cluster: ClusterFile = None, as_json: JsonFlag = False) -> int:
+def check_cluster(*, cluster: ClusterFile = None, json: JsonFlag = False) -> int:
     """Check credentials, ports, versions and free space from this host. Exits with 1 if there is an error."""
     findings = preflight.check_cluster(load_config(cluster))
     is_ok = all(finding.level != "error" for finding in findings)
-    if as_json:
+    if json:
         print_json({"is_ok": is_ok, "findings": findings})
     else:
-        width = max(len(finding.subject) for finding in findings)
-        for finding in findings:
-            detail = finding.detail if finding.detail.isprintable() else repr(finding.detail)
-            print(f"{finding.level:8} {finding.subject:{width}}  {detail}")
+        print_table(("LEVEL", "SUBJECT", "DETAIL"), [(row.level, row.subject, row.detail) for row in findings])
     return 0 if is_ok else EXIT_FAILURE

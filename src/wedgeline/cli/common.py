@@ -7,6 +7,7 @@ from typing import Annotated
 
 import msgspec
 from cyclopts import Parameter, Token
+from cyclopts.validators import Number
 
 from wedgeline.config import CLUSTER_VARIABLE
 from wedgeline.units import parse_duration, parse_size
@@ -14,6 +15,8 @@ from wedgeline.units import parse_duration, parse_size
 EXIT_FAILURE = 1
 EXIT_USAGE = 2
 EXIT_GAPS = 3
+DEFAULT_TIMEOUT = 5.0
+LOOPBACK_HOST = "127.0.0.1"
 
 
 def _convert_size(_: object, tokens: Sequence[Token]) -> int:
@@ -30,6 +33,11 @@ Size = Annotated[int, SIZE]
 Duration = Annotated[float, DURATION]
 ClusterFile = Annotated[Path | None, Parameter(name="--cluster", env_var=CLUSTER_VARIABLE, help="The cluster file.")]
 JsonFlag = Annotated[bool, Parameter(name="--json", help="Print JSON.")]
+Timeout = Annotated[Duration, Parameter(help="How long to wait for each answer of the registry.")]
+MetricsHost = Annotated[str, Parameter(help="The address on which to serve metrics.")]
+MetricsPort = Annotated[
+    int | None, Parameter(help="Serve Prometheus metrics on this port.", validator=Number(gte=1, lte=65535))
+]
 
 
 def print_json(value: object) -> None:

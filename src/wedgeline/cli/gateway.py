@@ -2,34 +2,20 @@
 
 import logging
 import signal
-from pathlib import Path
-from typing import Annotated
+from collections.abc import Sequence
 
-from cyclopts import Parameter
-
-from wedgeline.cli.common import EXIT_GAPS, ClusterFile, Duration, Size
+from wedgeline.cli.assignments import read_attachments
+from wedgeline.cli.common import EXIT_GAPS, LOOPBACK_HOST, ClusterFile, Duration, MetricsHost, MetricsPort, Size
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, Client
 from wedgeline.config import Role, load_config
-from wedgeline.errors import AuthenticationError, InvalidRequestError, UnavailableError
+from wedgeline.errors import AuthenticationError, UnavailableError
 from wedgeline.gateway import settings as defaults
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.observability import configure_logging, start_metrics_server
-from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_range
 
 logger = logging.getLogger(__name__)
 
 STARTUP_TIMEOUT = 2.0
-
-
-def _read_attachments(arguments: list[str]) -> dict[str, bytes]:
-    attachments = {}
-    for argument in arguments:
-        name, _, path = argument.partition("=")
-        if not path or name in attachments:
-            raise InvalidRequestError(f"--attach is {argument!r}, expected NAME=FILE with a NAME that is used once")
-        validate_range(f"the size of {path!r}", Path(path).stat().st_size, 0, MAX_OBJECT_SIZE)
-        attachments[name] = Path(path).read_bytes()
-    return attachments
 
 
 def run_gateway(
@@ -39,13 +25,13 @@ def run_gateway(
     processor: str,
     name: str = defaults.DEFAULT_NAME_TEMPLATE,
     wedge_size: int = DEFAULT_WEDGE_SIZE,
-    attach: Annotated[list[str] | None, Parameter(negative_iterable=())] = None,
+    attach: Sequence[str] = (),
     buffer: Size = defaults.DEFAULT_BUFFER_BYTES,
     reorder_timeout: Duration = defaults.DEFAULT_REORDER_TIMEOUT,
     silence_timeout: Duration = defaults.DEFAULT_SILENCE_TIMEOUT,
     shutdown_timeout: Duration = defaults.DEFAULT_SHUTDOWN_TIMEOUT,
-    metrics_host: str = "127.0.0.1",
-    metrics_port: int | None = None,
+    metrics_host: MetricsHost = LOOPBACK_HOST,
+    metrics_port: MetricsPort = None,
     cluster: ClusterFile = None,
 ) -> int | None:
     """Store a DECTRIS Stream V2 stream, one run per series, until SIGTERM or SIGINT.
@@ -70,10 +56,6 @@ def run_gateway(
         Finish a run that has images but no end message after this long without a message.
     shutdown_timeout
         How long to keep saving buffered frames after SIGTERM.
-    metrics_host
-        The address of the Prometheus endpoint.
-    metrics_port
-        Serve Prometheus metrics on this port.
     """
     from wedgeline.gateway.service import Gateway  # Needs the optional dependencies.
 
@@ -82,14 +64,12 @@ def run_gateway(
         processor=processor,
         name_template=name,
         wedge_size=wedge_size,
-        attachments=_read_attachments(attach or []),
+        attachments=read_attachments(attach),
         buffer_bytes=buffer,
         reorder_timeout=reorder_timeout,
         silence_timeout=silence_timeout,
         shutdown_timeout=shutdown_timeout,
     )
-    if metrics_port is not None:
-        validate_range("--metrics-port", metrics_port, 1, 65535)
     config = load_config(cluster)
     if config.load_credential().role != Role.ADMIN:
         raise AuthenticationError("the worker credential cannot create runs; use the administrator's cluster file")

@@ -10,6 +10,7 @@ import msgspec
 from cyclopts import App
 
 from wedgeline.cli.common import JsonFlag, print_json
+from wedgeline.cli.terminal import print_table
 from wedgeline.cluster.layout import CONFIG_FILE
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.config import CLUSTER_VARIABLE
@@ -42,6 +43,8 @@ def start_cluster(
     else:
         receiver_count = DEFAULT_RECEIVER_COUNT if receivers is None else receivers
         cluster = LocalCluster.create(directory, receiver_count, workers or 0)
+    if len(cluster.config.receivers) < 2:
+        print("warning: no frame can be saved with fewer than two receivers; raise --receivers", file=sys.stderr)
     message = f"The cluster is ready: export {CLUSTER_VARIABLE}={shlex.quote(str(cluster.config_path))}"
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)
@@ -55,16 +58,17 @@ def start_cluster(
 
 
 @app.command(name="status")
-def show_nodes(directory: Path, /, *, as_json: JsonFlag = False) -> None:
+def show_nodes(directory: Path, /, *, json: JsonFlag = False) -> None:
     """List the nodes, with their pids and data directories."""
     nodes = LocalCluster(directory).get_nodes()
-    if as_json:
+    if json:
         print_json({"nodes": msgspec.to_builtins(nodes, enc_hook=str)})
         return
-    print(f"{'NAME':16}{'ROLE':13}{'PID':9}{'LEADER':8}DATA DIRECTORY")
-    for node in nodes:
-        leader = "yes" if node.is_leader else ""
-        print(f"{node.name:16}{node.role:13}{node.pid or 'down':<9}{leader:8}{node.data_directory}")
+    rows = [
+        (node.name, node.role, str(node.pid or "down"), "yes" if node.is_leader else "", str(node.data_directory))
+        for node in nodes
+    ]
+    print_table(("NAME", "ROLE", "PID", "LEADER", "DATA DIRECTORY"), rows)
 
 
 @app.command(name="start")

@@ -4,13 +4,13 @@ import time
 
 from rich.console import Console
 
-from wedgeline.cli.common import EXIT_FAILURE, ClusterFile, JsonFlag, print_json
+from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_FAILURE, ClusterFile, JsonFlag, Timeout, print_json
 from wedgeline.cli.progress import show_progress
-from wedgeline.cli.status import DEFAULT_TIMEOUT, Timeout
+from wedgeline.cli.terminal import escape_text
 from wedgeline.client import verification
 from wedgeline.client.client import connect
+from wedgeline.export.intervals import format_intervals
 from wedgeline.protocol.placement import ReceiverState
-from wedgeline.protocol.records import format_ranges
 from wedgeline.units import format_size
 
 POLL_INTERVAL = 0.2
@@ -30,14 +30,14 @@ def verify_run(
     print(f"Read {format_size(report.read_bytes)}: {report.frame_count:,} frames and {report.object_count:,} objects.")
     for label, value in (
         ("Corrupt copies, now dropped", report.corrupt_copy_count),
-        ("Frames with one valid copy", format_ranges(range(a, b + 1) for a, b in report.under_replicated_frames)),
-        ("Frames with no valid copy", format_ranges(range(a, b + 1) for a, b in report.lost_frames)),
+        ("Frames with one valid copy", format_intervals(report.under_replicated_frames)),
+        ("Frames with no valid copy", format_intervals(report.lost_frames)),
         ("Objects with one valid copy", report.under_replicated_object_count),
         ("Objects with no valid copy", report.lost_object_count),
         *((f"Could not read {name}", error) for name, error in report.unreachable_receivers.items()),
     ):
         if value:
-            print(f"{label}: {value}")
+            print(escape_text(f"{label}: {value}"))
     if not report.is_valid:
         print("Repair restores what has one valid copy. Run this command again when status shows that it is done.")
         return EXIT_FAILURE

@@ -2,22 +2,21 @@
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
 from cyclopts import App, Parameter
 
-from wedgeline.cli.common import ClusterFile, JsonFlag, print_json
-from wedgeline.cli.status import DEFAULT_TIMEOUT, GAP_LIMIT, Timeout, get_exit_status
+from wedgeline.cli.assignments import parse_assignments, read_attachments
+from wedgeline.cli.common import DEFAULT_TIMEOUT, ClusterFile, JsonFlag, Timeout, print_json
+from wedgeline.cli.status import GAP_LIMIT, get_exit_status
 from wedgeline.cli.terminal import escape_text, format_time, print_table
 from wedgeline.client.client import Client
 from wedgeline.client.registry_connection import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
 from wedgeline.client.run import Run
 from wedgeline.config import load_config
 from wedgeline.dashboard.summary import assess_run, count_failed_frames, format_count
-from wedgeline.errors import InvalidRequestError, RunNotFoundError
-from wedgeline.protocol.limits import MAX_OBJECT_SIZE
+from wedgeline.errors import RunNotFoundError
 from wedgeline.protocol.status import RunStatus
 from wedgeline.units import format_size
 
@@ -94,27 +93,6 @@ def finish_run(
     return get_exit_status(status)
 
 
-def _parse_assignments(option: str, expected: str, assignments: Sequence[str]) -> dict[str, str]:
-    values: dict[str, str] = {}
-    for assignment in assignments:
-        name, separator, value = assignment.partition("=")
-        if not name or not separator:
-            raise InvalidRequestError(f"{option} {assignment!r:.200} is invalid: expected {expected}")
-        if name in values:
-            raise InvalidRequestError(f"{option} names {name!r:.200} twice; give it once")
-        values[name] = value
-    return values
-
-
-def _read_attachment(name: str, path: Path) -> bytes:
-    try:
-        with path.open("rb") as file:
-            payload = file.read(MAX_OBJECT_SIZE + 1)  # One byte more than the limit, which `reprocess` then refuses.
-    except OSError as error:
-        raise InvalidRequestError(f"cannot read attachment {name!r} from {str(path)!r}: {error.strerror}") from None
-    return payload
-
-
 def _parse_metadata_value(text: str) -> Any:
     try:
         return msgspec.json.decode(text)
@@ -152,9 +130,8 @@ def reprocess_run(
     wedge_size
         The number of frames in a wedge of the new run.
     """
-    paths = _parse_assignments("--attach", "NAME=FILE", attach)
-    attachments = {name: _read_attachment(name, Path(path).expanduser()) for name, path in paths.items()}
-    texts = _parse_assignments("--metadata", "KEY=VALUE", metadata)
+    attachments = read_attachments(attach)
+    texts = parse_assignments("--metadata", "KEY=VALUE", metadata)
     overrides = {key: _parse_metadata_value(text) for key, text in texts.items()}
     with Client(load_config(cluster)) as client:
         source = client.get_run(run, timeout)

@@ -3,14 +3,12 @@
 import sys
 import time
 from collections.abc import Iterator
-from typing import Annotated
 
 import msgspec
-from cyclopts import Parameter
 from rich.console import Console, Group
 from rich.live import Live
 
-from wedgeline.cli.common import EXIT_GAPS, ClusterFile, Duration, JsonFlag, print_json
+from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, JsonFlag, Timeout, print_json
 from wedgeline.cli.status_view import render_status, render_text
 from wedgeline.cli.terminal import escape_text, format_time, print_table
 from wedgeline.client.client import Client
@@ -19,11 +17,8 @@ from wedgeline.dashboard import summary
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
 from wedgeline.protocol.status import ClusterStatus, RunStatus
 
-DEFAULT_TIMEOUT = 5.0
 GAP_LIMIT = 10
 WATCH_INTERVAL = 1.0
-
-Timeout = Annotated[Duration, Parameter(help="How long to wait for each answer of the registry.")]
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -121,7 +116,7 @@ def show_status(
             report = _fetch_report(client, run, None if json else GAP_LIMIT, timeout)
             _print_report(report, run is not None, json)
     if check and report.cluster.problems:
-        raise WedgelineError(escape_text(" | ".join(report.cluster.problems)))
+        raise WedgelineError(" | ".join(report.cluster.problems))
     return get_exit_status(report.run) if run is not None and report.run else 0
 
 

@@ -10,11 +10,10 @@ from typing import Annotated, Literal
 
 from cyclopts import Parameter
 
-from wedgeline.cli.common import ClusterFile, Duration
+from wedgeline.cli.common import LOOPBACK_HOST, ClusterFile, Duration, MetricsHost, MetricsPort
 from wedgeline.cli.terminal import escape_text
 from wedgeline.client.client import DEFAULT_LEASE_DURATION, connect
 from wedgeline.errors import InvalidRequestError, WedgelineError
-from wedgeline.protocol.limits import validate_range
 from wedgeline.synthetic.integration import SYNTHETIC_PROCESSOR
 from wedgeline.units import format_duration, format_size
 from wedgeline.worker import messages
@@ -43,8 +42,8 @@ def run_worker(
     attempt_timeout: Duration = DEFAULT_ATTEMPT_TIMEOUT,
     shutdown_timeout: Duration = DEFAULT_SHUTDOWN_TIMEOUT,
     name: str | None = None,
-    metrics_port: int | None = None,
-    metrics_host: str = "127.0.0.1",
+    metrics_port: MetricsPort = None,
+    metrics_host: MetricsHost = LOOPBACK_HOST,
     cluster: ClusterFile = None,
 ) -> None:
     """Claim wedges and process them.
@@ -77,13 +76,7 @@ def run_worker(
         How long the wedges in progress may take after SIGTERM, before they are released.
     name
         The name of this worker in logs and wedge histories. Default: HOST:PID.
-    metrics_port
-        Serve Prometheus metrics on this port.
-    metrics_host
-        The address on which to serve metrics.
     """
-    if metrics_port is not None:
-        validate_range("--metrics-port", metrics_port, 1, 65535)
     settings = WorkerSettings(
         name=name or f"{socket.gethostname()}:{os.getpid()}",
         processor_name=processor,
@@ -131,7 +124,7 @@ def _print_trial(settings: WorkerSettings, cluster_file: Path | None, target: st
         outcome = try_wedge(client, settings, match[1], int(match[2]))
     if isinstance(outcome, messages.Failed):
         sys.stderr.write(_escape_lines(outcome.traceback))
-        raise WedgelineError(f"the processor failed on {target}: {escape_text(outcome.reason)}")
+        raise WedgelineError(f"the processor failed on {target}: {outcome.reason}")
     if sys.stdout.isatty():
         sys.stdout.write(_escape_lines(outcome.result.decode(errors="backslashreplace")))
     else:

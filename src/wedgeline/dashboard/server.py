@@ -1,17 +1,21 @@
-"""The HTTP server of the page. It answers GET only, and sends nothing but reads to the registry."""
+"""The HTTP server of the page. It answers GET only, and sends nothing but reads to the registry.
+
+Data is served only under the path /SECRET/, which keeps out other users of the host and, in a browser, other sites.
+A cookie would not do, because a browser sends it to every port of the host.
+"""
 
 import contextlib
-import ipaddress
+import hmac
 import socket
 import socketserver
-from collections.abc import Iterable
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from importlib import resources
-from urllib.parse import parse_qsl, urlsplit
+from urllib.parse import parse_qsl
 
 import msgspec
 
+from wedgeline.config import Credential, Role, format_address
 from wedgeline.dashboard.monitor import StatusMonitor
 from wedgeline.errors import ConfigurationError, InvalidRequestError, RunNotFoundError, WedgelineError
 
@@ -40,18 +44,9 @@ class HistoryQuery(msgspec.Struct):
     wedge: int
 
 
-def is_host_allowed(host_header: str, allowed_names: frozenset[str]) -> bool:
-    """Guard against DNS rebinding, in which another site's name resolves to this server.
-
-    An IP address cannot be rebound. The port is ignored, because an SSH tunnel changes it.
-    """
-    try:
-        name = urlsplit(f"//{host_header}").hostname or ""
-        if name not in allowed_names:
-            ipaddress.ip_address(name)
-    except ValueError:
-        return False
-    return True
+def derive_secret(credential: Credential) -> str:
+    """Return the secret in the URL. It outlives a restart, so an open page resumes, and does not reveal the key."""
+    return hmac.digest(credential.derive(Role.WORKER).key, b"dashboard", "sha256")[:16].hex()
 
 
 class DashboardServer(socketserver.ThreadingTCPServer):
@@ -59,9 +54,8 @@ class DashboardServer(socketserver.ThreadingTCPServer):
     daemon_threads = True
     request_queue_size = 256
 
-    def __init__(self, monitor: StatusMonitor, host: str, port: int, allowed_names: Iterable[str] = ()) -> None:
-        self.monitor = monitor
-        self.allowed_names = frozenset(name.lower() for name in ("localhost", host, *allowed_names))
+    def __init__(self, monitor: StatusMonitor, host: str, port: int, secret: str) -> None:
+        self.monitor, self.path_prefix = monitor, f"/{secret}"
         self.files = {
             f"/{file.name}": (CONTENT_TYPES[suffix], file.read_bytes())
             for file in (resources.files(__package__) / "static").iterdir()
@@ -75,7 +69,7 @@ class DashboardServer(socketserver.ThreadingTCPServer):
             raise ConfigurationError(
                 f"cannot listen on {host}:{port}: {error.strerror}; choose another --host or --port"
             ) from None
-        self.url = f"http://{f'[{host}]' if ':' in host else host}:{self.server_address[1]}/"
+        self.url = f"http://{format_address(host, self.server_address[1])}{self.path_prefix}/"
 
 
 class _RequestHandler(BaseHTTPRequestHandler):
@@ -91,10 +85,15 @@ class _RequestHandler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         path, _, query = self.path.partition("?")
-        if not is_host_allowed(self.headers.get("Host", ""), self.server.allowed_names):
-            self._send_error(HTTPStatus.FORBIDDEN, "this host name is not allowed; pass it with --allow-host")
-        elif path in self.server.files:
+        prefix = self.server.path_prefix
+        has_secret = hmac.compare_digest(path[: len(prefix)].encode(), prefix.encode())
+        path = path.removeprefix(prefix)
+        if not path:  # The page's relative URLs need the final slash.
+            self._send_response(HTTPStatus.FOUND, "text/plain", b"", Location=f"{prefix}/")
+        elif path in self.server.files:  # These hold no data, and the page then says that the secret is missing.
             self._send_response(HTTPStatus.OK, *self.server.files[path])
+        elif not has_secret:
+            self._send_error(HTTPStatus.FORBIDDEN, "the URL lacks the secret; use the one that the command printed")
         else:
             try:
                 self._answer_query(path, dict(parse_qsl(query)))
@@ -120,9 +119,10 @@ class _RequestHandler(BaseHTTPRequestHandler):
     def _send_json(self, status: HTTPStatus, value: object) -> None:
         self._send_response(status, "application/json", msgspec.json.encode(value))
 
-    def _send_response(self, status: HTTPStatus, content_type: str, body: bytes) -> None:
+    def _send_response(self, status: HTTPStatus, content_type: str, body: bytes, **headers: str) -> None:
         self.send_response(status)
-        for name, value in {"Content-Type": content_type, "Content-Length": str(len(body)), **RESPONSE_HEADERS}.items():
+        headers |= {"Content-Type": content_type, "Content-Length": str(len(body)), **RESPONSE_HEADERS}
+        for name, value in headers.items():
             self.send_header(name, value)
         self.end_headers()
         self.wfile.write(body)

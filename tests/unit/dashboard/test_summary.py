@@ -5,7 +5,6 @@ from rich.console import Console
 from wedgeline.cli.status_view import render_status
 from wedgeline.cli.terminal import escape_text
 from wedgeline.dashboard import summary, views
-from wedgeline.dashboard.server import is_host_allowed
 from wedgeline.dashboard.summary import Level
 from wedgeline.protocol.status import ClusterStatus, FailingWedge, RunStatus, WedgeState
 
@@ -107,13 +106,3 @@ def test_terminal_map_shows_one_failing_wedge_among_240000():
 
 def test_escape_text_removes_control_characters_only():
     assert escape_text("\x1b[2J\n\u202e Å 晶") == "\\x1b[2J\\n\\u202e Å 晶"
-
-
-@pytest.mark.parametrize("header", ["localhost:8750", "LOCALHOST", "127.0.0.1:9000", "[::1]:8750", "beamline:80"])
-def test_allowed_host(header):
-    assert is_host_allowed(header, frozenset({"localhost", "beamline"}))
-
-
-@pytest.mark.parametrize("header", ["", "other.test", "localhost.other.test", "127.0.0.1.other.test:8750", "[::1"])
-def test_refused_host(header):
-    assert not is_host_allowed(header, frozenset({"localhost"}))
