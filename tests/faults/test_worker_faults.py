@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from tests.support import wait_until
-from tests.support.workers import WorkerPool, assert_results_are_correct, is_running, list_event_kinds
+from tests.support import is_running, wait_until
+from tests.support.workers import WorkerPool, assert_results_are_correct, list_event_kinds
 from wedgeline.worker.settings import DEFAULT_SHUTDOWN_TIMEOUT
 
 SKEWED_CLOCK_MODULE = """

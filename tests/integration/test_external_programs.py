@@ -13,8 +13,8 @@ import h5py
 import numpy as np
 import pytest
 
-from tests.support import run_cli, streams, wait_until
-from tests.support.workers import WorkerPool, is_running
+from tests.support import is_running, run_cli, streams, wait_until
+from tests.support.workers import WorkerPool
 from wedgeline.formats.crystfel import parse_stream
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
 

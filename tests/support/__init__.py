@@ -1,11 +1,11 @@
 """Helpers that the test suites share."""
 
+import json
 import os
 import subprocess
-import sys
 import time
 
-WEDGELINE_COMMAND = [sys.executable, "-m", "wedgeline"]
+from wedgeline.cluster.local import WEDGELINE_COMMAND
 
 
 def wait_until(get_value, timeout=60.0, interval=0.05, description=None):
@@ -33,6 +33,12 @@ def run_cli(*arguments, cluster=None, expected_status=0, timeout=180, **options)
         f"exit status {result.returncode}, expected {expected_status}\n{result.stdout}\n{result.stderr}"
     )
     return result
+
+
+def list_log_events(log_path, event):
+    """Return the complete JSON log records whose field `event` has this value."""
+    records = [json.loads(line) for line in log_path.read_text().split("\n")[:-1] if line.startswith("{")]
+    return [record for record in records if record.get("event") == event]
 
 
 def is_running(pid):

@@ -1,7 +1,6 @@
 """A scripted detector and a gateway process, both on loopback."""
 
 import contextlib
-import json
 import os
 import secrets
 import signal
@@ -11,7 +10,7 @@ from pathlib import Path
 import pytest
 import zmq
 
-from tests.support import WEDGELINE_COMMAND, wait_until
+from tests.support import WEDGELINE_COMMAND, list_log_events, wait_until
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
 
 
@@ -66,9 +65,7 @@ class GatewayProcess:
             )
 
     def list_events(self, event):
-        lines = self.log_path.read_text().split("\n")[:-1]
-        records = [json.loads(line) for line in lines if line.startswith("{")]
-        return [record for record in records if record.get("event") == event]
+        return list_log_events(self.log_path, event)
 
     def wait_for_events(self, event, count=1):
         def get_events():

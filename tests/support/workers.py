@@ -1,6 +1,5 @@
 """Real worker processes that run `scripted_processor`, and runs for them."""
 
-import json
 import os
 import secrets
 import shutil
@@ -8,16 +7,9 @@ import subprocess
 from pathlib import Path
 
 import wedgeline
-from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
+from tests.support import WEDGELINE_COMMAND, list_log_events, run_cli, wait_until
 
 WEDGE_SIZE = 2
-
-
-def is_running(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 def get_payload(frame_number):
@@ -43,9 +35,7 @@ class WorkerProcess(subprocess.Popen):
             super().__init__(command, stderr=log, **options)
 
     def list_events(self, name):
-        lines = self.log_path.read_text().split("\n")[:-1]
-        records = [json.loads(line) for line in lines if line.startswith("{")]
-        return [record for record in records if record.get("event") == name]
+        return list_log_events(self.log_path, name)
 
     def wait_for_events(self, name, count=1):
         wait_until(lambda: len(self.list_events(name)) >= count, description=f"{name} in {self.log_path}")

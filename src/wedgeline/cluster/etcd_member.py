@@ -14,9 +14,8 @@ from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 from wedgeline.cluster.tether import tether_command
 from wedgeline.config import ClusterConfig, RegistryNodeConfig, format_address
-from wedgeline.errors import ConfigurationError, UnavailableError
+from wedgeline.errors import UnavailableError
 from wedgeline.registry.etcd import load_tls_credentials
-from wedgeline.transport.connection import describe_error
 
 READ_TIMEOUT = 1.0
 CHANGE_TIMEOUT = 3.0
@@ -52,13 +51,6 @@ def get_peer_url(node: RegistryNodeConfig) -> str:
 
 def get_etcd_directory(node: RegistryNodeConfig) -> Path:
     return node.data_directory / "etcd"
-
-
-def listen_on(host: str, port: int) -> socket.socket:
-    try:
-        return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
-    except OSError as error:
-        raise ConfigurationError(f"etcd cannot listen on {host}:{port}: {describe_error(error)}") from None
 
 
 @contextlib.contextmanager

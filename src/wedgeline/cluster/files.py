@@ -3,9 +3,11 @@
 import contextlib
 import fcntl
 import os
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+
+from wedgeline.storage.atomic_file import replace_atomically
+from wedgeline.storage.files import open_descriptor
 
 
 def get_cache_directory() -> Path:
@@ -25,26 +27,16 @@ def lock_file(path: Path) -> Iterator[None]:
             fcntl.flock(file, fcntl.LOCK_UN)  # A forked child may share the descriptor.
 
 
-def sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
 def sync_tree(directory: Path) -> None:
     for path in [*directory.rglob("*"), directory]:
-        sync_path(path)
+        with open_descriptor(path, os.O_RDONLY) as descriptor:
+            os.fsync(descriptor)
 
 
 def write_file(path: Path, content: str | bytes, mode: int = 0o644) -> None:
     """Replace `path` atomically and durably. The content is never readable beyond `mode`."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.", delete=False) as file:
-        file.write(content.encode() if isinstance(content, str) else content)
-        file.flush()
-        os.fchmod(file.fileno(), mode)
-        os.fsync(file.fileno())
-    os.replace(file.name, path)
-    sync_path(path.parent)
+    with replace_atomically(path) as temporary_path:
+        temporary_path.touch(0o600, exist_ok=False)
+        temporary_path.write_bytes(content.encode() if isinstance(content, str) else content)
+        temporary_path.chmod(mode)

@@ -25,10 +25,9 @@ from wedgeline.cluster.etcd_member import (
     find_quorum,
     get_etcd_directory,
     get_peer_url,
-    listen_on,
     start_etcd,
 )
-from wedgeline.cluster.files import sync_path
+from wedgeline.cluster.hosts import listen_on
 from wedgeline.cluster.launch_policy import Action, MemberState, decide_launch
 from wedgeline.cluster.probes import (
     GetGuardReport,
@@ -46,6 +45,7 @@ from wedgeline.config import ClusterConfig, Role
 from wedgeline.errors import AuthenticationError, UnavailableError, WedgelineError
 from wedgeline.protocol.codec import PREFIX_SIZE, decode_length, decode_message, encode_message
 from wedgeline.protocol.messages import Failure, Message
+from wedgeline.storage.files import sync_directory
 from wedgeline.transport.connection import describe_error
 from wedgeline.transport.listener import Listener, receive_exactly
 
@@ -217,7 +217,7 @@ class LaunchGuard:
         shutil.rmtree(deleted_directory, ignore_errors=True)
         if directory.exists():
             directory.rename(deleted_directory)
-            sync_path(directory.parent)
+            sync_directory(directory.parent)
             shutil.rmtree(deleted_directory)
 
     def _set_wait_reason(self, reason: str | None, needs_operator: bool = False) -> None:

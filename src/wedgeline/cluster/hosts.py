@@ -1,10 +1,11 @@
-"""Finds the configured nodes that are on this host."""
+"""This host: its addresses, its ports and the configured nodes that are on it."""
 
 import socket
 from collections.abc import Sequence
 
 from wedgeline.config import NodeConfig
 from wedgeline.errors import ConfigurationError
+from wedgeline.transport.connection import describe_error
 
 
 def is_local_host(host: str) -> bool:
@@ -15,6 +16,13 @@ def is_local_host(host: str) -> bool:
     except OSError:
         return False
     return True
+
+
+def listen_on(host: str, port: int) -> socket.socket:
+    try:
+        return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
+    except OSError as error:
+        raise ConfigurationError(f"cannot listen on {host}:{port}: {describe_error(error)}") from None
 
 
 def find_local_node_name(nodes: Sequence[NodeConfig], kind: str) -> str:

@@ -15,8 +15,9 @@ import msgspec
 
 from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_binary import find_etcd_binary
-from wedgeline.cluster.hosts import is_local_host
+from wedgeline.cluster.hosts import is_local_host, listen_on
 from wedgeline.config import ClusterConfig, Credential, NodeConfig, ReceiverConfig, RegistryNodeConfig, Role
+from wedgeline.errors import ConfigurationError
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
 from wedgeline.units import format_size
@@ -145,10 +146,9 @@ def _check_stopped_node(subject: str, node: NodeConfig, ports: list[int], direct
     """Report what would keep a node of this host from starting."""
     for port in ports:
         try:
-            family = socket.AF_INET6 if ":" in node.bind_host else socket.AF_INET
-            socket.create_server((node.bind_host, port), family=family).close()
-        except OSError as error:
-            yield Finding(subject, "error", f"cannot listen on {node.bind_host}:{port}: {describe_error(error)}")
+            listen_on(node.bind_host, port).close()
+        except ConfigurationError as error:
+            yield Finding(subject, "error", str(error))
     for directory in directories:
         existing_path = next(path for path in (directory, *directory.parents) if os.path.exists(path))
         if existing_path.is_dir() and os.access(existing_path, os.W_OK):

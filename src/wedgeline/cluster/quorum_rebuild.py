@@ -13,11 +13,13 @@ from pathlib import Path
 import msgspec
 
 from wedgeline.cluster.etcd_log import commit_whole_log, read_log_summary
-from wedgeline.cluster.etcd_member import build_etcd_command, get_etcd_directory, get_peer_url, listen_on, start_etcd
-from wedgeline.cluster.files import sync_path, sync_tree
+from wedgeline.cluster.etcd_member import build_etcd_command, get_etcd_directory, get_peer_url, start_etcd
+from wedgeline.cluster.files import sync_tree
+from wedgeline.cluster.hosts import listen_on
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import UnavailableError
 from wedgeline.registry.recovery import raise_epoch
+from wedgeline.storage.files import sync_directory
 
 # Far more coordinator takeovers and etcd elections than can have happened without any surviving node seeing them.
 EPOCH_MARGIN = 1000
@@ -52,5 +54,5 @@ async def rebuild_quorum(binary: Path, config: ClusterConfig, node: RegistryNode
     directory.rename(directory.with_name(f"etcd-before-recovery-{time.time_ns()}"))
     get_etcd_directory(copy).rename(directory)
     copy.data_directory.rmdir()
-    sync_path(node.data_directory)
+    sync_directory(node.data_directory)
     return epoch

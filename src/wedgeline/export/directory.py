@@ -13,9 +13,10 @@ import msgspec
 
 from wedgeline.client.run import Run
 from wedgeline.errors import PreconditionError, StorageError
-from wedgeline.export.files import evict_file, replace_atomically
+from wedgeline.export.disk_reader import evict_file
 from wedgeline.formats.nxmx import get_master_file_name, get_wedge_file_name
 from wedgeline.protocol.limits import validate_name
+from wedgeline.storage.atomic_file import replace_atomically
 from wedgeline.storage.files import sync_directory
 
 

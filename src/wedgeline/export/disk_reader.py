@@ -9,8 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from wedgeline.errors import StorageError
-from wedgeline.export.files import evict_file
-from wedgeline.storage.files import allocate_buffer, get_read_buffer_size, read_range
+from wedgeline.storage.files import allocate_buffer, get_read_buffer_size, open_descriptor, read_range, sync_file
 
 MIN_DIRECT_SIZE = 1 << 20  # Smaller reads gain more from the kernel's readahead than from O_DIRECT.
 MAX_DIRECT_SIZE = 16 << 20
@@ -23,6 +22,13 @@ def _get_aligned_buffer() -> memoryview:
     assert isinstance(buffer.obj, mmap.mmap)
     buffer.obj.madvise(mmap.MADV_HUGEPAGE)
     return buffer
+
+
+def evict_file(path: Path) -> None:
+    """Sync `path` and drop it from the page cache, so that the next read comes from the disk."""
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        sync_file(descriptor)
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 class DiskReader(io.FileIO):

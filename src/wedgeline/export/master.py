@@ -12,7 +12,6 @@ import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.export.directory import ExportDirectory
-from wedgeline.export.files import replace_atomically
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.nxmx import (
     DETECTOR_PATH,
@@ -27,6 +26,7 @@ from wedgeline.formats.stream_v2 import StartMessage, get_filter
 from wedgeline.formats.wedge_file import FRAMES_PATH, read_contents
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.protocol.status import Gap, RunStatus
+from wedgeline.storage.atomic_file import replace_atomically
 
 WEDGES_PATH = f"{FRAMES_PATH}/wedges"
 NOT_EXPORTED_REASON = "not exported yet"

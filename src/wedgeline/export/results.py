@@ -9,10 +9,10 @@ from pyroaring import BitMap
 
 from wedgeline.client.run import Run, format_gaps
 from wedgeline.errors import IncompleteRunError
-from wedgeline.export.files import replace_atomically, write_json
 from wedgeline.export.intervals import format_intervals, list_intervals
 from wedgeline.formats.crystfel import InvalidStreamError, StreamJoiner
 from wedgeline.protocol.status import Gap
+from wedgeline.storage.atomic_file import replace_atomically
 
 INDEX_SUFFIX = ".index.json"
 ResultFormat = Literal["raw", "crystfel"]
@@ -94,5 +94,6 @@ def export_results(
             report_progress(len(export.results), len(entries))
         index_path.unlink(missing_ok=True)  # A crash between the two renames must not leave a stale index.
     export.chunk_count = joiner.chunk_count if joiner else None
-    write_json(index_path, export)
+    with replace_atomically(index_path) as temporary_path:
+        temporary_path.write_bytes(msgspec.json.encode(export) + b"\n")
     return export

@@ -23,11 +23,11 @@ from wedgeline.client.run import BULK_READ_PRIORITY, Attachments
 from wedgeline.errors import StorageError
 from wedgeline.export.directory import ExportDirectory
 from wedgeline.export.disk_reader import DiskReader
-from wedgeline.export.files import replace_atomically
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.wedge_file import iter_intact_frames, iter_intact_views, write_wedge_file
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, format_ranges, iter_ranges, pack_rows, unpack_rows
+from wedgeline.storage.atomic_file import replace_atomically
 from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
 
 WRITEBACK_SIZE = 32 << 20

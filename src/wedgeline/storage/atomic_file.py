@@ -6,8 +6,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-import msgspec
-
 from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
 
@@ -36,15 +34,3 @@ def replace_atomically(path: Path, is_locked: bool = False) -> Iterator[Path]:
         raise StorageError(f"could not write {path}: {error}") from None
     finally:
         temporary_path.unlink(missing_ok=True)
-
-
-def write_json(path: Path, value: object) -> None:
-    with replace_atomically(path) as temporary_path:
-        temporary_path.write_bytes(msgspec.json.encode(value) + b"\n")
-
-
-def evict_file(path: Path) -> None:
-    """Sync `path` and drop it from the page cache, so that the next read comes from the disk."""
-    with open_descriptor(path, os.O_RDONLY) as descriptor:
-        sync_file(descriptor)
-        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
