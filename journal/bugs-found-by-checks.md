@@ -75,3 +75,12 @@ reads at a fixed revision. This costs etcd about 20 more log entries a second.
 
 **Test.** `test_head_is_read_through_the_log_without_changing_it` in `tests/integration/test_registry.py`. It checks the
 mechanism, not the race.
+
+## An outdated membership made reads raise `KeyError`
+
+**Found by** the deterministic simulation, in 1 of 200,000 seeds (192882). A receiver was added and became a primary of
+a new run. A worker got a wedge of that run, its refresh of the membership timed out, and it fell back to the cached one,
+as the client does while the registry is down. `Placement` then looked up a primary that the membership lacked. The same
+defect had been corrected a few minutes earlier, while that range of seeds was running: such a primary is omitted.
+
+**Test.** `test_primary_that_an_outdated_membership_lacks_is_omitted` in `tests/unit/protocol/test_placement.py`.

@@ -61,3 +61,9 @@ def test_ranges_are_maximal_and_exact(numbers):
     ranges = list(iter_ranges(BitMap(numbers)))
     assert [number for numbers_range in ranges for number in numbers_range] == sorted(numbers)
     assert not any(numbers_range.stop in numbers for numbers_range in ranges)
+
+
+def test_primary_that_an_outdated_membership_lacks_is_omitted():
+    receivers = [ReceiverInfo(name, "host", 1, name) for name in "ab"]
+    placement = Placement(0, ["a", "b", "added"], Membership(1, receivers))
+    assert placement.get_preference_list(0) == tuple(receivers)
