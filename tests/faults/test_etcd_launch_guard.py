@@ -19,7 +19,7 @@ from wedgeline.cluster.etcd_binary import ensure_etcd_binary
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import EtcdMember, build_etcd_command, get_etcd_directory, get_peer_url, start_etcd
 from wedgeline.cluster.local import LocalCluster
-from wedgeline.cluster.tether import tether_command
+from wedgeline.cluster.parent_death import add_parent_death_signal
 from wedgeline.registry.etcd import load_tls_credentials
 
 
@@ -182,7 +182,7 @@ def test_guards_survive_being_killed_at_random_moments(members):
 
     def start_guard(index):
         options = ["--cluster", str(members.cluster.config_path), "--name", f"registry-{index}", "--only", "etcd"]
-        return subprocess.Popen(tether_command([*WEDGELINE_COMMAND, "registry", "serve", *options]))
+        return subprocess.Popen(add_parent_death_signal([*WEDGELINE_COMMAND, "registry", "serve", *options]))
 
     def restart_guard(index):
         pid = (report := members.get_reports()[index]) and report.etcd_pid

@@ -19,7 +19,7 @@ from playwright.sync_api import expect, sync_playwright
 import wedgeline
 from tests.support import run_cli
 from tests.support.monitoring import (
-    HOSTILE_TEXT,
+    UNSAFE_TEXT,
     claim_wedge,
     create_mixed_run,
     create_unique_run,
@@ -173,7 +173,7 @@ def test_page_shows_every_state_and_the_history_of_a_wedge(page, url, client):
     click_state(page, "failing")
     expect(page.locator("#wedge-summary")).to_have_text("failing, frames 30 to 39")
     expect(page.locator("#history .value")).to_have_text(["failed", "granted"])
-    assert page.locator("#history pre").text_content() == HOSTILE_TEXT
+    assert page.locator("#history pre").text_content() == UNSAFE_TEXT
     assert page.locator("main img").count() == 0
 
     page.keyboard.press("ArrowLeft")

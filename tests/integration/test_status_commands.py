@@ -11,7 +11,7 @@ import pytest
 import wedgeline
 from tests.support import run_cli, wait_until
 from tests.support.monitoring import (
-    HOSTILE_TEXT,
+    UNSAFE_TEXT,
     claim_wedge,
     create_mixed_run,
     create_unique_run,
@@ -35,7 +35,7 @@ def test_status_json_has_the_fields_of_the_library(shared_cluster, mixed_run):
     assert (status.watermark, status.wedge_count, status.completed_wedge_count) == (2, 8, 2)
     assert (status.saved_frame_count, status.backlog_wedge_count, status.counters) == (72, 4, {"hits": 5})
     assert [(gap.first_frame, gap.last_frame) for gap in status.gaps] == [(52, 54)]
-    assert [(wedge.wedge_index, wedge.reason) for wedge in status.failing_wedges] == [(3, HOSTILE_TEXT)]
+    assert [(wedge.wedge_index, wedge.reason) for wedge in status.failing_wedges] == [(3, UNSAFE_TEXT)]
 
     output = run_cli("status", "--json", cluster=shared_cluster).stdout
     cluster_status = msgspec.json.decode(output, type=wedgeline.ClusterStatus)

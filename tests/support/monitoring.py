@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 from tests.support import WEDGELINE_COMMAND, run_cli
 
-HOSTILE_TEXT = "<img src=x onerror=alert(1)> [bold red]markup[/x] \x1b[2J\x07"
+UNSAFE_TEXT = "<img src=x onerror=alert(1)> [bold red]markup[/x] \x1b[2J\x07"
 LONG_LEASE_DURATION = 600
 
 
@@ -36,10 +36,10 @@ def create_mixed_run(client):
     run = create_unique_run(client, expected_frame_count=100)
     send_frames(run, [*range(52), *range(55, 75)])
     leases = [claim_wedge(client, run, worker_id=f"worker-{index}") for index in range(3)]
-    leases.append(claim_wedge(client, run, worker_id=HOSTILE_TEXT))
+    leases.append(claim_wedge(client, run, worker_id=UNSAFE_TEXT))
     leases[0].commit(b"first", {"hits": 2})
     leases[1].commit(b"second", {"hits": 3})
-    leases[3].release(HOSTILE_TEXT)
+    leases[3].release(UNSAFE_TEXT)
     return SimpleNamespace(run=run, name=run.name, leases=leases)
 
 

@@ -12,7 +12,7 @@ from typing import Any
 import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
-from wedgeline.cluster.tether import tether_command
+from wedgeline.cluster.parent_death import add_parent_death_signal
 from wedgeline.config import ClusterConfig, RegistryNodeConfig, format_address
 from wedgeline.errors import UnavailableError
 from wedgeline.registry.etcd import load_tls_credentials
@@ -59,7 +59,9 @@ def start_etcd(command: list[str]) -> Iterator["subprocess.Popen[bytes]"]:
     # etcd reads flags from ETCD_* variables, and would send peer traffic through HTTPS_PROXY.
     environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
     # The subprocess support of uvloop would run the fork handlers of gRPC; `Popen` uses vfork, which does not.
-    with subprocess.Popen(tether_command(command), env=environment | {"NO_PROXY": "*"}, process_group=0) as process:
+    with subprocess.Popen(
+        add_parent_death_signal(command), env=environment | {"NO_PROXY": "*"}, process_group=0
+    ) as process:
         try:
             yield process
         finally:

@@ -59,7 +59,7 @@ class LocalCluster:
         self.config_path = self.directory / CONFIG_FILE
         self.worker_config_path = self.directory / WORKER_CONFIG_FILE
         self.receiver_command = [*WEDGELINE_COMMAND, "receiver", "serve"]  # `--cluster` and `--name` are appended.
-        self._is_tethered = False
+        self._has_parent_death_signal = False
         self._last_unblocked_time = 0.0
         local_files.read_settings(self.directory)
         self._credential = self.config.load_credential()
@@ -83,7 +83,7 @@ class LocalCluster:
         return load_config(self.config_path)
 
     def __enter__(self) -> Self:
-        self._is_tethered = True
+        self._has_parent_death_signal = True
         self.start()
         return self
 
@@ -236,7 +236,7 @@ class LocalCluster:
             for node in nodes:
                 if node.process.get_pid() is None:
                     node.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-                    node.process.start(self._build_command(node), self._is_tethered)
+                    node.process.start(self._build_command(node), self._has_parent_death_signal)
                     started_nodes.append(node)
 
     def _wait_for_nodes(self, nodes: list[_Node], describe: Callable[[], str | None], timeout: float) -> str | None:

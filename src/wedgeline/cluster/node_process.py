@@ -12,7 +12,7 @@ import threading
 from concurrent.futures import Future
 from pathlib import Path
 
-from wedgeline.cluster.tether import tether_command
+from wedgeline.cluster.parent_death import add_parent_death_signal
 
 PID_DIRECTORY = "pids"
 _LOG_TAIL_SIZE = 8192
@@ -33,17 +33,17 @@ class NodeProcess:
                 return int(file.read() or 0) or None
         return None
 
-    def start(self, command: list[str], is_tethered: bool) -> None:
-        """With `is_tethered`, the kernel kills the process when the calling process ends."""
+    def start(self, command: list[str], has_parent_death_signal: bool) -> None:
+        """With `has_parent_death_signal`, the kernel kills the process when the calling process ends."""
         for path in (self.log_path, self._pid_path):
             path.parent.mkdir(exist_ok=True)
         started: Future[int] = Future()
 
         def run_process() -> None:
-            """The thread reaps the process, and outlives it as `tether_command` requires."""
+            """The thread reaps the process, and outlives it as `add_parent_death_signal` requires."""
             try:
                 process = subprocess.Popen(
-                    tether_command(command) if is_tethered else command,
+                    add_parent_death_signal(command) if has_parent_death_signal else command,
                     stdin=subprocess.DEVNULL,
                     stdout=log_file,
                     stderr=log_file,

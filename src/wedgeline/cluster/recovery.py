@@ -9,7 +9,7 @@ from wedgeline.cluster.quorum_rebuild import raise_epoch_past
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import UnavailableError
 
-ELECTION_WAIT = 3.0  # Seconds that a registry between two leaders gets to show that it has a quorum.
+ELECTION_TIMEOUT = 3.0  # Seconds that a registry between two leaders gets to show that it has a quorum.
 
 
 def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
@@ -47,16 +47,16 @@ def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
             f"no running node among {', '.join(node.name for node in candidates)} has the log of a voter; "
             "run `wedgeline registry serve` on the surviving nodes first"
         )
-    survivor = max(positions, key=positions.__getitem__)
-    epoch = probes.request_quorum_rebuild(survivor, credential, seen_epoch)
+    source_node = max(positions, key=positions.__getitem__)
+    epoch = probes.request_quorum_rebuild(source_node, credential, seen_epoch)
     return (
-        f"Rebuilt the registry from {survivor.name} and raised the epoch to {epoch} ({evidence}). "
+        f"Rebuilt the registry from {source_node.name} and raised the epoch to {epoch} ({evidence}). "
         "Start the other registry nodes now: until they have joined, the registry has one copy."
     )
 
 
 async def _wait_for_quorum(members: list[EtcdMember]) -> bool:
-    deadline = asyncio.get_running_loop().time() + ELECTION_WAIT
+    deadline = asyncio.get_running_loop().time() + ELECTION_TIMEOUT
     while not await find_quorum(members):
         if asyncio.get_running_loop().time() > deadline:
             return False

@@ -61,7 +61,7 @@ class SeriesTracker:
         self._settings, self._budget, self._on_ready = settings, budget, on_ready
         self._open: dict[SeriesKey, list[Series]] = {}
         self.series_count = 0  # The caller decrements it when a series is saved.
-        self.received_frame_count = self.received_bytes = self.dropped_frame_count = self.stray_frame_count = 0
+        self.received_frame_count = self.received_bytes = self.dropped_frame_count = self.orphan_frame_count = 0
 
     def list_open_series(self) -> list[Series]:
         return [series for candidates in self._open.values() for series in candidates]
@@ -80,7 +80,7 @@ class SeriesTracker:
         self.received_frame_count += 1
         self.received_bytes += size
         if series.start is None and series.is_ready:
-            self.stray_frame_count += 1
+            self.orphan_frame_count += 1
         if size <= MAX_FRAME_SIZE and self._budget.reserve_image(size):
             series.images.append((image_id, payload))
         else:
@@ -88,7 +88,9 @@ class SeriesTracker:
             self.dropped_frame_count += 1
 
     def add_start(self, endpoint: str, start: StartMessage, payload: Payload, now: float) -> None:
-        series = next((other for other in self._open.get(start.series, ()) if _accepts(other, endpoint, start)), None)
+        series = next(
+            (other for other in self._open.get(start.series, ()) if _is_start_of_series(other, endpoint, start)), None
+        )
         for other in self.list_open_series():
             if other is series or endpoint not in other.endpoints:
                 continue
@@ -166,7 +168,7 @@ class SeriesTracker:
         if not series.is_ready:
             series.is_ready = True
             if series.start is None:
-                self.stray_frame_count += len(series.received_ids)
+                self.orphan_frame_count += len(series.received_ids)
             self._on_ready(series)
 
     def _close_series(self, series: Series, reason: str) -> None:
@@ -177,7 +179,7 @@ class SeriesTracker:
         series.close_reason = reason
 
 
-def _accepts(series: Series, endpoint: str, start: StartMessage) -> bool:
+def _is_start_of_series(series: Series, endpoint: str, start: StartMessage) -> bool:
     """Tell whether `start` is the one that `series` waits for, or its copy from another endpoint."""
     if series.start is None:
         return not series.is_ready and endpoint not in series.ended_endpoints

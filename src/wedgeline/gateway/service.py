@@ -66,7 +66,7 @@ class Gateway:
             "received_bytes_total": tracker.received_bytes,
             "saved_frames_total": self._saved_frame_count + sum(len(writer.saved_ids) for writer in writers),
             "dropped_frames_total": tracker.dropped_frame_count,
-            "stray_frames_total": tracker.stray_frame_count,
+            "orphan_frames_total": tracker.orphan_frame_count,
             "rejected_messages_total": self._rejected_message_count,
             "oversized_runs_total": self._oversized_run_count + sum(writer.is_too_large for writer in writers),
             "buffered_bytes": self._budget.used_bytes,

@@ -97,7 +97,7 @@ class SeriesWriter(threading.Thread):
             try:
                 self._save_series()
             except WedgelineError as error:
-                self._recover(error)
+                self._recover_from_error(error)
         if self.series.start_payload is not None:
             self._budget.release(len(self.series.start_payload))
 
@@ -141,7 +141,7 @@ class SeriesWriter(threading.Thread):
             logger.warning(message, extra={"event": event, **self.get_log_fields()})
 
     def _send_images(self) -> None:
-        images, settle = self.series.images, self._settle_image
+        images, record_outcome = self.series.images, self._record_outcome
         if images and self._free_bytes is not None:
             self._check_space(len(images[0][1]), "the size of the first image")
             self._free_bytes = None
@@ -151,11 +151,13 @@ class SeriesWriter(threading.Thread):
             if image_id not in image_ids:
                 part, sender = self._runs.open_part(image_id)
                 image_ids, first_image_id = part.image_ids, part.first_image_id
-            sender.send_frame(image_id - first_image_id, payload, False).add_done_callback(partial(settle, image))
+            sender.send_frame(image_id - first_image_id, payload, False).add_done_callback(
+                partial(record_outcome, image)
+            )
             images.popleft()
         self._raise_failure()
 
-    def _settle_image(self, image: Image, future: Future[None]) -> None:
+    def _record_outcome(self, image: Image, future: Future[None]) -> None:
         if (error := future.exception()) is None:
             self.saved_ids.add(image[0])
             self._budget.release(len(image[1]))
@@ -173,7 +175,7 @@ class SeriesWriter(threading.Thread):
             self._runs.report_gaps(image_ids, OVERFLOW_REASON)
             self._reported_drops |= image_ids
 
-    def _recover(self, error: WedgelineError) -> None:
+    def _recover_from_error(self, error: WedgelineError) -> None:
         """Take back the frames that failed. If the runs can no longer take them, start a new chain of runs."""
         self._error = error
         logger.warning(

@@ -85,7 +85,7 @@ class ClientNode(Node):
             resume_time = time.time() if self._has_started else 0
             command += [sys.executable, "-m", "wedgeline.qualification.role_main", str(self._directory / SCENARIO_FILE)]
             command += [self._qualification_name, self.role, str(self.index), str(resume_time), log_file]
-        self.process.start(command, is_tethered=True)
+        self.process.start(command, has_parent_death_signal=True)
         self._has_started = self.should_run = True
 
     def send_signal(self, signal_number: int) -> None:

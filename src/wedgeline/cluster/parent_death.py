@@ -12,7 +12,7 @@ import sys
 _PR_SET_PDEATHSIG = 1
 
 
-def tether_command(command: list[str]) -> list[str]:
+def add_parent_death_signal(command: list[str]) -> list[str]:
     """Return a command line that runs `command`, with the same pid, for no longer than the calling thread lives."""
     return [sys.executable, "-I", "-S", __file__, str(os.getpid()), *command]
 
