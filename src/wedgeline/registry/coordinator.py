@@ -68,6 +68,9 @@ class Coordinator:
             ):
                 self._start_task(coroutine)
             await self._failure
+        except RegistryMismatchError:
+            stop_metrics_server()  # This process can serve again after a recovery.
+            raise
         finally:
             self._failure.cancel()
             for connection in self._connections.values():
@@ -77,7 +80,6 @@ class Coordinator:
             self._records.close()
             await asyncio.gather(*self._tasks, return_exceptions=True)
             await self._store.close()
-            stop_metrics_server()
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(coroutine)
