@@ -43,6 +43,8 @@ Decisions that came from asking how the record could be false:
   | A path through an external link to its root group (chosen) | Fill value | **Error** |
 
   None avoids the limit. For HDF5 1.x only fewer, larger files would, at the cost of exporting one wedge at a time.
+  dxtbx 3.26.0, on HDF5 1.14.6, is not affected: it read an image from each of 1,100 wedge files with at most 7 descriptors
+  open. A program that keeps the dataset open got the error at wedge 1,018, on HDF5 2.0.0.
 - **`--follow` could succeed with frames left out.** A wedge whose receivers were down at that moment was exported
   without their frames and never selected again. Such a wedge now waits until its frames are reachable.
 - **`HDF5_PLUGIN_PATH` broke writing.** The test of the indexamajig recipe sets it, and every `create_dataset` with
