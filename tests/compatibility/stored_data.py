@@ -1,0 +1,125 @@
+"""Archives of a small cluster's stored data, which every later version must open.
+
+`python -m tests.compatibility.stored_data` writes the archive of the present version. Add one when a stored format
+changes, and never replace that of a released version.
+
+An archive holds the receivers' data directories, and etcd's keys and values in `REGISTRY_FILE`. It holds no credential.
+"""
+
+import asyncio
+import importlib.metadata
+import io
+import shutil
+import signal
+import tarfile
+import tempfile
+from pathlib import Path
+
+import msgspec
+from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
+
+import wedgeline
+from tests.support import wait_until
+from wedgeline.cluster.etcd_member import EtcdMember
+from wedgeline.cluster.local import LocalCluster
+from wedgeline.registry.etcd import EtcdStore
+from wedgeline.registry.schema import HEAD_KEY
+from wedgeline.registry.store import Transaction
+
+ARCHIVE_DIRECTORY = Path(__file__).with_name("archives")
+REGISTRY_FILE = "registry.msgpack"
+WEDGE_SIZE = 4
+METADATA = {"sample": "lysozyme"}
+ATTACHMENTS = {"geometry": b"clen = 0.12\n"}
+PACKED_FRAMES = range(10)
+OPEN_FRAMES = [*range(12), 13]
+FAILURE_REASON = "no crystal"
+
+
+def create_frame(run_name, number):
+    """Frame 1 is large enough to be a batch of its own."""
+    return f"{run_name} frame {number};".encode() * (50_000 if number == 1 else number + 1)
+
+
+def create_result(run_name, wedge_index):
+    return f"{run_name} result {wedge_index}".encode()
+
+
+def create_cluster(directory, pack_delay):
+    """Repair is delayed, so that nothing is sent to an address in restored data before its receiver has a new one."""
+    receiver_settings = {"buffer_pool": "64MiB", "result_reserve": "16MiB"}
+    return LocalCluster.create(directory, 3, 0, receiver_settings, {"pack_delay": pack_delay, "repair_delay": "1h"})
+
+
+def write_run(client, name, frame_numbers):
+    run = client.create_run(name, name, WEDGE_SIZE, METADATA, ATTACHMENTS)
+    with run.open_sender() as sender:
+        for number in frame_numbers:
+            sender.send_frame(number, create_frame(name, number))
+    return run
+
+
+def commit_wedges(client, run, wedge_count):
+    for _ in range(wedge_count):
+        lease = client.claim_wedge(run.processor, timeout=60)
+        lease.commit(create_result(run.name, lease.wedge_index), {"hits": 1})
+
+
+def write_runs(client):
+    packed_run = write_run(client, "packed", PACKED_FRAMES)
+    packed_run.finish(reason="the shutter closed")
+    commit_wedges(client, packed_run, 3)
+    packed_run.record_export(PACKED_FRAMES)
+    wait_until(lambda: packed_run.get_status().is_packed)
+    packed_run.reprocess("reprocessed", "reprocessed", wedge_size=5).set_priority(7)
+    open_run = write_run(client, "open", OPEN_FRAMES)
+    commit_wedges(client, open_run, 1)
+    client.claim_wedge(open_run.processor, timeout=60).release(FAILURE_REASON)
+    write_run(client, "deleted", range(1)).delete(force=True)
+
+
+def write_archive(path):
+    with tempfile.TemporaryDirectory() as directory, tarfile.open(path, "w:xz") as archive:
+        with create_cluster(directory, pack_delay="1s") as cluster:
+            with wedgeline.connect(cluster.config_path) as client:
+                write_runs(client)
+            for node in cluster.get_nodes():
+                if node.role != "etcd":  # Killed, so that the newest segments are left unsealed.
+                    cluster.signal_node(node.name, signal.SIGKILL)
+            records = msgspec.msgpack.encode(asyncio.run(read_registry(cluster.config)))
+        entry = tarfile.TarInfo(REGISTRY_FILE)
+        entry.size = len(records)
+        archive.addfile(entry, io.BytesIO(records))
+        for receiver in cluster.config.receivers:
+            archive.add(receiver.data_directories[0], receiver.name, filter=remove_owner)
+
+
+def remove_owner(entry):
+    entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
+    return entry
+
+
+async def read_registry(config):
+    request = rpc_pb2.RangeRequest(key=b"\0", range_end=b"\0")
+    reply = await EtcdMember(config, config.registry_nodes[0]).call(rpc_pb2_grpc.KVStub, "Range", request, 60)
+    return {entry.key: entry.value for entry in reply.kvs}
+
+
+async def write_registry(config, records):
+    store, head = EtcdStore(config), records.pop(HEAD_KEY)
+    assert (await store.commit_transaction(Transaction(None, head, records))).value == head
+    await store.close()
+
+
+def restore_archive(path, cluster):
+    """Put the data of the archive into `cluster`, which must never have run, and start its etcd members."""
+    shutil.unpack_archive(path, cluster.directory)
+    for name in ("etcd-0", "etcd-1", "etcd-2"):
+        cluster.start_node(name)
+    records = msgspec.msgpack.decode((cluster.directory / REGISTRY_FILE).read_bytes())
+    asyncio.run(write_registry(cluster.config, records))
+
+
+if __name__ == "__main__":
+    ARCHIVE_DIRECTORY.mkdir(exist_ok=True)
+    write_archive(ARCHIVE_DIRECTORY / f"{importlib.metadata.version('wedgeline')}.tar.xz")

@@ -1,0 +1,65 @@
+"""The data that each version stored is whole, and its runs can be continued."""
+
+import shutil
+
+import pytest
+
+import wedgeline
+from tests.compatibility import stored_data
+from tests.compatibility.stored_data import OPEN_FRAMES, PACKED_FRAMES, commit_wedges, create_frame, create_result
+from tests.support import run_cli
+
+ARCHIVE_PATHS = sorted(stored_data.ARCHIVE_DIRECTORY.iterdir())
+
+
+@pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
+def restored_cluster(request, tmp_path):
+    cluster = stored_data.create_cluster(tmp_path, pack_delay="1h")
+    try:
+        stored_data.restore_archive(request.param, cluster)
+        cluster.start()
+        yield cluster
+    finally:
+        cluster.stop()
+        for node in cluster.get_nodes():
+            shutil.rmtree(node.data_directory, ignore_errors=True)
+
+
+def assert_content(run, source_name, frame_numbers, wedge_count):
+    assert (run.metadata, dict(run.attachments)) == (stored_data.METADATA, stored_data.ATTACHMENTS)
+    frames = {frame.number: frame.payload for frame in run.iter_frames(range(100))}
+    assert frames == {number: create_frame(source_name, number) for number in frame_numbers}
+    results = sorted((result.wedge_index, result.payload) for result in run.iter_results())
+    assert results == [(index, create_result(run.name, index)) for index in range(wedge_count)]
+    status = run.get_status()
+    assert (status.watermark, status.counters.get("hits", 0)) == (wedge_count, wedge_count)
+
+
+def test_stored_data_is_whole_and_can_be_continued(restored_cluster):
+    with wedgeline.connect(restored_cluster.config_path) as client:
+        packed_run, reprocessed_run, open_run = runs = client.list_runs()
+        assert [run.name for run in runs] == ["packed", "reprocessed", "open"]
+        assert_content(packed_run, "packed", PACKED_FRAMES, 3)
+        assert_content(reprocessed_run, "packed", PACKED_FRAMES, 0)
+        assert_content(open_run, "open", OPEN_FRAMES, 1)
+        for run in runs:
+            run_cli("verify", run.name, cluster=restored_cluster)
+
+        status = packed_run.get_status()
+        assert status.is_packed and status.is_complete and status.is_exported
+        assert status.finish_reason == "the shutter closed"
+        assert [event.kind for event in packed_run.get_wedge_history(2).events] == ["granted", "committed"]
+        assert reprocessed_run.get_status().priority == 7
+        status = open_run.get_status()
+        assert not status.is_packed and not status.is_finished
+        assert [(gap.first_frame, gap.last_frame) for gap in status.gaps] == [(12, 12)]
+        assert open_run.get_wedge_history(1).events[-1].detail == stored_data.FAILURE_REASON
+
+        with open_run.open_sender() as sender:
+            sender.send_frame(12, create_frame("open", 12))
+        open_run.finish()
+        commit_wedges(client, open_run, 3)
+        commit_wedges(client, reprocessed_run, 2)
+        assert_content(open_run, "open", range(14), 4)
+        assert_content(reprocessed_run, "packed", PACKED_FRAMES, 2)
+        assert open_run.get_result(1).token > open_run.get_result(0).token
