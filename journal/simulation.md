@@ -64,13 +64,17 @@ were:
 
 ## Results
 
-The simulation found two product bugs, both against promise 1: sealing trusted an old disk, and a drain overlooked new
-attachments. [bugs-found-by-checks.md](bugs-found-by-checks.md) describes them. After the fixes, on 12 processes of a
-busy 32-core machine:
+The simulation found two bugs against promise 1 (sealing trusted an old disk, and a drain overlooked new attachments) and
+one exception (`Placement` with an outdated membership). [bugs-found-by-checks.md](bugs-found-by-checks.md) describes them.
+These runs came after the first two fixes, on 12 processes of a busy 32-core machine. The product changed between them.
 
 | Seeds | Invariants | Failed | CPU per seed | Wall time |
 |---|---|---|---|---|
 | 0 to 99,999 | With each write | 0 | 48 ms | 7 min 16 s |
+| 100,000 to 199,999 | After each step | 1: the `Placement` exception | 63 ms | 9 min 35 s |
+| 160,000 to 199,999, after that fix | With each write | 0 | 52 ms | About 3 min |
+
+A seed replays exactly only on the same source: any change to the product or a model can change its schedule.
 
 The first run had 183 million steps, 1.2 million acknowledged frames, 68,224 seals, 69,156 adoptions during sealing, 51,808
 takeovers, 28,669 refused commits, 41,035 empty, old or destroyed disks, 9,437 drains and 132,112 packed collections.

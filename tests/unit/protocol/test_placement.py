@@ -66,4 +66,4 @@ def test_ranges_are_maximal_and_exact(numbers):
 def test_primary_that_an_outdated_membership_lacks_is_omitted():
     receivers = [ReceiverInfo(name, "host", 1, name) for name in "ab"]
     placement = Placement(0, ["a", "b", "added"], Membership(1, receivers))
-    assert placement.get_preference_list(0) == tuple(receivers)
+    assert list(placement.get_preference_list(0)) == receivers
