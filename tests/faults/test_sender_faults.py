@@ -153,3 +153,15 @@ def test_claim_waits_out_a_registry_outage_until_its_own_timeout(cluster, monkey
         assert not wait([claim], 1).done
         signal_coordinators(cluster, signal.SIGCONT)
         assert claim.result().wedge_index == 0
+
+
+def test_open_sender_can_be_repeated_after_a_timeout(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run")
+        signal_coordinators(cluster, signal.SIGSTOP)
+        with pytest.raises(wedgeline.UnavailableError):
+            run.open_sender(timeout=0.2)
+        signal_coordinators(cluster, signal.SIGCONT)
+        with run.open_sender(timeout=120) as sender:
+            sender.send_frame(0, b"frame")
+        assert run.read_frame(0) == b"frame"

@@ -89,3 +89,26 @@ def test_lease_of_a_closed_client_raises_unavailable_error(shared_cluster):
         list(lease.iter_frames())
     with pytest.raises(wedgeline.UnavailableError, match="closed"):
         lease.commit(b"result")
+
+
+def test_caller_may_release_its_memoryview_after_send_frame(client):
+    run = client.create_run("released-view", processor="released-view")
+    sender = run.open_sender(timeout=10)
+    futures = []
+    for number in range(20):
+        with memoryview(b"frame %d" % number) as view:
+            futures.append(sender.send_frame(number, view))
+    assert [future.exception(20) for future in futures] == [None] * 20
+    sender.close()
+    assert run.read_frame(19) == b"frame 19"
+
+
+@pytest.mark.parametrize("method", ["FailoverPolicy.submit", "SenderSession._send_report"])
+def test_internal_error_on_a_thread_of_the_sender_fails_its_frames(client, monkeypatch, method):
+    sender = client.create_run(method, processor="internal-error").open_sender()
+    monkeypatch.setattr(f"wedgeline.client.{'failover' if 'Policy' in method else 'session'}.{method}", None)
+    numbers = itertools.count()
+    error = wait_until(lambda: sender.send_frame(next(numbers), b"frame").exception(20), 20)
+    assert "internal error" in str(error)
+    with pytest.raises(wedgeline.UnsavedFramesError):
+        sender.close()

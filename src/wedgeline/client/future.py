@@ -66,6 +66,7 @@ class FrameFuture(Future[None]):
 
 def resolve_futures(futures: Sequence[FrameFuture], error: WedgelineError | None) -> None:
     with _LOCK:
+        futures = [future for future in futures if future._state is RUNNING]  # An aborting sender may repeat one.
         for future in futures:
             if error is not None:
                 future._exception = type(error)(*error.args)  # A shared instance would accumulate tracebacks.

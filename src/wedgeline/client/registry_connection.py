@@ -11,7 +11,7 @@ import secrets
 import select
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import TypeVar
@@ -54,6 +54,7 @@ class RegistryConnection:
         self._seen = seen_position, b""  # With its proof. One value, because other threads read it.
         self._coordinators = list(coordinators)
         self.credential = credential
+        self.unanswered_request_keys: dict[Hashable, str] = {}  # Left by a caller for the next that asks the same.
         self._client_id = secrets.token_hex(16)
         self._lock = threading.Lock()  # Guards `_pending` and `_connection`, and orders sends.
         self._pending: dict[int, _PendingCall] = {}

@@ -74,9 +74,10 @@ class Replicator:
         get_timeout: Callable[[], float],
         on_outcomes: Callable[[list[Outcome]], None],
         on_sealed: Callable[[int], None],
+        on_crash: Callable[[Exception], None],
     ) -> None:
         self._run, self._credential, self._get_timeout = run, credential, get_timeout
-        self._on_outcomes, self._on_sealed = on_outcomes, on_sealed
+        self._on_outcomes, self._on_sealed, self._on_crash = on_outcomes, on_sealed, on_crash
         self._events: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._policy = FailoverPolicy(FAILOVER_SETTINGS)
         self._streams: dict[str, list[WriteStream]] = {}
@@ -92,7 +93,7 @@ class Replicator:
         self._placement = Placement(run.frame_set_id, (), Membership(-1, []))
         self._apply_membership(membership)
         self.problems = "not connected yet"  # Why batches wait, if any do. At most one tick old.
-        threading.Thread(target=self._run_events, name="wedgeline-failover", daemon=True).start()
+        threading.Thread(target=self._run_thread, name="wedgeline-failover", daemon=True).start()
         # The first batches should not avoid a receiver merely because it connected last.
         self._has_connected.wait(CONNECT_WAIT)
 
@@ -116,6 +117,13 @@ class Replicator:
 
     def _queue_event(self, handler: Callable[..., None], *arguments: object) -> None:
         self._events.put(partial(handler, *arguments))
+
+    def _run_thread(self) -> None:
+        try:
+            self._run_events()
+        except Exception as error:
+            self._close_streams()
+            self._on_crash(error)
 
     def _run_events(self) -> None:
         tick_time = time.monotonic()

@@ -1,5 +1,6 @@
 """The frame writer: a bounded buffer in which each frame stays until it is acknowledged or has failed."""
 
+import logging
 import threading
 import time
 from collections.abc import Iterable
@@ -10,6 +11,7 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.client.batch import FrameBatch
+from wedgeline.client.failures import FrameFailures
 from wedgeline.client.future import FrameFuture, resolve_futures
 from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, RegistryConnection
 from wedgeline.client.replicator import Outcome, Replicator
@@ -20,13 +22,14 @@ from wedgeline.errors import (
     FrameRefusedError,
     InvalidRequestError,
     UnavailableError,
-    UnsavedFramesError,
     WedgelineError,
 )
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
+from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.placement import Membership, Partition, get_stripe
-from wedgeline.protocol.records import Payload, Row, compute_checksum, format_ranges, iter_ranges
+from wedgeline.protocol.records import Payload, Row, compute_checksum
+
+logger = logging.getLogger(__name__)
 
 # At 9.9 GB/s, every frame waits out a 0.25 s failover (2.5 GB) on top of 0.1 s of acknowledgment latency.
 DEFAULT_BUFFER_BYTES = 4 << 30
@@ -78,13 +81,18 @@ class Sender:
         self._has_filling_batch = threading.Event()
         self._suspended: list[FrameBatch] = []  # Waiting for a session.
         self._buffered_bytes = self._buffered_frame_count = self._acknowledged_frame_count = 0
-        self._failed_frames, self._conflicting_frames = BitMap(), BitMap()
-        self._first_error: WedgelineError | None = None
         self._is_closed = self._is_stopped = False
         membership = registry.get_membership(timeout)
         self._session = SenderSession(registry, run, partition, timeout, self._changed)
+        self._failures = FrameFailures(run.name, self._session)
         self._replicator = Replicator(
-            run, membership, registry.credential, self._get_frame_timeout, self._settle_batches, self._mark_sealed
+            run,
+            membership,
+            registry.credential,
+            self._get_frame_timeout,
+            self._settle_batches,
+            self._mark_sealed,
+            self.abort,
         )
         self._session.start(self)
         threading.Thread(target=self._submit_late_batches, name="wedgeline-batches", daemon=True).start()
@@ -144,7 +152,7 @@ class Sender:
             self.flush()
             self._session.wait_until_ended()
         except UnavailableError:
-            if not self._get_unsaved_frames():
+            if not self.get_status().failed_frame_count:
                 raise
         finally:
             self.stop_threads()
@@ -152,13 +160,8 @@ class Sender:
                 self._session.stop()
                 self.suspend_frames()
             self.fail_suspended_frames(UnavailableError("the sender was closed before the acknowledgment"))
-        if unsaved_frames := self._get_unsaved_frames():
-            ranges = list(iter_ranges(unsaved_frames))
-            raise UnsavedFramesError(
-                f"{len(unsaved_frames)} frames of run {self._run_name} failed: {format_ranges(ranges)}; "
-                f"the first error was: {self._first_error}",
-                ranges,
-            )
+        with self._lock:
+            self._failures.raise_for_unsaved_frames()
 
     def get_status(self) -> SenderStatus:
         with self._lock:
@@ -166,17 +169,13 @@ class Sender:
                 self._buffered_bytes,
                 self._buffered_frame_count,
                 self._acknowledged_frame_count,
-                len(self._get_unsaved_frames()),
+                len(self._failures.get_unsaved_frames()),
                 self._replicator.resent_bytes,
                 self._describe_problems(),
             )
 
     def _get_frame_timeout(self) -> float:
         return self._frame_timeout or (AWAITED_FRAME_TIMEOUT if self._waiting_thread_ids else DEFAULT_FRAME_TIMEOUT)
-
-    def _get_unsaved_frames(self) -> BitMap:
-        with self._lock:
-            return (self._failed_frames - self._session.saved_frames) | self._conflicting_frames
 
     def _describe_problems(self) -> str | None:
         if self._suspended:
@@ -215,7 +214,8 @@ class Sender:
                 pinned_row = self._session.load_page(number)
             except WedgelineError as error:
                 with self._lock:
-                    resolutions.append(([future], self._record_failure([number], error)))
+                    self._failures.record_failure([number], error)
+                resolutions.append(([future], error))
                 break
         for resolution in resolutions:
             resolve_futures(*resolution)
@@ -249,7 +249,8 @@ class Sender:
         elif not error and not is_buffered and not self._has_space(len(payload)):
             error = FrameRefusedError(f"the sender's buffer is full: {self._describe_problems()}")
         if error is not None:
-            resolutions.append(([future], self._record_failure([number], error)))
+            self._failures.record_failure([number], error)
+            resolutions.append(([future], error))
         elif twin_batch is not None:
             twin_batch.duplicates.append((twin_batch.numbers.index(number), future))
             self._buffered_frame_count += 1
@@ -315,17 +316,6 @@ class Sender:
                 if not self._filling and not self._is_stopped:
                     self._has_filling_batch.clear()
 
-    def _record_failure(self, numbers: list[int], error: WedgelineError, rows: Iterable[Row] = ()) -> WedgelineError:
-        self._first_error = self._first_error or error
-        if isinstance(error, FrameConflictError):
-            self._conflicting_frames.update(numbers)
-        else:
-            self._failed_frames.update(numbers)
-            frame_count = MAX_FRAME_COUNT if self._session.frame_count is None else self._session.frame_count
-            if gap_numbers := [number for number in numbers if number < frame_count]:
-                self._session.record_failed(gap_numbers, str(error), rows)
-        return error
-
     def _release_batch(self, batch: FrameBatch) -> None:
         self._buffered_bytes -= batch.size
         self._buffered_frame_count -= len(batch.futures) + len(batch.duplicates)
@@ -343,7 +333,7 @@ class Sender:
                     self._session.record_acknowledged(batch.numbers, batch.get_rows())
                     self._acknowledged_frame_count += len(batch.numbers)
                 else:
-                    self._record_failure(batch.numbers, error, batch.get_rows() if was_sent else ())
+                    self._failures.record_failure(batch.numbers, error, batch.get_rows() if was_sent else ())
             self._changed.notify_all()
         resolutions = [(batch.list_futures(), error) for batch, error, _ in outcomes]
         self._resolve_batches([outcome[0] for outcome in outcomes], resolutions)
@@ -353,7 +343,7 @@ class Sender:
             resolve_futures(*resolution)  # Outside the lock, because it runs the caller's callbacks.
         with self._lock:
             for batch in batches:
-                del self._unresolved[batch]
+                self._unresolved.pop(batch, None)
 
     def _mark_sealed(self, session_id: int) -> None:
         with self._lock:
@@ -366,6 +356,20 @@ class Sender:
 
     def update_membership(self, membership: Membership) -> None:
         self._replicator.update_membership(membership)
+
+    def abort(self, cause: Exception) -> None:
+        """Fail every frame after an unexpected exception on a thread, which may have left any change half done."""
+        logger.error("a thread of the sender failed", exc_info=cause)
+        error = UnavailableError(f"internal error in the sender: {cause!r:.200}; open a new sender")
+        with self._lock:
+            self._session.abort(error)
+            self.stop_threads()
+            futures = [future for batch in self._unresolved for future in batch.list_futures()]
+            self._failures.record_failure([number for batch in self._unresolved for number in batch.numbers], error)
+            self._unresolved.clear()
+            self._suspended.clear()
+            self._buffered_bytes = self._buffered_frame_count = 0
+        resolve_futures(futures, error)
 
     def stop_threads(self) -> None:
         with self._lock:
@@ -386,7 +390,7 @@ class Sender:
             batches, self._suspended = self._suspended, []
             for batch in batches:
                 self._release_batch(batch)
-                self._record_failure(batch.numbers, error)
+                self._failures.record_failure(batch.numbers, error)
             self._changed.notify_all()
         self._resolve_batches(batches, [(batch.list_futures(), error) for batch in batches])
 
@@ -396,7 +400,8 @@ class Sender:
         resolutions: list[_Resolution] = []
         with self._lock:
             if missing_frames:
-                self._record_failure(list(missing_frames), UnavailableError("both copies were lost before the report"))
+                error = UnavailableError("both copies were lost before the report")
+                self._failures.record_failure(list(missing_frames), error)
         while True:
             with self._lock:
                 numbers = BitMap(number for batch in self._suspended for number in batch.numbers)

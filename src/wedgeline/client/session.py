@@ -13,7 +13,7 @@ from pyroaring import BitMap
 from wedgeline.client.registry_connection import RegistryConnection
 from wedgeline.errors import SessionSealedError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import MAX_TEXT_LENGTH
+from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT, MAX_TEXT_LENGTH
 from wedgeline.protocol.placement import Membership, Partition
 from wedgeline.protocol.records import Row, decode_bitmap, pack_rows, unpack_rows
 
@@ -21,7 +21,6 @@ logger = logging.getLogger(__name__)
 
 KEEPALIVE_INTERVAL = 0.5
 REPORT_INTERVAL = 0.02  # Reports are this far apart, unless one completes a wedge or a flush waits for it.
-MAX_REPORT_ROW_COUNT = 65_536
 MAX_FAILURE_REASON_COUNT = 16
 PAGE_FRAME_COUNT = 4096
 MAX_PAGE_COUNT = 16
@@ -36,6 +35,7 @@ class SessionOwner(Protocol):
     def fail_suspended_frames(self, error: WedgelineError) -> None: ...
     def update_membership(self, membership: Membership) -> None: ...
     def stop_threads(self) -> None: ...
+    def abort(self, cause: Exception) -> None: ...
 
 
 class SenderSession:
@@ -54,7 +54,6 @@ class SenderSession:
         lock: threading.Condition,
     ) -> None:
         self._registry, self._run, self._partition, self._timeout, self._lock = registry, run, partition, timeout, lock
-        self._request_key = secrets.token_hex(16)
         self._last_session_id: int | None = None
         self._unreported: dict[int, Row] = {}
         self._attempted: dict[int, Row] = {}  # Failed, but possibly stored: no other bytes may use the address.
@@ -148,6 +147,13 @@ class SenderSession:
         self._is_stopped = True
         self.wake()
 
+    def abort(self, error: WedgelineError) -> None:
+        """End without a final report. Every later frame fails with `error`."""
+        self.fatal_error = error
+        self.mark_sealed(self.session_id or 0)
+        self._has_ended.set()
+        self._lock.notify_all()
+
     def _create_report_error(self) -> UnavailableError:
         return UnavailableError(
             f"the registry did not confirm the sender's report within {self._timeout:g} s "
@@ -163,10 +169,16 @@ class SenderSession:
 
     def _open_session(self) -> tuple[int, BitMap]:
         """Return the session id, and the frames that an earlier session had acknowledged but that are not saved."""
-        request = control.OpenSession(self._request_key, self._run.run_id, self._partition, self._last_session_id)
-        opened = self._registry.call(request, control.SessionOpened, self._timeout)
+        # An unanswered request may have opened a session. Under another key, a repeat would find the partition held.
+        keys, target = self._registry.unanswered_request_keys, (self._run.run_id, self._partition)
+        request = control.OpenSession(keys.pop(target, "") or secrets.token_hex(16), *target, self._last_session_id)
+        try:
+            opened = self._registry.call(request, control.SessionOpened, self._timeout)
+        except (UnavailableError, KeyboardInterrupt):
+            keys[target] = request.request_key
+            raise
         with self._lock:
-            self._request_key, self._last_session_id = secrets.token_hex(16), opened.session_id
+            self._last_session_id = opened.session_id
             self.saved_frames, self.lost_frames = decode_bitmap(opened.saved_frames), decode_bitmap(opened.lost_frames)
             self.frame_count = opened.frame_count
             missing_frames = BitMap(self._unreported) - self.saved_frames
@@ -185,12 +197,11 @@ class SenderSession:
             except WedgelineError as error:
                 if not isinstance(error, UnavailableError) or self._registry.is_closed:
                     with self._lock:
-                        self.fatal_error = error
-                        self.mark_sealed(self.session_id or 0)
-                        self._lock.notify_all()
-                    self._has_ended.set()
+                        self.abort(error)
                     self._owner.stop_threads()
                 self._owner.fail_suspended_frames(error)
+            except Exception as error:
+                self._owner.abort(error)
 
     def _advance_session(self, is_idle: bool) -> None:
         with self._lock:

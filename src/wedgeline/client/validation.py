@@ -25,6 +25,7 @@ def validate_frame(frame_number: int, payload: Payload, copy: bool, partition: P
         raise InvalidRequestError(f"frame_number is {frame_number!r}, expected an integer") from None
     if type(payload) is memoryview:
         is_bytes = type(payload.obj) is bytes and payload.format == "B" and payload.strides == (1,)
+        payload = memoryview(payload)  # The caller may release its own view.
     else:
         is_bytes = type(payload) is bytes
     view = payload if is_bytes else get_byte_view("payload", payload)

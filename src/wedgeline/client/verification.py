@@ -14,7 +14,7 @@ from wedgeline.client.connection_pool import receive_reply
 from wedgeline.client.run import Run
 from wedgeline.protocol import control, data
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import Series, iter_ranges
+from wedgeline.protocol.records import Series, find_overlaps, iter_ranges
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
 
 SILENCE_TIMEOUT = 30.0
@@ -85,10 +85,7 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
         by_domain: defaultdict[str, BitMap] = defaultdict(BitMap)
         for scan in scans:
             by_domain[scan.receiver.failure_domain] |= scan.valid[records.series] & numbers
-        once, twice = BitMap(), BitMap()
-        for held in by_domain.values():
-            twice |= once & held
-            once |= held
+        once, twice = find_overlaps(by_domain.values())
         totals[is_frames] += len(numbers)
         single_counts[is_frames] += len(once - twice)
         lost_counts[is_frames] += len(numbers - once)

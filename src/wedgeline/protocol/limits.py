@@ -9,6 +9,7 @@ MAX_OBJECT_SIZE = 256 << 20  # One result, one attachment or one part of a packe
 MAX_FRAME_COUNT = 1 << 28  # Frame numbers are below this.
 MAX_WEDGE_SIZE = 100_000
 MAX_BATCH_RECORD_COUNT = 4096
+MAX_REPORT_ROW_COUNT = 65_536  # Frames in one report of a sender.
 MAX_METADATA_SIZE = 64 << 10  # Encoded as JSON.
 MAX_ATTACHMENT_COUNT = 64
 MAX_COUNTER_COUNT = 32

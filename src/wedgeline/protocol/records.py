@@ -44,9 +44,13 @@ def pack_rows(rows: Iterable[Row]) -> bytes:
     return b"".join(itertools.starmap(ROW.pack, rows))
 
 
-def unpack_rows(table: bytes) -> list[Row]:
+def validate_table(table: bytes) -> None:
     if len(table) % ROW.size:
         raise ProtocolError(f"a record table of {len(table)} bytes is not a multiple of {ROW.size} bytes")
+
+
+def unpack_rows(table: bytes) -> list[Row]:
+    validate_table(table)
     return list(ROW.iter_unpack(table))
 
 
@@ -109,6 +113,15 @@ def decode_bitmap(data: bytes) -> BitMap:
         return BitMap.deserialize(data)
     except (ValueError, IndexError) as error:
         raise ProtocolError(f"invalid roaring bitmap of {len(data)} bytes: {error}") from None
+
+
+def find_overlaps(bitmaps: Iterable[BitMap]) -> tuple[BitMap, BitMap]:
+    """Return the numbers that are in at least one of `bitmaps`, and those in at least two."""
+    once, twice = BitMap(), BitMap()
+    for numbers in bitmaps:
+        twice |= once & numbers
+        once |= numbers
+    return once, twice
 
 
 def iter_ranges(numbers: AbstractBitMap) -> Iterator[range]:

@@ -12,9 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from wedgeline.errors import ProtocolError
 from wedgeline.protocol.control import FailedFrames
-from wedgeline.protocol.records import ROW, ROW_FIELDS, decode_bitmap
+from wedgeline.protocol.records import ROW_FIELDS, decode_bitmap, validate_table
 from wedgeline.protocol.status import Gap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.archive import ArchiveCache
@@ -37,8 +36,7 @@ UNREPORTED_REASON = "no sender saved it"
 
 
 def parse_rows(table: bytes) -> Rows:
-    if len(table) % ROW.size:
-        raise ProtocolError(f"a record table of {len(table)} bytes is not a multiple of {ROW.size} bytes")
+    validate_table(table)
     return np.frombuffer(table, ROW_TYPE)
 
 

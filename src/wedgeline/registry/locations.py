@@ -16,7 +16,7 @@ from pyroaring import BitMap
 
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import ObjectPointer, RecordSet, Series
+from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, find_overlaps
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
@@ -65,11 +65,7 @@ def find_copies(series: Series, numbers: BitMap, receivers: Iterable[Receiver]) 
     for receiver in receivers:
         if series in receiver.inventory:
             bitmaps.add_numbers(by_domain, receiver.info.failure_domain, numbers & receiver.inventory[series])
-    once, twice = BitMap(), BitMap()
-    for held in by_domain.values():
-        twice |= once & held
-        once |= held
-    return once, twice
+    return find_overlaps(by_domain.values())
 
 
 class Locations:

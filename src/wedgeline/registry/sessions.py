@@ -13,6 +13,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import FrameConflictError, InvalidRequestError, PartitionHeldError, SessionSealedError
 from wedgeline.protocol import control, limits
+from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series, decode_bitmap
 from wedgeline.registry import bitmaps
@@ -22,7 +23,6 @@ from wedgeline.registry.schema import SessionRecord, SessionState
 from wedgeline.registry.state import State
 
 SILENCE_TIMEOUT = 10.0
-MAX_REPORT_ROW_COUNT = 65_536
 MAX_REPORT_FAILURE_SIZE = 2 << 20
 # After this many reports over SILENCE_TIMEOUT seconds, a sender has reported each acknowledgment from before them.
 CATCH_UP_REPORT_COUNT = 10

@@ -21,7 +21,7 @@ from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.records import Payload
 
 CONNECT_TIMEOUT = 2.0
-DEAD_LINK_TIMEOUT = 10  # Seconds without a TCP acknowledgment before the kernel resets the connection.
+DEAD_LINK_TIMEOUT = 10  # Seconds without a TCP acknowledgment, or with a zero window, until the kernel gives up.
 MINIMUM_BYTES_PER_SECOND = 500_000
 _IOV_MAX = 1024
 
@@ -42,7 +42,8 @@ class Endpoint(Protocol):
 def configure_socket(tcp_socket: socket.socket) -> None:
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     # BBR, where it is the default, halves a stream's rate on a local network. Reno is the one that any user may select.
-    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    with contextlib.suppress(PermissionError):  # A host can remove it from `tcp_allowed_congestion_control`.
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_LINK_TIMEOUT // 2)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
