@@ -3,6 +3,7 @@
 import itertools
 import secrets
 import socket
+import time
 import urllib.request
 
 import numpy as np
@@ -221,6 +222,17 @@ def test_restart_finishes_a_run_whose_series_ended_meanwhile(start_gateway, dete
     )
     assert not other_run.get_status().is_finished
     assert len(gateway.list_events("run_finished")) == 1
+
+
+def test_restart_keeps_an_armed_run_open_past_the_silence_timeout(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(5)
+    detector.send_messages(series.encode_start())
+    run = wait_for_saved_frames(gateway, client, 0)
+    gateway.kill()
+    wait_until(lambda: not run.get_status().sender_count)
+    gateway = start_gateway("--silence-timeout", "1s", prefix=gateway.prefix)
+    time.sleep(3)
+    assert not run.get_status().is_finished
 
 
 def test_gateway_reconnects_after_a_protocol_error(shared_cluster, tmp_path, client):

@@ -35,7 +35,7 @@ class AbandonedRunFinisher(threading.Thread):
                     return
 
     def _finish_runs(self) -> bool:
-        """Return False if a run must be examined again, because the session of its sender has not ended yet."""
+        """Return False if a run must be examined again, because it has a sender or can still be armed."""
         is_done = True
         for status in self._client.get_status().runs:
             if status.is_finished:
@@ -46,7 +46,7 @@ class AbandonedRunFinisher(threading.Thread):
                     key = SeriesKey(run.metadata.get("series_unique_id"), run.metadata.get("series_id"))
                     if endpoints != list(self._settings.endpoints) or key in self._list_active_keys():
                         continue
-                    if status.sender_count:
+                    if status.sender_count or not (status.saved_frame_count or self.has_new_series.is_set()):
                         is_done = False
                     elif not run.get_status(0).is_finished:  # A writer can have ended since `status` was read.
                         finish_run(run, ABANDONED_REASON)
