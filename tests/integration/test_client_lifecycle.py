@@ -12,12 +12,11 @@ from tests.support import wait_until
 
 
 def call_with_interrupt(event_index, function, *arguments):
-    """Raise KeyboardInterrupt at one of the points in the client where a signal handler can run."""
+    """Raise KeyboardInterrupt at one of the points where a signal handler can run."""
     event_indexes = itertools.count()
 
-    def interrupt_call(frame, event, _):
-        is_signal_point = event in ("call", "c_return") and "wedgeline/client" in frame.f_code.co_filename
-        if is_signal_point and next(event_indexes) == event_index:
+    def interrupt_call(_frame, event, _argument):
+        if event in ("call", "c_return") and next(event_indexes) == event_index:
             raise KeyboardInterrupt
 
     sys.setprofile(interrupt_call)

@@ -17,6 +17,7 @@ from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, RegistryConnec
 from wedgeline.client.replicator import Outcome, Replicator
 from wedgeline.client.session import SenderSession
 from wedgeline.client.validation import validate_frame
+from wedgeline.client.wakeup import Wakeup
 from wedgeline.errors import (
     FrameConflictError,
     FrameRefusedError,
@@ -78,7 +79,7 @@ class Sender:
         self._unresolved: dict[FrameBatch, None] = {}  # Every batch that has an unresolved future, oldest first.
         self._pending: dict[int, FrameBatch] = {}  # By frame number.
         self._filling: dict[tuple[int, int], tuple[FrameBatch, float]] = {}  # By stripe, with the creation time.
-        self._has_filling_batch = threading.Event()
+        self._has_filling_batch = Wakeup()
         self._suspended: list[FrameBatch] = []  # Waiting for a session.
         self._buffered_bytes = self._buffered_frame_count = self._acknowledged_frame_count = 0
         self._is_closed = self._is_stopped = False
@@ -278,7 +279,7 @@ class Sender:
                 self._replicator.submit(batch, session_id)
             elif entry is None:
                 self._filling[stripe] = batch, time.monotonic()
-                self._has_filling_batch.set()
+                self._has_filling_batch.set_flag()
         except BaseException:
             self._filling.pop(stripe, None)
             self._recover_batch(batch)
@@ -309,12 +310,12 @@ class Sender:
                     raise
 
     def _submit_late_batches(self) -> None:
-        while self._has_filling_batch.wait() and not self._is_stopped:
+        while self._has_filling_batch.take_flag() and not self._is_stopped:
             time.sleep(BATCH_DELAY / 2)
             with self._lock:
                 self._submit_filling_batches(time.monotonic() - BATCH_DELAY)
-                if not self._filling and not self._is_stopped:
-                    self._has_filling_batch.clear()
+                if self._filling:
+                    self._has_filling_batch.set_flag()
 
     def _release_batch(self, batch: FrameBatch) -> None:
         self._buffered_bytes -= batch.size
@@ -374,7 +375,7 @@ class Sender:
     def stop_threads(self) -> None:
         with self._lock:
             self._is_stopped = True
-            self._has_filling_batch.set()
+            self._has_filling_batch.set_flag()
             self._replicator.close()
 
     def suspend_frames(self) -> None:

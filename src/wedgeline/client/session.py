@@ -11,6 +11,7 @@ from typing import Protocol
 from pyroaring import BitMap
 
 from wedgeline.client.registry_connection import RegistryConnection
+from wedgeline.client.wakeup import Wakeup
 from wedgeline.errors import SessionSealedError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT, MAX_TEXT_LENGTH
@@ -61,7 +62,7 @@ class SenderSession:
         self._pages: dict[int, dict[int, Row]] = {}
         self._change_count = self._reported_change_count = 0
         self._is_ending = self._is_stopped = self._is_reopened = False
-        self._has_changes, self._is_urgent, self._has_ended = threading.Event(), threading.Event(), threading.Event()
+        self._has_changes, self._is_urgent, self._has_ended = Wakeup(), Wakeup(), threading.Event()
         self.fatal_error: WedgelineError | None = None
         self.saved_frames, self.lost_frames = BitMap(), BitMap()
         self.frame_count: int | None = None
@@ -123,8 +124,8 @@ class SenderSession:
             self.wake()
 
     def wake(self) -> None:
-        self._has_changes.set()
-        self._is_urgent.set()
+        self._is_urgent.set_flag()
+        self._has_changes.set_flag()
 
     def wait_until_reported(self) -> None:
         change_count = self._change_count
@@ -162,10 +163,9 @@ class SenderSession:
 
     def _mark_changed(self, is_urgent: bool) -> None:
         self._change_count += 1
-        if not self._has_changes.is_set():
-            self._has_changes.set()
         if is_urgent:
-            self._is_urgent.set()
+            self._is_urgent.set_flag()
+        self._has_changes.set_flag()
 
     def _open_session(self) -> tuple[int, BitMap]:
         """Return the session id, and the frames that an earlier session had acknowledged but that are not saved."""
@@ -187,10 +187,9 @@ class SenderSession:
 
     def _run_reports(self) -> None:
         while not self._is_stopped and not self._has_ended.is_set():
-            is_idle = not self._has_changes.wait(KEEPALIVE_INTERVAL)
-            self._is_urgent.wait(0 if is_idle else REPORT_INTERVAL)
-            self._has_changes.clear()
-            self._is_urgent.clear()
+            is_idle = not self._has_changes.take_flag(KEEPALIVE_INTERVAL)
+            self._is_urgent.take_flag(0 if is_idle else REPORT_INTERVAL)
+            self._has_changes.take_flag(0)
             try:
                 if not self._is_stopped:
                     self._advance_session(is_idle)
