@@ -84,3 +84,79 @@ as the client does while the registry is down. `Placement` then looked up a prim
 defect had been corrected a few minutes earlier, while that range of seeds was running: such a primary is omitted.
 
 **Test.** `test_primary_that_an_outdated_membership_lacks_is_omitted` in `tests/unit/protocol/test_placement.py`.
+
+## Ctrl-C inside `send_frame` made `close` hang
+
+**Found by** reading, and reproduced by raising `KeyboardInterrupt` at each call and return inside `send_frame`. A busy
+caller spends most of its time there. An interrupt between buffering a frame and submitting its batch left futures that
+nothing would resolve, and leaving the `with` block waits for them without a timeout.
+
+**Fix.** The sender completes or undoes the half-done step, submits the batch again and recounts its buffer. That passed
+the test, but not 1,500 real signals at random times: one arrived inside `threading.Event.set`, which takes its lock in
+Python code, and the next `send_frame` blocked on the leaked lock. The flags that the caller's thread sets are now single
+calls into C. Three further runs of 1,500 signals each lost no frame. `Condition.wait` has a similar window of a few
+instructions, which those runs did not hit.
+
+**Test.** `test_interrupt_anywhere_in_send_frame_loses_no_other_frame` in `tests/integration/test_client_lifecycle.py`.
+
+## A sender hung for ever when one of its threads ended
+
+**Found by** reading. Each case failed its test in `tests/integration/test_client_lifecycle.py` before the fix.
+
+| Cause | Fix |
+|---|---|
+| A callback called `sys.exit`. `Future` catches only `Exception`, so the network thread ended without a message | Callbacks cannot end the thread |
+| The caller released its `memoryview` of `bytes` after `send_frame`, which kept that same object | The sender holds its own view |
+| Any other exception on the failover or the report thread | Every frame fails with an error that names it |
+
+## A closed client leaked the threads and sockets of its senders
+
+**Found by** reading. After `Client.close`, an open sender failed its frames but kept its streams, and so its share of each
+receiver's credit, for the life of the process. A lease of a closed client raised `RuntimeError` from the thread pool. Both
+failed their tests in `tests/integration/test_client_lifecycle.py` before the fix.
+
+## A worker credential could destroy accepted results
+
+**Found by** reading the store's "insert or replace" against the rule that an address fixes its content. Only the client
+enforced that rule for objects. Other bytes at the address of an attachment were accepted by both receivers, and the same
+request would replace a result or the frame table of a packed run, while the inventories still showed two copies. A
+receiver now refuses them. Two first writes to one address that overlap in time are still not ordered.
+
+**Test.** `test_stored_object_cannot_be_replaced` in `tests/integration/test_bad_peers.py`.
+
+## A worker credential could halt the registry
+
+This was a documented limit: the rollback detector believed any `seen_position`. Ignoring workers would have weakened the
+detector, because receivers save their position only every 5 s, so after a power loss a worker can be the only witness of
+the last commits. Each answer now carries a keyed hash of its position, and a worker is believed only with that.
+
+**Test.** The two tests named `test_worker_credential_*` in `tests/unit/registry/test_takeover.py`, written with the fix.
+
+## Calls ignored their timeout, or could not be repeated
+
+**Found by** reading. All but the last failed a test before the fix.
+
+| Fault | Test |
+|---|---|
+| A read checked its deadline only after a pass over all receivers, at 1 s or more for each silent one | `tests/unit/client/test_records.py` |
+| A read kept a receiver's old address through all its retries | The same |
+| A membership older than the run raised `KeyError` | The same |
+| `open_sender` after a timeout raised `PartitionHeldError` for up to 10 s: the unanswered request had opened a session | `tests/faults/test_sender_faults.py` |
+| In a registry outage, `claim_wedge` gave up after 90 s whatever its timeout, and a short one took 30 s more | The same |
+
+## The default timeout dropped frames that the buffer could have held
+
+**Found by** reading the defaults. After 30 s without an acknowledgment every buffered frame failed, so a slow source lost
+frames to the reboot of a host although its buffer was nearly empty and it had asked to be blocked.
+
+Waiting for ever would break promise 5, and would hang a script that is pointed at a dead cluster. Failing a frame helps
+only a caller who is waiting to hear. The default is now 30 s while a thread waits for an outcome, and 10 minutes
+otherwise. The cost: a caller who is blocked in `send_frame`, or who waits only through callbacks or
+`concurrent.futures.wait`, has nothing but log warnings for 10 minutes.
+
+**Test.** `test_frames_outlast_an_outage_unless_a_thread_waits_for_them` in `tests/faults/test_sender_faults.py`.
+
+## A suspected busy loop was not reproduced
+
+A process whose sender waited with one live receiver had used 3.3 s of CPU in 30 s. Measured by thread, after the sender's
+change to one failover thread, with 5,000 frames waiting: 0.16 s in 10 s, of which 0.09 s were the failover ticks.
