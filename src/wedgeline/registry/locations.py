@@ -16,7 +16,7 @@ from pyroaring import BitMap
 
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, find_overlaps
+from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, RecordSet, Series, find_overlaps
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
@@ -94,6 +94,14 @@ class Locations:
         numbers = BitMap([pointer.row[0]])
         if not numbers <= self.required.get(pointer.series, BitMap()):
             self.require_records(pointer.series, numbers, pointer.size, position)
+
+    def require_new_objects(self, collection_id: int, sizes: dict[int, int], position: Position) -> None:
+        """`sizes` is by object id. One bitmap operation for each series keeps the takeover of a long run short."""
+        for origin, group in itertools.groupby(sorted(sizes), lambda object_id: object_id >> ID_COUNTER_BITS):
+            object_ids = list(group)
+            numbers = BitMap([object_id - (origin << ID_COUNTER_BITS) for object_id in object_ids])
+            byte_count = sum(map(sizes.__getitem__, object_ids))
+            self.require_records(Series(collection_id, origin), numbers, byte_count, position)
 
     def release_frames(self, frame_set_id: int, numbers: BitMap) -> None:
         """Stop requiring these frames at their present addresses."""

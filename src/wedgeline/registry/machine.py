@@ -136,6 +136,9 @@ class StateMachine:
         state = self.state
         for run in state.runs.values():
             run.committed.sort(key=lambda wedge: wedge.result.cursor if wedge.result else 0)
+            pointers = [wedge.result.pointer for wedge in run.committed if wedge.result]
+            sizes = {pointer.object_id: pointer.size for pointer in pointers}
+            state.locations.require_new_objects(run.run_id, sizes, state.batches.position)
         if not state.membership.version:
             state.locations.receivers.update({info.name: Receiver(info) for info in state.settings.receivers})
             state.save_membership()

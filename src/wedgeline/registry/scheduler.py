@@ -178,7 +178,8 @@ class Scheduler:
         wedge.result = StoredResult(len(run.completed) + 1, lease.terms.worker_id, pointer, request.counters)
         wedge.failure_reason = ""
         self._save_event(lease, "committed")
-        self._add_result(run, wedge, wedge.result)
+        run.add_result(wedge, wedge.result)
+        self._state.locations.require_object(pointer, self._state.batches.position)
         run.completion_rate.add_amount(self._state.clock.monotonic, 1)
         self._state.announce_run(run)
         return control.Done()
@@ -198,10 +199,6 @@ class Scheduler:
         kinds = [kind for kind, _, event_token, *_ in (wedge.events if wedge else ()) if event_token == token]
         cause = f"its lease ended ({kinds[-1]})" if kinds and kinds[-1] != "granted" else "it has no open lease"
         raise StaleTokenError(f"token {token} of wedge {wedge_index} in run {run.info.name} is stale: {cause}")
-
-    def _add_result(self, run: Run, wedge: WedgeRecord, result: StoredResult) -> None:
-        run.add_result(wedge, result)
-        self._state.locations.require_object(result.pointer, self._state.batches.position)
 
     def _open_lease(self, run: Run, wedge: WedgeRecord, terms: StoredLease) -> Lease:
         now = self._state.clock.service
@@ -264,7 +261,7 @@ class Scheduler:
         run.wedges[wedge.wedge_index] = wedge
         run.is_packed = False
         if wedge.result:
-            self._add_result(run, wedge, wedge.result)
+            run.add_result(wedge, wedge.result)  # `finish_restore` requires the objects.
         elif wedge.lease:
             self._open_lease(run, wedge, wedge.lease)
             if wedge.failure_count:
