@@ -1,0 +1,39 @@
+"""The scale measurements that need one machine. Prints a table, then one line of JSON."""
+
+import json
+from functools import partial
+from pathlib import Path
+
+import cyclopts
+
+from benchmarks.scale import clients, long_run, many_runs
+from benchmarks.suite import Settings, run_measurement
+
+MEASUREMENTS = {
+    "200-workers": partial(clients.measure_workers, worker_count=200),
+    "2000-workers": clients.measure_workers,
+    "2000-workers-48-receivers": partial(clients.measure_workers, receiver_count=48, is_connected_to_all=True),
+    "20-readers": partial(clients.measure_readers, reader_count=20),
+    "200-readers": clients.measure_readers,
+    "scheduling": clients.measure_scheduling,
+    "1m-frames": partial(long_run.measure_long_run, frame_count=1_320_000),
+    "24m-frames": long_run.measure_long_run,
+    "gaps": long_run.measure_gaps,
+    "100-runs": partial(many_runs.measure_many_runs, run_count=100),
+    "1000-runs": many_runs.measure_many_runs,
+    "1000-runs-48-receivers": partial(many_runs.measure_many_runs, receiver_count=48),
+}
+
+
+def run_measurements(*names: str, directory: Path = Settings.directory, repeats: int = 1):
+    """Run the named measurements, or all. `directory` needs 10 GB of free space."""
+    if unknown_names := set(names) - MEASUREMENTS.keys():
+        raise SystemExit(f"unknown measurements {sorted(unknown_names)}; expected some of {', '.join(MEASUREMENTS)}")
+    results = {}
+    for name in (names or tuple(MEASUREMENTS)) * repeats:
+        results.setdefault(name, []).append(run_measurement(name, MEASUREMENTS[name], Settings(directory)))
+    print(json.dumps(results))
+
+
+if __name__ == "__main__":
+    cyclopts.run(run_measurements)

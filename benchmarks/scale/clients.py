@@ -1,0 +1,140 @@
+"""Many workers, many readers, and many runs that compete for the workers."""
+
+import random
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from benchmarks.harness import Stream
+from benchmarks.scale.nodes import measure_resources
+from benchmarks.scale.protocol_clients import (
+    PROCESSOR,
+    ProtocolClient,
+    Target,
+    compute_wedge_result,
+    get_p99_milliseconds,
+    run_clients,
+)
+from benchmarks.workers import Worker
+from wedgeline.synthetic.integration import IntegrationSettings
+
+SMALL_POOLS = {"buffer_pool": "64MiB", "result_reserve": "16MiB"}
+SPAWN_SECONDS = 4  # For the processes of the lightweight clients to start.
+WEDGE_SECONDS = 1.7
+
+
+def check_wedge_results(stream, expected_count):
+    entries = stream.run.list_accepted_results()
+    assert len({entry.wedge_index for entry in entries}) == len(entries) == expected_count
+    assert stream.run.get_status(gap_limit=0).counters == {"wedges": expected_count}
+    for result in stream.run.read_results(random.sample(entries, min(len(entries), 2000))):
+        numbers = stream.detector.frame_numbers[result.wedge_index * stream.run.wedge_size :][: stream.run.wedge_size]
+        assert result.payload == compute_wedge_result(map(stream.detector.source.get_frame, numbers))
+
+
+def measure_workers(settings, worker_count=2000, receiver_count=6, is_connected_to_all=False):
+    """Half of the lightweight workers run from the start, and the others join within one second."""
+    with settings.start_cluster(receiver_count=receiver_count, receiver_settings=SMALL_POOLS) as (cluster, client):
+        stream = Stream.create(client, worker_count * 150, 1000, processor=PROCESSOR, wedge_size=10)
+        stream.send_frames()
+        start_time = time.monotonic() + SPAWN_SECONDS + is_connected_to_all * worker_count * receiver_count / 4000
+        join_time, end_time = start_time + 5, start_time + 18
+        fractions = np.arange(worker_count // 2) / (worker_count // 2)
+        calls = [
+            (ProtocolClient.run_worker, first_time, end_time, WEDGE_SECONDS, is_connected_to_all)
+            for first_time in [*(start_time + 3 * fractions), *(join_time + fractions)]
+        ]
+        with run_clients(Target.create(client, stream.run), calls, end_time + 1) as samples:
+            time.sleep(end_time - 10 - time.monotonic())
+            resources = measure_resources(cluster, client, 10)
+        check_wedge_results(stream, len(samples["commit"]))
+        assert client.get_status().epoch == 1, "the load caused a takeover"
+    commit_times, joins = samples["commit"][:, 0], samples.pop("connect and claim")
+    return {
+        "commits/s": np.count_nonzero((commit_times > end_time - 10) & (commit_times <= end_time)) / 10,
+        "joining: connect and claim p99 ms": get_p99_milliseconds(joins[joins[:, 0] - joins[:, 1] >= join_time]),
+        **{f"{kind} p99 ms": get_p99_milliseconds(rows) for kind, rows in samples.items()},
+        **resources,
+    }
+
+
+def measure_readers(settings, reader_count=200, seconds=30):
+    """Lightweight readers beside 1,100 frames/s and eight real worker slots that are 70% busy.
+
+    Of the readers, 60% poll the live run four times a second, 15% read each of its results, 10% poll the cluster,
+    10% poll an old run, and 5% are slow.
+    """
+    processor, rate, slot_count = "benchmarks.workers:integrate_and_time", 1100, 8
+    cost = IntegrationSettings(frame_seconds=0, hit_seconds=0, sleep_seconds=0.65 * slot_count / rate)
+    with settings.start_cluster(receiver_settings={"buffer_pool": "1GiB"}) as (cluster, client):
+        old = Stream.create(client, 10, processor="none")
+        old.send_frames()
+        live = Stream.create(client, rate * seconds, 20_000, rate, integration=cost, processor=processor)
+        start_time = time.monotonic() + SPAWN_SECONDS
+        end_time = start_time + 1 + seconds
+        mix = [
+            *[(ProtocolClient.poll_status, live.run.info.run_id, 0.25)] * 12,
+            *[(ProtocolClient.follow_results,)] * 3,
+            *[(ProtocolClient.poll_status, None, 1)] * 2,
+            *[(ProtocolClient.poll_status, old.run.info.run_id, 1)] * 2,
+            (ProtocolClient.read_slowly, old.run.info),
+        ]
+        calls = [
+            (method, start_time + index / reader_count, end_time, *arguments)
+            for index, (method, *arguments) in zip(range(reader_count), mix * reader_count, strict=False)
+        ]
+        with (
+            Worker(cluster, "--slots", str(slot_count), processor=processor) as worker,
+            run_clients(Target.create(client, live.run), calls, process_count=3) as samples,
+            ThreadPoolExecutor(2) as executor,
+        ):
+            time.sleep(start_time + 1 - time.monotonic())
+            sending = executor.submit(live.send_frames, on_overflow="refuse")
+            resources = executor.submit(measure_resources, cluster, client, seconds - 1)
+            results = {entry.wedge_index: (time.monotonic(), entry) for entry in live.run.iter_results(follow=True)}
+            assert not sending.result().failed_frame_count
+            grant_times, commit_times = (
+                worker.get_event_times(name, len(results)) for name in ("granted", "commit_accepted")
+            )
+        live.check_results()
+    frame_times = live.detector.start_time + np.arange(rate * seconds) / rate + live.detector.latencies
+    saved_times = frame_times.reshape(len(results), -1).max(axis=1)
+    visible_times, processor_seconds = np.transpose(
+        [(visible_time, entry.counters["microseconds"] / 1e6) for _, (visible_time, entry) in sorted(results.items())]
+    )
+    return {
+        "status calls/s": len(samples["status"]) / seconds,
+        "status p99 ms": get_p99_milliseconds(samples["status"]),
+        "workers busy": processor_seconds.sum() / slot_count / seconds,
+        "processor maximum ms": processor_seconds.max() * 1000,
+        "acknowledgment to grant median ms": np.median(grant_times - saved_times) * 1000,
+        "grant to commit, less processor, median ms": np.median(commit_times - grant_times - processor_seconds) * 1000,
+        "commit to reader median ms": np.median(visible_times - commit_times) * 1000,
+        "result latency median ms": np.median(visible_times - saved_times - processor_seconds) * 1000,
+        "result latency p99 ms": np.percentile(visible_times - saved_times - processor_seconds, 99) * 1000,
+        **resources.result(),
+    }
+
+
+def measure_scheduling(settings, old_run_count=200, grant_count=2000):
+    """The share of the grants that an open run gets beside a backlog of finished runs, at two priorities."""
+    with settings.start_cluster(receiver_settings=SMALL_POOLS) as (_, client):
+        first = Stream.create(client, 100, 100, processor=PROCESSOR, wedge_size=1)
+        first.send_frames()
+        old_names = {first.run.name, *(first.run.reprocess(f"old-{i}").name for i in range(old_run_count - 1))}
+        live = client.create_run("live", PROCESSOR, wedge_size=1)
+        with live.open_sender() as sender:
+            sender.send_frames(0, [b"frame"] * 2 * grant_count)
+        figures = {}
+        for priority in (1, 9):
+            live.set_priority(priority)
+            start_time = time.monotonic()
+            counts = Counter(client.claim_wedge(PROCESSOR, lease_duration=600).run_name for _ in range(grant_count))
+            figures |= {
+                f"priority {priority}: share of the open run": counts["live"] / grant_count,
+                f"priority {priority}: fewest grants of a finished run": min(counts[name] for name in old_names),
+                f"priority {priority}: claim mean ms": (time.monotonic() - start_time) / grant_count * 1000,
+            }
+    return figures
