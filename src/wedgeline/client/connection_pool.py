@@ -18,12 +18,16 @@ MAX_CONNECT_TIMEOUT = 3.0  # `close` cannot interrupt a handshake, so this bound
 _Value = TypeVar("_Value")
 
 
+class QueueTimeoutError(UnavailableError):
+    """The receiver is alive, but busy."""
+
+
 def receive_reply(connection: Connection, reply_type: type[_Value], queue_timeout: float = float("inf")) -> _Value:
     """Return the next reply, or raise the error that it carries. The receiver may queue it for `queue_timeout`."""
     deadline = time.monotonic() + queue_timeout
     while isinstance(reply := connection.receive_message(data.data_reply_decoder), data.Queued):
         if time.monotonic() > deadline:
-            raise UnavailableError(f"the request was queued for more than {queue_timeout:g} s")
+            raise QueueTimeoutError(f"the request was queued for more than {queue_timeout:g} s")
     if isinstance(reply, Failure):
         raise reply.to_error()
     if not isinstance(reply, reply_type):

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from pyroaring import BitMap
 
-from wedgeline.client.connection_pool import ConnectionPool, receive_reply
+from wedgeline.client.connection_pool import ConnectionPool, QueueTimeoutError, receive_reply
 from wedgeline.client.registry_connection import DEFAULT_TIMEOUT
 from wedgeline.config import Credential
 from wedgeline.errors import AuthenticationError, InvalidRequestError, RunNotFoundError, UnavailableError
@@ -40,6 +40,7 @@ PREFETCH_BYTES = 48 << 20
 PREFETCH_REQUEST_COUNT = 6
 SILENCE_TIMEOUT = 1.0  # This and the next double with each pass over the preference list.
 QUEUE_TIMEOUT = 5.0
+QUEUED_TIMEOUT_FACTOR = 10  # A read that waits behind ingest has not failed, and gets this many timeouts.
 OBJECT_HEDGE_DELAY = 0.25
 AVOIDANCE_SECONDS = 5.0  # A receiver that failed is tried last for this long.
 RETRY_DELAY = 0.1
@@ -146,6 +147,7 @@ class RecordClient:
         timeout: float,
     ) -> list[tuple[int, bytes]]:
         deadline = time.monotonic() + timeout
+        latest_deadline = deadline + (QUEUED_TIMEOUT_FACTOR - 1) * timeout
         payloads: dict[int, bytes] = {}
         problems: dict[str, str] = {}
         missing_rows, scale = rows, 1
@@ -162,6 +164,8 @@ class RecordClient:
                 except CONNECTION_ERRORS as error:
                     self._failure_times[receiver.name] = time.monotonic()
                     problems[receiver.name] = describe_error(error)
+                    if isinstance(error, QueueTimeoutError):
+                        deadline = min(time.monotonic() + timeout, latest_deadline)
                 missing_rows = [row for row in missing_rows if row[0] not in payloads]
                 if not missing_rows:
                     return [(row[0], payloads[row[0]]) for row in rows]

@@ -2,8 +2,9 @@
 
 import logging
 import time
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from dataclasses import dataclass
+from functools import partial
 
 from wedgeline.errors import StorageError
 from wedgeline.protocol import data
@@ -29,7 +30,10 @@ class _FileRange:
     indexes: list[int]
 
 
-def serve_records(context: ReceiverContext, connection: Connection, request: data.ReadRecords) -> None:
+def serve_records(
+    context: ReceiverContext, connection: Connection, request: data.ReadRecords, may_read_disk: bool = True
+) -> bool:
+    """Return False, having sent nothing, if a record is not in the cache and `may_read_disk` is false."""
     requested_rows = parse_table(request.table)[0]
     found = context.store.locate(request.collection_id, request.origin, requested_rows)
     rows = [row for row, location in zip(requested_rows, found, strict=True) if location]
@@ -39,10 +43,13 @@ def serve_records(context: ReceiverContext, connection: Connection, request: dat
         buffers.callback(context.cache.unpin_buffers, pinned)
         payloads = context.cache.pin_records(locations, pinned)
         if file_ranges := _plan_ranges(locations, payloads):
-            buffer = context.read_pool.allocate(sum(get_read_buffer_size(r.end - r.start) for r in file_ranges))
-            buffers.callback(buffer.release)
-            view = buffer.view
-            with context.arbiter.admit_operation("repair" if request.is_repair else "read"):
+            if not may_read_disk:
+                return False
+            size = sum(get_read_buffer_size(file_range.end - file_range.start) for file_range in file_ranges)
+            with _admit_read(context, connection, request, size):
+                buffer = context.read_pool.allocate(size)
+                buffers.callback(buffer.release)
+                view = buffer.view
                 for file_range in file_ranges:
                     _read_range(context, request.collection_id, file_range, view, rows, locations, payloads)
                     view = view[get_read_buffer_size(file_range.end - file_range.start) :]
@@ -50,6 +57,16 @@ def serve_records(context: ReceiverContext, connection: Connection, request: dat
         valid_payloads = [payload for payload in payloads if payload is not None]
         connection.send_message(data.Records(table), valid_payloads)
         context.totals["read_bytes"] += sum(map(len, valid_payloads))
+    return True
+
+
+def _admit_read(
+    context: ReceiverContext, connection: Connection, request: data.ReadRecords, size: int
+) -> AbstractContextManager[None]:
+    if request.origin is not None and not request.is_repair:
+        return nullcontext()  # Results and attachments come before every frame read.
+    send_keepalive = partial(connection.send_message, data.Queued())
+    return context.arbiter.admit_operation("repair read" if request.is_repair else "read", size, send_keepalive)
 
 
 def _plan_ranges(locations: list[Location], payloads: list[memoryview | None]) -> list[_FileRange]:
@@ -99,8 +116,9 @@ def verify_collection(context: ReceiverContext, connection: Connection, request:
     progress = data.VerifyProgress(0, [], [], False)
     byte_count, send_time = 0, time.monotonic()
     scan = context.store.scan(request.collection_id)
+    step = None
     while True:
-        with context.arbiter.admit_operation("verify"):
+        with context.arbiter.admit_operation("verify", step.byte_count if step else 0):
             step = next(scan, None)
         if step is not None:
             byte_count += step.byte_count

@@ -53,7 +53,7 @@ class Repairer:
             for batch_rows in _split_rows(rows):
                 fetch = partial(self._fetch_entry, series, batch_rows)
                 if entry := self._connections.run_exchange(source, SILENCE_TIMEOUT, fetch):
-                    with self._context.arbiter.admit_operation("repair write"):
+                    with self._context.arbiter.admit_operation("repair write", len(entry.payload)):
                         entry.store_and_wait(self._context, is_repair=True)
                     self._context.totals["repaired_bytes"] += len(entry.payload)
             numbers -= BitMap(row[0] for row in rows)

@@ -7,15 +7,17 @@ import select
 import socket
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
+from wedgeline.receiver.arbiter import KEEPALIVE_INTERVAL
 
-KEEPALIVE_INTERVAL = 0.3
 AGING_PERIOD = 4  # Every this many requests, the one that has waited longest is served, so that none starves.
 BLOCKED_CHECK_INTERVAL = 0.02
 
 _QUEUED = encode_message(data.Queued())
+_Value = TypeVar("_Value")
 
 
 class RequestQueue:
@@ -36,7 +38,7 @@ class RequestQueue:
     def waiter_count(self) -> int:
         return len(self._waiters)
 
-    async def run_request(self, tcp_socket: socket.socket, priority: int, serve: Callable[[], None]) -> None:
+    async def run_request(self, tcp_socket: socket.socket, priority: int, serve: Callable[[], _Value]) -> _Value:
         """Call `serve` on a thread, with `tcp_socket` in blocking mode."""
         if self._idle_thread_count:
             self._idle_thread_count -= 1
@@ -51,7 +53,7 @@ class RequestQueue:
                 if not serving.done() and self._spare_thread_count and _is_send_buffer_full(tcp_socket):
                     self._spare_thread_count, is_on_spare_thread = self._spare_thread_count - 1, True
                     self._release_thread()
-            await serving
+            return await serving
         finally:
             tcp_socket.setblocking(False)
             if is_on_spare_thread:

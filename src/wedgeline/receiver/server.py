@@ -53,7 +53,8 @@ class Receiver:
         self._link = RegistryLink(cluster, self._context, self._get_health)
         self._streams = RequestQueue("stream", MAX_STREAM_COUNT)
         self._object_requests = RequestQueue("object", OBJECT_THREAD_COUNT)
-        self._frame_reads = RequestQueue("read", READ_THREAD_COUNT, SLOW_READER_COUNT)
+        self._cache_reads = RequestQueue("cache-read", READ_THREAD_COUNT, SLOW_READER_COUNT)
+        self._disk_reads = RequestQueue("read", READ_THREAD_COUNT, SLOW_READER_COUNT)
         self._repair_reads = RequestQueue("repair-read", 4)
         self._verifications = RequestQueue("verify", 2)
         self._version = importlib.metadata.version("wedgeline")
@@ -83,6 +84,11 @@ class Receiver:
                 length = decode_length(await receive_exactly(tcp_socket, PREFIX_SIZE), MAX_DATA_HEADER_SIZE)
                 async with asyncio.timeout(STALL_TIMEOUT):
                     request = decode_message(data.data_request_decoder, await receive_exactly(tcp_socket, length))
+                if isinstance(request, data.ReadRecords) and request.origin is None:
+                    # Workers that keep up are served from memory, and must not queue behind reads from disk.
+                    serve_cached = partial(reads.serve_records, self._context, connection, request, may_read_disk=False)
+                    if await self._cache_reads.run_request(tcp_socket, request.priority, serve_cached):
+                        continue
                 queue, priority, serve = self._route_request(connection, role, request)
                 await queue.run_request(tcp_socket, priority, serve)
         except WedgelineError as error:
@@ -92,11 +98,11 @@ class Receiver:
 
     def _route_request(
         self, connection: Connection, role: Role, request: data.DataRequest
-    ) -> tuple[RequestQueue, int, Callable[[], None]]:
+    ) -> tuple[RequestQueue, int, Callable[[], object]]:
         context = self._context
         match request:
             case data.ReadRecords():
-                queue = self._frame_reads if request.origin is None else self._object_requests
+                queue = self._disk_reads if request.origin is None else self._object_requests
                 serve = partial(reads.serve_records, context, connection, request)
                 return self._repair_reads if request.is_repair else queue, request.priority, serve
             case data.WriteObject():
@@ -146,7 +152,7 @@ class Receiver:
             "receiver_used_bytes": health.used_bytes,
             "receiver_free_bytes": health.free_bytes,
             "receiver_connections": health.connection_count,
-            "receiver_queued_reads": self._frame_reads.waiter_count,
+            "receiver_queued_reads": self._disk_reads.waiter_count,
             "receiver_accepts_frames": self._ingest.get_refusal() is None,
         }
 
