@@ -17,17 +17,17 @@ from wedgeline.client.verification import verify_run
 from wedgeline.synthetic.detector import Detector, Schedule
 
 
-def measure_peak_rate(client):
-    """Return the frames per second that the cluster takes now."""
-    return Stream.create(client, 500, processor="none").send_frames().frames_per_second
+def measure_peak_rate(settings):
+    """Return the disk roofline in frames per second, which is also the peak of ingest."""
+    return measure_disk(settings.directory) / 2 / FRAME_SIZE
 
 
 def measure_failover(settings):
     """One receiver is killed, or hangs, two seconds into a stream at 70% of the peak."""
     figures = {}
     for name, signal_number in (("killed", signal.SIGKILL), ("hung", signal.SIGSTOP)):
+        rate = 0.7 * measure_peak_rate(settings)
         with settings.start_cluster() as (cluster, client):
-            rate = 0.7 * measure_peak_rate(client)
             stream = Stream.create(client, int(rate * 6), rate=rate)
             threading.Timer(2, cluster.signal_node, ("receiver-2", signal_number)).start()
             stream.send_frames(on_overflow="refuse")
@@ -53,19 +53,20 @@ def _join_and_read(config_path, start_times, claim_seconds, worker_count):
         list(executor.map(run_worker, range(worker_count)))
 
 
-def measure_join_storm(settings, process_count=30, worker_count=150, wedge_size=5):
+def measure_join_storm(settings, process_count=30, worker_count=150, wedge_size=2):
     """150 clients in 30 processes join in one second and read a backlog from disk, during ingest at 90% of the peak."""
     context = multiprocessing.get_context("spawn")
     start_times, claim_seconds = context.SimpleQueue(), context.SimpleQueue()
-    with settings.start_cluster() as (cluster, client):
+    rate = 0.9 * measure_peak_rate(settings)
+    with settings.start_cluster(receiver_settings={"buffer_pool": "512MiB"}) as (cluster, client):
         arguments = (cluster.worker_config_path, start_times, claim_seconds, worker_count // process_count)
         processes = [context.Process(target=_join_and_read, args=arguments) for _ in range(process_count)]
         for process in processes:
             process.start()
         backlog = Stream.create(client, worker_count * wedge_size, processor="backlog", wedge_size=wedge_size)
-        rate = 0.9 * backlog.send_frames().frames_per_second
-        stream = Stream.create(client, int(rate * 8), rate=rate)
-        start_time = time.monotonic() + 4
+        backlog.send_frames()
+        stream = Stream.create(client, int(rate * 5), rate=rate)
+        start_time = time.monotonic() + 2.5
         for index in range(process_count):
             start_times.put(start_time + index / worker_count)
         summary = stream.send_frames(on_overflow="refuse")
@@ -87,10 +88,10 @@ def measure_join_storm(settings, process_count=30, worker_count=150, wedge_size=
 
 
 def measure_overload(settings):
-    """Twice the peak for six seconds with a 1 GB buffer, then half of it."""
+    """Twice the peak for four seconds with a 1 GB buffer, then half of it."""
+    peak_rate = measure_peak_rate(settings)
     with settings.start_cluster() as (cluster, client):
-        peak_rate = measure_peak_rate(client)
-        stream = Stream.create(client, int(peak_rate * 12), rate=2 * peak_rate)
+        stream = Stream.create(client, int(peak_rate * 8), rate=2 * peak_rate)
         first_frame = len(stream.detector.frame_numbers)
         numbers = range(first_frame, first_frame + int(peak_rate * 1.5))
         recovery = Detector(stream.detector.source, numbers, Schedule(peak_rate / 2))
@@ -100,7 +101,7 @@ def measure_overload(settings):
             ThreadPoolExecutor(1) as executor,
         ):
             start_time = time.monotonic()
-            recovering = executor.submit(recovery.stream_frames, sender, start_time + 6)
+            recovering = executor.submit(recovery.stream_frames, sender, start_time + 4)
             summary = stream.detector.stream_frames(sender, start_time)
             recovering.result()
             resent_bytes = sender.get_status().resent_bytes
@@ -127,12 +128,13 @@ def measure_repair(settings):
     figures = {"roofline GB/s": roofline / 1e9}
     for name, share in (("idle", 0), ("under ingest", 0.7)):
         with settings.start_cluster() as (cluster, client), ThreadPoolExecutor(1) as executor:
-            stored = Stream.create(client, 1300 if share == 0 else 800)
-            rate = share * stored.send_frames().frames_per_second
+            stored = Stream.create(client, 900 if share == 0 else 400)
+            stored.send_frames()
+            rate = share * roofline / FRAME_SIZE
             while client.get_status().uncounted_record_count:
                 time.sleep(0.1)
             cluster.signal_node("receiver-2", signal.SIGKILL)
-            live = Stream.create(client, int(rate * 6), rate=rate or 1)
+            live = Stream.create(client, int(rate * 5), rate=rate or 1)
             streaming = executor.submit(live.send_frames, on_overflow="refuse")
             while not (frame_count := stored.run.get_status().under_replicated_frame_count):
                 time.sleep(0.01)

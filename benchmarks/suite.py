@@ -28,7 +28,7 @@ MEASUREMENTS = {
 @dataclass
 class Settings:
     directory: Path = Path("/var/tmp")
-    byte_count: float = 16e9
+    byte_count: float = 10e9
     cluster_options: dict = field(default_factory=dict)
 
     def start_cluster(self, **options):
@@ -42,8 +42,8 @@ def run_measurement(label, measure, settings):
     return figures
 
 
-def run_suite(*names: str, directory: Path = Settings.directory, gigabytes: float = 16, repeats: int = 1):
-    """Run the named measurements, or all. `directory` needs 45 GB of free space."""
+def run_suite(*names: str, directory: Path = Settings.directory, gigabytes: float = 10, repeats: int = 1):
+    """Run the named measurements, or all. `directory` needs 25 GB of free space."""
     if unknown_names := set(names) - MEASUREMENTS.keys():
         raise SystemExit(f"unknown measurements {sorted(unknown_names)}; expected some of {', '.join(MEASUREMENTS)}")
     settings, results = Settings(directory, gigabytes * 1e9), {}

@@ -44,7 +44,7 @@ def describe_open_loop(stream):
 
 def measure_ingest(settings):
     """9 MB frames as fast as the receivers take them, without workers."""
-    roofline = measure_disk(settings.directory) / 2
+    roofline = measure_disk(settings.directory, 2 * settings.byte_count) / 2
     with settings.start_cluster() as (cluster, client):
         stream = Stream.create(client, int(settings.byte_count / FRAME_SIZE))
         figures = stream_with_cpu(cluster, stream)
@@ -56,7 +56,7 @@ def measure_ingest(settings):
 
 def measure_main_job(settings):
     """9 MB frames, open loop at 92% of the disk roofline with a 1 GB buffer, while workers read every byte."""
-    roofline = measure_disk(settings.directory) / 2
+    roofline = measure_disk(settings.directory, 2 * settings.byte_count) / 2
     with settings.start_cluster(worker_count=4) as (cluster, client):
         stream = Stream.create(client, int(settings.byte_count / FRAME_SIZE), rate=0.92 * roofline / FRAME_SIZE)
         summary = stream.send_frames(buffer_bytes=10**9, on_overflow="refuse")

@@ -17,13 +17,14 @@ import cyclopts
 from benchmarks import discarding_receiver, throughput
 from benchmarks.harness import Stream, get_cpu_seconds, list_pids
 from benchmarks.suite import Settings, run_measurement
-from experiments import page_cache_receiver
+from experiments import page_cache_receiver, spliced_sends
 from wedgeline.client import replicator, sender
 from wedgeline.client.failover import FailoverSettings
 from wedgeline.protocol import placement
 from wedgeline.transport.connection import Connection
 
 DISCARDING = Settings(cluster_options={"receiver_command": discarding_receiver.COMMAND})
+SPLICING = Settings(cluster_options={"receiver_command": spliced_sends.COMMAND})
 PAGE_CACHE = Settings(cluster_options={"receiver_command": page_cache_receiver.COMMAND})
 
 
@@ -74,12 +75,12 @@ def measure_workers_far_behind(settings):
         time.sleep(1)
         for pid in worker_pids:
             os.kill(pid, signal.SIGSTOP)
-        backlog = Stream.create(client, 800, wedge_size=20)
+        backlog = Stream.create(client, 600, wedge_size=20)
         backlog.send_frames()
         for path in cluster.directory.rglob("*.segment"):
             with path.open("rb") as segment:
                 os.posix_fadvise(segment.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        live = Stream.create(client, 700, processor="none")
+        live = Stream.create(client, 500, processor="none")
         start, cpu_start = time.monotonic(), get_cpu_seconds(receiver_pids)
         for pid in worker_pids:
             os.kill(pid, signal.SIGCONT)
@@ -137,6 +138,11 @@ COMPARISONS = {
         "fan out": (measure_forwarding, DISCARDING, partial(set_failover, is_forwarding=False)),
     },
     "streams": {f"{count} each": (measure_peak, DISCARDING, partial(set_stream_count, count)) for count in (1, 2, 3)},
+    "splice": {
+        "sendmsg": (measure_peak, DISCARDING, contextlib.nullcontext),
+        "in the sender": (measure_peak, DISCARDING, spliced_sends.splice_sends),
+        "in the receivers": (measure_peak, SPLICING, contextlib.nullcontext),
+    },
     "cache": {
         f"{name}, {case}": (measure, settings, contextlib.nullcontext)
         for case, measure in (("keeping up", measure_workers_keeping_up), ("behind", measure_workers_far_behind))

@@ -17,7 +17,7 @@ from wedgeline.storage import files
 COMMAND = [sys.executable, "-m", "experiments.page_cache_receiver"]
 
 
-def serve_records(context, connection, request):
+def serve_records(context, connection, request, may_read_disk=True):
     rows = unpack_rows(request.table)
     locations = context.store.locate(request.collection_id, request.origin, rows)
     connection.send_message(data.Records(pack_rows(row for row, found in zip(rows, locations, strict=True) if found)))
@@ -26,6 +26,7 @@ def serve_records(context, connection, request):
             offset, end = location.offset, location.offset + location.size
             while offset < end:
                 offset += os.sendfile(connection.socket.fileno(), source, offset, end - offset)
+    return True
 
 
 if __name__ == "__main__":
