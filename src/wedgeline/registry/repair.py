@@ -23,7 +23,7 @@ TASK_SIZE = 48_000_000
 MAX_TASK_COUNT = 16  # For one target. It syncs again as soon as a task ends.
 SYNC_BYTES = 3 * TASK_SIZE // 2  # No further task in one sync, or the first targets to sync would take all the work.
 UNKNOWN_RECORD_SIZE = 4_000_000
-SERIES_SCAN_COUNT = 64  # Series that one sync examines.
+SERIES_SCAN_BUDGET = 384  # Series that one sync of every receiver examines, together.
 INITIAL_BACKOFF = 0.5
 MAX_BACKOFF = 15.0
 
@@ -103,10 +103,11 @@ class RepairPlanner:
         if self._scan_offsets[target.info.name] >= len(series_list):
             self._scan_offsets[target.info.name] = 0
         offset = self._scan_offsets[target.info.name]
-        for series in sorted(series_list[offset : offset + SERIES_SCAN_COUNT], key=lambda series: series.holds_frames):
+        scan_count = max(SERIES_SCAN_BUDGET // len(locations.receivers), 1)
+        for series in sorted(series_list[offset : offset + scan_count], key=lambda series: series.holds_frames):
             locations.assess_series(series)
             yield series, locations.repairable.get(series, BitMap())
-        self._scan_offsets[target.info.name] += SERIES_SCAN_COUNT
+        self._scan_offsets[target.info.name] += scan_count
 
     def _plan_series(self, target: Receiver, series: Series, numbers: BitMap, byte_limit: int) -> list[RepairTask]:
         state, tasks = self._state, self.tasks[target.info.name]
