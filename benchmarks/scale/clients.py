@@ -60,6 +60,10 @@ def measure_workers(settings, worker_count=2000, receiver_count=6, is_connected_
     }
 
 
+def describe_latencies(label, seconds):
+    return {f"{label}, median ms": np.median(seconds) * 1000, f"{label}, p99 ms": np.percentile(seconds, 99) * 1000}
+
+
 def measure_readers(settings, reader_count=200, seconds=30):
     """Lightweight readers beside 1,100 frames/s and eight real worker slots that are 70% busy.
 
@@ -95,9 +99,7 @@ def measure_readers(settings, reader_count=200, seconds=30):
             resources = executor.submit(measure_resources, cluster, client, seconds - 1)
             results = {entry.wedge_index: (time.monotonic(), entry) for entry in live.run.iter_results(follow=True)}
             assert not sending.result().failed_frame_count
-            grant_times, commit_times = (
-                worker.get_event_times(name, len(results)) for name in ("granted", "commit_accepted")
-            )
+            commit_times = worker.get_event_times("commit_accepted", len(results))
         live.check_results()
     frame_times = live.detector.start_time + np.arange(rate * seconds) / rate + live.detector.latencies
     saved_times = frame_times.reshape(len(results), -1).max(axis=1)
@@ -109,11 +111,8 @@ def measure_readers(settings, reader_count=200, seconds=30):
         "status p99 ms": get_p99_milliseconds(samples["status"]),
         "workers busy": processor_seconds.sum() / slot_count / seconds,
         "processor maximum ms": processor_seconds.max() * 1000,
-        "acknowledgment to grant median ms": np.median(grant_times - saved_times) * 1000,
-        "grant to commit, less processor, median ms": np.median(commit_times - grant_times - processor_seconds) * 1000,
-        "commit to reader median ms": np.median(visible_times - commit_times) * 1000,
-        "result latency median ms": np.median(visible_times - saved_times - processor_seconds) * 1000,
-        "result latency p99 ms": np.percentile(visible_times - saved_times - processor_seconds, 99) * 1000,
+        **describe_latencies("until the commit", commit_times - saved_times - processor_seconds),
+        **describe_latencies("until a reader has the result", visible_times - saved_times - processor_seconds),
         **resources.result(),
     }
 

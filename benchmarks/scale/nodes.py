@@ -55,6 +55,7 @@ def measure_takeovers(cluster, client, processor):
         threading.Timer(0.5, cluster.signal_node, (leader, signal_number)).start()
         figures[f"takeover s, coordinator {name}"] = measure_longest_pause(client, processor, 8)
         if signal_number == signal.SIGSTOP:
-            cluster.signal_node(leader, signal.SIGKILL)
-        cluster.start_node(leader)
+            cluster.signal_node(leader, signal.SIGCONT)
+        else:
+            cluster.start_node(leader)
     return figures
