@@ -9,7 +9,6 @@ import time
 from array import array
 from collections.abc import Sequence
 from concurrent.futures import Future
-from functools import partial
 from typing import Any
 
 import msgspec
@@ -72,6 +71,7 @@ class Detector:
         self._lock = threading.Lock()
         self._outcome_recorded = threading.Condition(self._lock)
         self._is_emission_done = False
+        self._indexes: dict[Future[Any], int] = {}
         self._stopped = threading.Event()
 
     def stream_frames(self, sender: Sender, start_time: float | None = None) -> DetectorSummary:
@@ -97,19 +97,21 @@ class Detector:
 
     def _send_batch(self, sender: Sender, first_index: int, end_index: int) -> None:
         # One frame at a time: a callback that was attached after a blocked `send_frames` would record a late time.
+        record_outcome = self._record_outcome  # One object for all frames: the garbage collector visits each.
         for index, number in enumerate(self.frame_numbers[first_index:end_index], first_index):
-            payload = self.source.get_frame(number)
-            future = sender.send_frame(number, payload)
+            future = sender.send_frame(number, self.source.get_frame(number))
+            self._indexes[future] = index
             self.sent_frame_count = index + 1
-            future.add_done_callback(partial(self._record_outcome, index, len(payload)))
+            future.add_done_callback(record_outcome)
 
-    def _record_outcome(self, index: int, size: int, future: Future[Any]) -> None:
+    def _record_outcome(self, future: Future[Any]) -> None:
+        index = self._indexes.pop(future)
         elapsed_seconds = time.monotonic() - self.start_time
         with self._lock:
             if future.exception() is None:
                 self.latencies[index] = elapsed_seconds - self.schedule.get_emission_seconds(index)
                 self.acknowledged_frame_count += 1
-                self.acknowledged_bytes += size
+                self.acknowledged_bytes += self.source.get_size(self.frame_numbers[index])
                 self._elapsed_seconds = elapsed_seconds
             else:
                 self.failed_frames.add(self.frame_numbers[index])
