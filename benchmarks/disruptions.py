@@ -149,23 +149,29 @@ def measure_repair(settings):
     return figures
 
 
+def renew_lease(lease, streaming):
+    while not streaming.done():
+        time.sleep(0.5)
+        lease.renew()
+
+
 def measure_takeover(settings):
     """The longest pause in claims and commits when the active coordinator or the etcd leader is killed or hangs."""
     figures = {}
     for role in ("coordinator", "etcd"):
         for name, signal_number in (("killed", signal.SIGKILL), ("hung", signal.SIGSTOP)):
-            with settings.start_cluster() as (cluster, client), ThreadPoolExecutor(1) as executor:
+            with settings.start_cluster() as (cluster, client), ThreadPoolExecutor(2) as executor:
                 stream = Stream.create(client, 3000, 200_000, rate=500, wedge_size=10)
                 streaming = executor.submit(stream.send_frames, on_overflow="refuse")
-                held_lease = client.claim_wedge("synthetic", lease_duration=3)
+                renewing = executor.submit(renew_lease, client.claim_wedge("synthetic", lease_duration=3), streaming)
                 leader = next(node.name for node in cluster.get_nodes() if node.role == role and node.is_leader)
                 threading.Timer(1.5, cluster.signal_node, (leader, signal_number)).start()
                 commit_times = []
                 for _ in range(250):
                     client.claim_wedge("synthetic", timeout=30).commit(b"result")
-                    held_lease.renew()  # Raises if the lease was lost.
                     commit_times.append(time.monotonic())
                 summary = streaming.result()
+                renewing.result()  # Raises if the lease was lost.
             figures[f"{role} {name}: pause s"] = np.diff(commit_times).max()
             figures[f"{role} {name}: ingest latency max ms"] = summary.latency_max_seconds * 1000
     with settings.start_cluster() as (cluster, client):

@@ -160,3 +160,16 @@ otherwise. The cost: a caller who is blocked in `send_frame`, or who waits only 
 
 A process whose sender waited with one live receiver had used 3.3 s of CPU in 30 s. Measured by thread, after the sender's
 change to one failover thread, with 5,000 frames waiting: 0.16 s in 10 s, of which 0.09 s were the failover ticks.
+
+## A client lost a live lease after the active coordinator hung
+
+**Found by** the takeover benchmark, in both of two runs: a lease of 3 s expired although its holder kept renewing it. A
+single call during the same fault took 1.2 s, which is why the integration tests passed.
+
+**Cause.** After moving to the successor, the client's repeated calls were already overdue, so it searched for a still newer
+coordinator after each answer. The search blocked for 2 s on the hung node, on the thread that reads answers. That made
+the next calls overdue, and the client read one answer every 2 s for as long as the node stayed hung.
+
+**Fix.** A confirmed answer proves that the coordinator is active, so the delay counts from the last one.
+
+**Test.** `tests/faults/test_hung_coordinator.py`.

@@ -220,7 +220,7 @@ class RegistryConnection:
         """
         poller = select.poll()
         poller.register(connection.socket, select.POLLIN)
-        answer_time = next_check_time = time.monotonic()
+        answer_time = confirmation_time = next_check_time = time.monotonic()
         ping_time = math.inf
         while not self._closed.is_set():
             if poller.poll(POLL_INTERVAL * 1000):
@@ -230,6 +230,9 @@ class RegistryConnection:
                     return None
                 self._deliver_answer(answer)
                 answer_time, ping_time = time.monotonic(), math.inf
+                if answer.registry_id is not None:
+                    confirmation_time = answer_time
+                    continue  # This coordinator is active. A search would block on a hung one, and delay the answers.
             now = time.monotonic()
             if now < next_check_time or not self._pending:
                 continue
@@ -237,12 +240,13 @@ class RegistryConnection:
                 ping_time = now
                 with self._lock:
                     self._send_call(0, encode_value(control.Ping()))
-            delay = now - min([ping_time, *(pending.due_time for pending in list(self._pending.values()))])
+            due_time = min([ping_time, *(pending.due_time for pending in list(self._pending.values()))])
+            delay = now - max(due_time, confirmation_time)
             if delay > STALL_TIMEOUT and (
                 successor := self._find_active_coordinator(self._coordinators[1:], epoch + 1)
             ):
                 return successor
-            next_check_time = now + min(max(delay / 8, POLL_INTERVAL / 2), 1)
+            next_check_time = time.monotonic() + min(max(delay / 8, POLL_INTERVAL / 2), 1)
         return None
 
     def _deliver_answer(self, answer: control.Answer) -> None:
