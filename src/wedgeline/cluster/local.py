@@ -319,7 +319,7 @@ class LocalCluster:
 def _wait_for_exit(nodes: Iterable[_Node], timeout: float) -> None:
     deadline = time.monotonic() + timeout
     for node in nodes:
-        while node.process.get_pid() is not None and time.monotonic() < deadline:
+        while (node.process.get_pid() or node.process.is_exiting()) and time.monotonic() < deadline:
             time.sleep(POLL_INTERVAL / 5)
 
 

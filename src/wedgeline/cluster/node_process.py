@@ -16,6 +16,7 @@ from wedgeline.cluster.parent_death import add_parent_death_signal
 
 PID_DIRECTORY = "pids"
 _LOG_TAIL_SIZE = 8192
+_PF_EXITING = 4
 
 
 class NodeProcess:
@@ -32,6 +33,14 @@ class NodeProcess:
             except BlockingIOError:
                 return int(file.read() or 0) or None
         return None
+
+    def is_exiting(self) -> bool:
+        """The kernel can release the lock of a killed process before it closes the sockets of that process."""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError, ValueError):
+            fields = Path(f"/proc/{int(self._pid_path.read_text())}/stat").read_text().rpartition(") ")[2].split()
+            state, flags, thread_count = fields[0], int(fields[6]), int(fields[17])
+            return bool(flags & _PF_EXITING) and (state not in "ZX" or thread_count > 1)
+        return False
 
     def start(self, command: list[str], has_parent_death_signal: bool) -> None:
         """With `has_parent_death_signal`, the kernel kills the process when the calling process ends."""
