@@ -1,0 +1,73 @@
+# Faults on separate machines
+
+One machine cannot show a power loss or a partition. These tests ran on virtual machines, with `wedgeline qualify record`
+on the client hosts and `wedgeline qualify check` as the judge.
+
+## Set-up
+
+Twelve machines with 2 cores and 8 GiB each: three registry hosts, five receivers, one sender host, two worker hosts and
+one host for the driver, the readers and the lease clients. Servers had default settings. A power loss killed every
+process without closing its connections, and dropped the unsynced writes on the data disk. The client hosts never lost
+power.
+
+Two senders emitted 400 frames/s of 1 kB to 500 kB (32 MB/s), in runs of 29 or 40 s that were read back and deleted.
+One frame in a hundred was sent again, and as many again with other bytes. There were 12 worker slots. Without a fault,
+emission to acknowledgment took a median of 23 to 32 ms.
+
+The network was tunnelled through the machines' own cores, the processors differ by up to a factor of 2, and an
+uncapped `fdatasync` takes under a millisecond there. The figures show the pauses that faults cause, not throughput. Most
+are single observations.
+
+## Directed faults
+
+| Session | Commit | Length | Result |
+|---|---|---|---|
+| 1, with frames up to 1 MB (58 MB/s) | f46e97b | 6 min | **Stuck** in run 8: see below. The six runs that were read back had no violation |
+| 2 | 7db536f | 10 min | All five promises held: 224,042 frames, 11,214 results |
+| 3 | 3aa0111 | 8 min | All five promises held: 176,033 frames, 8,811 results |
+
+"Acknowledgment" is the longest time from emission to acknowledgment. "Commits" is the longest time without an accepted
+commit, apart from the pause between runs; a dash is under 0.5 s.
+
+| Fault | Session | Acknowledgment | Commits | Notes |
+|---|---|---|---|---|
+| Power loss on one receiver, 5 s | 1, 2 | 0.44, 0.24 s | 0.4, 0.5 s | |
+| Power loss on all eight servers, restarted after 5.5 and 1.9 s | 1, 2 | 9.6, 5.8 s | 8.0, 4.9 s | All were first stopped within 20 ms of each other. The senders had caught up after 17 and 9 s |
+| A receiver is destroyed mid-stream | 3 | 0.31 s | - | While it was gone, the first frames of each new run waited up to 1 s |
+| A receiver is destroyed between two runs, then replaced with an empty disk | 2 | 0.30 s | | 1.6 GB had two copies again 21 s after the loss, of which 10 s is `repair_delay`. The replacement served 1.5 s after its start |
+| Receiver and sender partitioned, 8 s, both ways | 1, 3 | 0.24 to 0.47 s | - | |
+| The same, one way | 1 | 0.28 s | - | |
+| A receiver and the other receivers partitioned, both ways and one way | 1 | 0.30, 0.29 s | - | |
+| A worker host cut off for 12 to 15 s, both ways and one way | 1, 3 | 0.38 s | - | |
+| The active coordinator's host cut off from the other registry hosts, both ways and one way | 1 | see "Duplicates" | 1.4, 2.1, **7.5, 8.1 s** | A bug: see below |
+| The same, after the fix | 3 | under 0.2 s | 1.3 s | |
+| The active coordinator cut off from clients and receivers, but not from its peers, 8 s | 1 | see "Duplicates" | 10.8 s | It still writes to etcd, so nobody takes over |
+| A receiver's disk limited to 20 operations and 2 MiB a second, 12 s | 2 | 0.27 s | - | |
+| All registry disks limited to 50 operations a second, 104 s | 2 | 14.7 s: see "Duplicates" | 1.8 s | No takeover. The backlog reached 604 wedges |
+| Server clocks stepped by -4, -1 and +2 hours for 20 s, during the previous fault | 2 | | | No takeover, and no effect that could be told from the slow disks' |
+| A registry host with a standby coordinator is destroyed, then replaced | 2 | 5.2 s: see "Duplicates" | 3.4 s | Two more pauses of 1.5 and 2 s followed, probably while clients probed the dead host (changed in 20ca67f). The replacement was a voter 1 s after its start (7 s in session 1) |
+
+### What they found
+
+**A sender hung in `close`.** In session 1 the coordinator was cut off at the end of a run. The frames of the last 3 s
+stayed pending, in partly filled batches, and the senders never ended. That matches a bug which the local fault runner had
+just found: a sender that is sealed while closing. No stack dump was taken here. It did not recur after the fix.
+
+**A takeover took 8 s**, because etcd blocked linearizable reads after an election. Both bugs are in
+[bugs-found-by-checks.md](bugs-found-by-checks.md).
+
+**A sender logged 239 warnings in 17 s** while it caught up. It now logs one every 10 s.
+
+**Duplicates.** To compare a frame that was already reported with its first copy, `send_frame` asks the registry for the
+checksum, on the caller's thread. This load sends eight such frames a second, so its senders stop whenever the registry
+does. That is the probable cause of each long acknowledgment time above that came with a registry fault; a load without
+duplicates was not run for comparison. It is not fixed.
+
+## The power-loss test can fail
+
+The receivers ran a temporary copy of the package in which segments are opened without `O_DIRECT` and an append skips
+`fdatasync`. They lost power about 13 s into a run. The checker failed promise 1, and the other four with it: "status reports
+5084 frames without a copy", which is about every frame sent until then.
+
+The first attempt removed every `fdatasync` of the store. That proved less: each receiver then refused its directory,
+because its metadata file was corrupt, and the qualification failed before any read-back.
