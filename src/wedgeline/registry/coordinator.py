@@ -255,7 +255,7 @@ class Coordinator:
                 "runs": len(state.runs),
                 "sender_sessions": len(core.machine.sessions.active),
                 "leases": len(core.machine.scheduler.leases),
-                "waiting_claims": state.parked.count_claims(None),
+                "waiting_claims": len(state.parked.list_claims(None)),
                 "backlog_wedges": sum(run.backlog_wedge_count for run in state.runs.values()),
                 "failing_wedges": sum(len(run.failing) for run in state.runs.values()),
                 "receivers_up": sum(receiver.is_readable for receiver in state.locations.receivers.values()),

@@ -61,9 +61,7 @@ class StateMachine:
         self._shared_outcomes: dict[control.Request, control.Reply | Topic] = {}
         self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
         catalog, queries = Catalog(state, sessions, scheduler), RunQueries(state)
-        overview = Overview(
-            state, store_status, queries, scheduler, sessions, self._sealer, self._receivers, self.planner
-        )
+        overview = Overview(state, store_status, queries, sessions, self._sealer, self._receivers, self.planner)
         self._handlers: dict[type, Handler] = {
             control.GetMembership: lambda _call, _request: control.MembershipReply(state.membership),
             control.ReserveRun: catalog.reserve_run,

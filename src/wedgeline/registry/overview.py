@@ -12,7 +12,6 @@ from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.queries import RunQueries
 from wedgeline.registry.receivers import Receivers
 from wedgeline.registry.repair import RepairPlanner
-from wedgeline.registry.scheduler import Scheduler
 from wedgeline.registry.schema import SessionState
 from wedgeline.registry.sealing import Sealer
 from wedgeline.registry.sessions import Sessions
@@ -38,13 +37,12 @@ class Overview:
         state: State,
         store_status: StoreStatus,
         queries: RunQueries,
-        scheduler: Scheduler,
         sessions: Sessions,
         sealer: Sealer,
         receivers: Receivers,
         planner: RepairPlanner,
     ) -> None:
-        self._state, self._store_status, self._queries, self._scheduler = state, store_status, queries, scheduler
+        self._state, self._store_status, self._queries = state, store_status, queries
         self._sessions, self._sealer, self._receivers, self._planner = sessions, sealer, receivers, planner
 
     def get_cluster_status(self, _call: PendingCall, _request: control.GetClusterStatus) -> control.Reply:
@@ -66,7 +64,7 @@ class Overview:
             registry_nodes=dict(self._store_status.members),
             etcd_size_bytes=self._store_status.size_bytes,
             receivers=[self._describe_receiver(receiver) for receiver in locations.receivers.values()],
-            worker_count=len(self._scheduler.leases) + state.parked.count_claims(None),
+            worker_count=self._queries.count_workers(None),
             run_count=len(state.runs),
             runs=self._describe_runs(),
             free_frame_bytes=free_bytes,
@@ -169,7 +167,7 @@ class Overview:
             idle_seconds = self._state.clock.service - self._state.runs_by_name[run.name].idle_start_time
             is_idle = run.backlog_wedge_count > run.failing_wedge_count and idle_seconds >= IDLE_BACKLOG_SECONDS
             # A claim that waits while wedges are ready has another fingerprint.
-            if is_idle and run.worker_count == self._state.parked.count_claims(run.processor):
+            if is_idle and not any(other.leased for other in self._state.list_undrained_runs(run.processor)):
                 pin = "" if run.fingerprint is None else f" with the fingerprint {run.fingerprint!r:.200}"
                 yield (
                     f"run {run.name} has {run.backlog_wedge_count} wedges that no worker takes; "

@@ -8,7 +8,7 @@ import enum
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from wedgeline.protocol.control import Request
+from wedgeline.protocol.control import ClaimWedge, Request
 
 
 class TopicKind(enum.IntEnum):
@@ -71,10 +71,12 @@ class ParkedCalls:
     def notify_kinds(self, *kinds: TopicKind) -> None:
         self.notified_topics.update(topic for topic in self.by_topic if topic.kind in kinds)
 
-    def count_claims(self, processor: str | None) -> int:
-        """Count the parked claims for `processor`, or for all processors if it is None."""
-        return sum(
-            len(calls)
+    def list_claims(self, processor: str | None) -> list[ClaimWedge]:
+        """Return the parked claims for `processor`, or for all processors if it is None."""
+        return [
+            call.request
             for topic, calls in self.by_topic.items()
             if topic.kind == TopicKind.CLAIM and processor in (None, topic.key)
-        )
+            for call in calls
+            if isinstance(call.request, ClaimWedge)
+        ]

@@ -98,9 +98,11 @@ class RunQueries:
         frames = self._state.locations.find_lost_frames(run.info.frame_set_id)
         return [GapClass.create(LOST_REASON, False, frames)] if frames else []
 
-    def count_workers(self, processor: str) -> int:
-        lease_count = sum(len(run.leased) for run in self._state.list_undrained_runs(processor))
-        return lease_count + self._state.parked.count_claims(processor)
+    def count_workers(self, processor: str | None) -> int:
+        """Count worker ids, because a slot claims its next wedge while it commits the last. None: of all processors."""
+        runs = self._state.runs.values() if processor is None else self._state.list_undrained_runs(processor)
+        holder_ids = {lease.worker_id for run in runs for index in run.leased if (lease := run.wedges[index].lease)}
+        return len(holder_ids.union(claim.worker_id for claim in self._state.parked.list_claims(processor)))
 
     def _list_failing_wedges(self, run: Run) -> list[FailingWedge]:
         now = self._state.clock.service

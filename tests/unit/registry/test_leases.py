@@ -227,3 +227,11 @@ def test_backlog_that_no_worker_takes_is_a_problem(harness, admin, worker):
     assert "2 wedges that no worker takes" in problem
     worker.claim_wedge(fingerprint="v1")
     assert admin.get_cluster_status().problems == []
+
+
+def test_worker_with_several_leases_and_a_waiting_claim_counts_once(harness, admin, run, worker):
+    for _ in range(3):
+        worker.claim_wedge()
+    for client in (worker, harness.create_client("idle worker")):
+        client.send(client.format_claim(wait_seconds=60))
+    assert admin.get_status(run).worker_count == admin.get_cluster_status().worker_count == 2
