@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 STATUS_INTERVAL = 1.0
 STANDBY_SILENCE_TIMEOUT = 5.0
 COMPACTION_INTERVAL = 2.0  # etcd blocks writes while it compacts, for longer the more there is to discard.
+COMPACTION_KEYS_PER_SECOND = 10_000  # It also scans every live key, so with many of them the interval is longer.
 ARCHIVE_TIMEOUT = 10.0
 TURN_SECONDS = 0.03  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
 
@@ -209,12 +210,16 @@ class Coordinator:
     async def _compact_store(self) -> None:
         """A successor loads at a later revision than any that this coordinator has written, so this is always safe."""
         while True:
-            await asyncio.sleep(COMPACTION_INTERVAL)
+            await asyncio.sleep(max(COMPACTION_INTERVAL, self._count_wedge_keys() / COMPACTION_KEYS_PER_SECOND))
             if self._core.is_active:
                 try:
                     await self._store.compact_history(self._core.revision)
                 except UnavailableError as error:
                     logger.warning("etcd compaction failed", extra={"error": str(error)})
+
+    def _count_wedge_keys(self) -> int:
+        machine = self._core.machine
+        return sum(len(run.wedges) for run in machine.state.runs.values()) if machine else 0
 
     # Receivers
 
