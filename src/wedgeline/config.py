@@ -19,6 +19,8 @@ from wedgeline.units import parse_duration, parse_size
 
 CLUSTER_VARIABLE = "WEDGELINE_CLUSTER"
 
+_HOST = re.compile(r"([\w-]{1,63}\.)*[\w-]{1,63}\.?|([0-9A-Fa-f]{0,4}:){2,7}[0-9A-Fa-f.]*(%[\w.-]+)?", re.ASCII)
+
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 
@@ -56,7 +58,7 @@ class _Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
 class NodeConfig(_Section, frozen=True, kw_only=True):
     name: str
-    host: Annotated[str, msgspec.Meta(min_length=1)]
+    host: str
     port: Port
     listen_host: str | None = None  # Default: `host`.
     metrics_port: Port | None = None
@@ -64,6 +66,9 @@ class NodeConfig(_Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}", self.name):
             raise ValueError(f"name {self.name!r} must be an ASCII letter or digit, then up to 63 of those, . _ or -")
+        for key, host in (("host", self.host), ("listen_host", self.bind_host)):
+            if not _HOST.fullmatch(host):
+                raise ValueError(f"{key} {host!r} must be a host name or an IP address, without a port or brackets")
 
     @property
     def bind_host(self) -> str:
@@ -166,7 +171,11 @@ def load_toml(path: Path, schema: type[_Schema], kind: str) -> _Schema:
 
     try:
         return msgspec.convert(tomllib.loads(_read_text(path, kind)), schema, dec_hook=convert_value)
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+    except tomllib.TOMLDecodeError as error:
+        raise ConfigurationError(
+            f'invalid {kind} file {path}: {error}; in TOML, text and values with a unit need quotes, as in "2GiB"'
+        ) from None
+    except msgspec.ValidationError as error:
         raise ConfigurationError(f"invalid {kind} file {path}: {error}") from None
 
 

@@ -43,12 +43,22 @@ def test_file_is_read_as_editors_save_it(tmp_path, encoding, newline):
         ('"receiver-0"', '"registry-0"', "registry-0 is used 2 times"),
         ('["frames"]', "[7]", "data_directories"),
         ('"alpha"', "alpha", "line 4"),
+        ('"1.5 GiB"', "2GiB", "line 15.*need quotes"),
+        ('"beta"', '"beta..example"', "host 'beta..example' must be"),
+        ('"beta"', '"beta:7400"', "without a port"),
+        ('"beta"', '"beta"\nlisten_host = "0.0.0.0 "', "listen_host '0.0.0.0 ' must be"),
     ],
 )
 def test_invalid_file_names_the_cause(tmp_path, old, new, expected):
     (tmp_path / "cluster.toml").write_text(CLUSTER_FILE.replace(old, new))
     with pytest.raises(ConfigurationError, match=expected):
         load_config(tmp_path / "cluster.toml")
+
+
+@pytest.mark.parametrize("host", ["daq-1.example.org.", "10.0.0.7", "::", "2001:db8::7", "fe80::1%eth0"])
+def test_host_names_and_addresses_are_accepted(tmp_path, host):
+    (tmp_path / "cluster.toml").write_text(CLUSTER_FILE.replace("beta", host))
+    assert load_config(tmp_path / "cluster.toml").receivers[0].host == host
 
 
 def test_quantities():
