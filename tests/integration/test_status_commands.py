@@ -3,6 +3,7 @@
 import json
 import os
 import pty
+import shutil
 import signal
 
 import msgspec
@@ -133,3 +134,16 @@ def test_commands_fail_on_a_stopped_cluster_and_watch_survives(cluster):
             assert "the registry did not answer within 0.5 s" in line
         cluster.start()
         assert json.loads(read_until(watch.stdout, "registry_id"))["epoch"] > first_epoch
+
+
+@pytest.mark.parametrize("arguments", [["status", "--watch"], ["dashboard", "--port", 0], ["cluster", "check"]])
+def test_wrong_credential_ends_the_command(shared_cluster, tmp_path, arguments):
+    config_path = shutil.copy(shared_cluster.config_path, tmp_path)
+    (tmp_path / "admin.key").write_text(f"admin:{'0' * 64}")
+    result = run_cli(*arguments, cluster=config_path, expected_status=1)
+    assert "another secret" in result.stdout + result.stderr
+    assert "cannot listen" not in result.stdout
+
+
+def test_empty_cluster_variable_counts_as_unset():
+    assert "no cluster file was given" in run_cli("status", cluster="", expected_status=1).stderr

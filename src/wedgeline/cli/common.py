@@ -31,7 +31,9 @@ SIZE = Parameter(converter=_convert_size)
 DURATION = Parameter(converter=_convert_duration)
 Size = Annotated[int, SIZE]
 Duration = Annotated[float, DURATION]
-ClusterFile = Annotated[Path | None, Parameter(name="--cluster", env_var=CLUSTER_VARIABLE, help="The cluster file.")]
+ClusterFile = Annotated[
+    Path | None, Parameter(name="--cluster", help=f"The cluster file. Default: ${CLUSTER_VARIABLE}.")
+]
 JsonFlag = Annotated[bool, Parameter(name="--json", help="Print JSON.")]
 Timeout = Annotated[Duration, Parameter(help="How long to wait for each answer of the registry.")]
 MetricsHost = Annotated[str, Parameter(help="The address on which to serve metrics.")]

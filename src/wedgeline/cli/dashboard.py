@@ -1,11 +1,13 @@
 """`wedgeline dashboard`."""
 
+import contextlib
+
 from wedgeline.cli.common import DEFAULT_TIMEOUT, LOOPBACK_HOST, ClusterFile, Timeout
 from wedgeline.client.client import Client
 from wedgeline.config import load_config
 from wedgeline.dashboard.monitor import StatusMonitor
 from wedgeline.dashboard.server import DashboardServer, derive_secret
-from wedgeline.errors import InvalidRequestError
+from wedgeline.errors import InvalidRequestError, UnavailableError
 from wedgeline.observability import configure_logging
 from wedgeline.protocol.limits import validate_range
 
@@ -30,10 +32,12 @@ def serve_dashboard(
     if not host:
         raise InvalidRequestError("--host is empty; pass 0.0.0.0 to listen on every interface")
     configure_logging("dashboard")
-    with (
-        Client(load_config(cluster)) as client,
-        StatusMonitor(client, timeout) as monitor,
-        DashboardServer(monitor, host, port, derive_secret(client.registry.credential)) as server,
-    ):
-        print(server.url, flush=True)
-        server.serve_forever()
+    with Client(load_config(cluster)) as client:
+        with contextlib.suppress(UnavailableError):  # The page shows an outage. A wrong credential ends the command.
+            client.registry.get_membership(timeout)
+        with (
+            StatusMonitor(client, timeout) as monitor,
+            DashboardServer(monitor, host, port, derive_secret(client.registry.credential)) as server,
+        ):
+            print(server.url, flush=True)
+            server.serve_forever()

@@ -14,7 +14,7 @@ from wedgeline.cli.terminal import escape_text, format_time, print_table
 from wedgeline.client.client import Client
 from wedgeline.config import load_config
 from wedgeline.dashboard import summary
-from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
+from wedgeline.errors import AuthenticationError, InvalidRequestError, UnavailableError, WedgelineError
 from wedgeline.protocol.status import ClusterStatus, RunStatus
 
 GAP_LIMIT = 10
@@ -49,6 +49,8 @@ def _iter_reports(
             if needs_map and latest.run:
                 wedge_map = client.get_run(latest.run.name, timeout).get_wedge_map(timeout)
                 latest = msgspec.structs.replace(latest, wedge_map=wedge_map)
+        except AuthenticationError:
+            raise
         except WedgelineError as error:
             if run_name is not None and not isinstance(error, UnavailableError):
                 raise

@@ -17,7 +17,7 @@ from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_binary import find_etcd_binary
 from wedgeline.cluster.hosts import is_local_host, listen_on
 from wedgeline.config import ClusterConfig, Credential, NodeConfig, ReceiverConfig, RegistryNodeConfig, Role
-from wedgeline.errors import ConfigurationError
+from wedgeline.errors import AuthenticationError, ConfigurationError
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
 from wedgeline.units import format_size
@@ -84,7 +84,7 @@ def _check_guard(config: ClusterConfig, node: RegistryNodeConfig, credential: Cr
         report = probes.get_guard_report(node, credential)
     except CONNECTION_ERRORS as error:
         yield _describe_unreachable(subject, node.host, node.guard_port, error)
-        if is_local_host(node.host):
+        if _is_stopped_local_node(node, error):
             ports = [node.guard_port, node.etcd_client_port, node.etcd_peer_port]
             yield from _check_stopped_node(subject, node, ports, [node.data_directory])
             yield _check_etcd_binary(config, subject)
@@ -132,7 +132,7 @@ def _check_receiver(node: NodeConfig, credential: Credential) -> Iterator[Findin
         report = probes.get_receiver_report(node, credential)
     except CONNECTION_ERRORS as error:
         yield _describe_unreachable(node.name, node.host, node.port, error)
-        if isinstance(node, ReceiverConfig) and is_local_host(node.host):
+        if isinstance(node, ReceiverConfig) and _is_stopped_local_node(node, error):
             yield from _check_stopped_node(node.name, node, [node.port], node.data_directories)
         return
     yield from _check_version(node.name, report.version)
@@ -140,6 +140,10 @@ def _check_receiver(node: NodeConfig, credential: Credential) -> Iterator[Findin
         yield Finding(node.name, "error", problem)
     else:
         yield Finding(node.name, "ok", f"serving, {format_size(report.health.free_bytes)} free")
+
+
+def _is_stopped_local_node(node: NodeConfig, error: BaseException) -> bool:
+    return is_local_host(node.host) and not isinstance(error, AuthenticationError)
 
 
 def _check_stopped_node(subject: str, node: NodeConfig, ports: list[int], directories: list[Path]) -> Iterator[Finding]:
