@@ -1,3 +1,4 @@
+import contextlib
 import json
 import os
 import random
@@ -7,6 +8,7 @@ import subprocess
 import sys
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -296,6 +298,29 @@ def test_write_error_is_one_line_and_records_nothing(client, shared_cluster, tmp
     assert len(process.stderr.splitlines()) == 1 and "File too large" in process.stderr
     assert list(tmp_path.glob("*.h5")) == []
     assert not run.get_status().is_exported
+
+
+def test_interrupt_while_the_children_start_prints_no_traceback(client, shared_cluster, tmp_path):
+    run = create_run(client, range(200), 200, wedge_size=1)
+    command = [*WEDGELINE_COMMAND, "export", "frames", run.name, tmp_path, "--cluster", shared_cluster.config_path]
+
+    def has_importing_child():
+        for path in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if os.getpgid(int(path.name)) == process.pid and b"spawn_main" in (path / "cmdline").read_bytes():
+                    return "msgspec" in (path / "maps").read_text()
+        return False
+
+    with subprocess.Popen(
+        [*command, "--jobs", "1"],
+        stderr=subprocess.PIPE,
+        start_new_session=True,
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    ) as process:
+        wait_until(has_importing_child, interval=0.005)
+        os.killpg(process.pid, signal.SIGINT)
+        assert process.communicate(timeout=60)[1] == b""
+    assert process.returncode == 130
 
 
 def test_killed_export_leaves_no_process_and_resumes(client, shared_cluster, export, tmp_path):

@@ -72,6 +72,7 @@ def test_open_run_needs_allow_incomplete(create_run, export):
 def test_invalid_output_path_is_refused(create_run, export, tmp_path):
     run = create_run({0: b"a"})
     assert "not a regular file" in export(run, path=tmp_path, expected_status=2).stderr
+    assert "not a regular file" in export(run, path=".", cwd=tmp_path, expected_status=2).stderr
     assert "does not exist" in export(run, path=tmp_path / "absent" / "out", expected_status=2).stderr
 
 

@@ -44,7 +44,12 @@ class ExportPool:
         return len(self._futures)
 
     def submit_wedge(self, wedge_index: int, frame_numbers: range, lost_frames: BitMap) -> None:
-        future = self._executor.submit(_export_wedge, *self._arguments, wedge_index, frame_numbers, lost_frames)
+        # `submit` can start a child. It inherits the signal mask, so Ctrl-C during its imports prints no traceback.
+        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+        try:
+            future = self._executor.submit(_export_wedge, *self._arguments, wedge_index, frame_numbers, lost_frames)
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
         self._futures[future] = wedge_index
 
     def collect_outcomes(self, timeout: float) -> dict[int, WedgeOutcome | UnavailableError]:
@@ -66,7 +71,6 @@ def _initialize_child(pipe_reader: Connection) -> None:
         pipe_reader.poll(None)
         os._exit(0)
 
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_at_end_of_file, daemon=True).start()
 
 

@@ -77,7 +77,7 @@ def export_results(
     joiner = StreamJoiner() if output_format == "crystfel" else None
     if joiner and not entries:
         raise InvalidStreamError(f"run {run.name} has no result, so there is no geometry for a CrystFEL stream")
-    index_path = output_path.with_name(output_path.name + INDEX_SUFFIX)
+    index_path = Path(f"{output_path}{INDEX_SUFFIX}")
     with replace_atomically(output_path) as temporary_path, temporary_path.open("xb") as output_file:
         for result in run.read_results(entries):
             try:
