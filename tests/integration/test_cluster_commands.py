@@ -47,6 +47,12 @@ def test_init_writes_private_credentials_and_a_worker_file_without_them(director
     assert [path.stat().st_mode & 0o777 for path in secrets] == [0o600] * 6
 
 
+def test_init_accepts_several_nodes_after_one_option(directory, tmp_path):
+    options = ["--receiver", *RECEIVER_OPTIONS[1::2], "--registry", *REGISTRY_OPTIONS[1::2]]
+    run_cli("cluster", "init", *options, cwd=tmp_path)
+    assert (tmp_path / "cluster.toml").read_text() == (directory / "cluster.toml").read_text()
+
+
 def test_service_files_quote_the_directory(directory):
     assert '100%% $$site/cluster.toml" --name %i' in (directory / "systemd/wedgeline-receiver@.service").read_text()
     (directory / "worker.key").unlink()

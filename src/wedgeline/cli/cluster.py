@@ -3,8 +3,9 @@
 import shlex
 import sys
 from pathlib import Path
+from typing import Annotated
 
-from cyclopts import App
+from cyclopts import App, Parameter
 
 from wedgeline.cli.common import EXIT_FAILURE, ClusterFile, JsonFlag, print_json
 from wedgeline.cli.terminal import print_table
@@ -14,6 +15,8 @@ from wedgeline.cluster.layout import CONFIG_FILE
 from wedgeline.config import CLUSTER_VARIABLE, load_config, resolve_config_path
 from wedgeline.errors import ConfigurationError
 
+Locations = Annotated[list[str], Parameter(consume_multiple=True)]
+
 app = App(name="cluster", help="Configure and check a cluster of several hosts.")
 
 
@@ -22,8 +25,8 @@ def initialize_cluster(
     directory: Path = Path(),
     /,
     *,
-    registry: list[str],
-    receiver: list[str],
+    registry: Locations,
+    receiver: Locations,
     base_port: int = deployment.DEFAULT_BASE_PORT,
     listen_host: str | None = None,
 ) -> None:
@@ -34,9 +37,9 @@ def initialize_cluster(
     directory
         Where to write. Existing credentials are never overwritten.
     registry
-        HOST:DIR of a registry node. Give it three times.
+        HOST:DIR of each of the three registry nodes.
     receiver
-        HOST:DIR of a receiver, or HOST:DIR,DIR for several drives. Give it once for each receiver.
+        HOST:DIR of each receiver, or HOST:DIR,DIR for several drives.
     base_port
         The first port on each host. A registry node takes five ports and a receiver two.
     listen_host

@@ -89,9 +89,9 @@ def initialize_cluster(
     directory: Path, registry: Sequence[str], receivers: Sequence[str], base_port: int, listen_host: str | None
 ) -> ClusterConfig:
     if len(registry) % 2 == 0:
-        raise InvalidRequestError(f"--registry is given {len(registry)} times, expected an odd number such as 3")
+        raise InvalidRequestError(f"--registry names {len(registry)} nodes, expected an odd number such as 3")
     if len(receivers) < 2:
-        raise InvalidRequestError("--receiver must be given at least twice, because each frame has two copies")
+        raise InvalidRequestError("--receiver must name at least two receivers, because each frame has two copies")
     planner = _NodePlanner(base_port, listen_host)
     layout.create_cluster_files(
         directory,
