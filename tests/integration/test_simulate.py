@@ -89,7 +89,7 @@ def test_run_stays_open_until_every_partition_has_been_sent(simulate):
 
 def test_resuming_with_other_frames_is_refused(simulate):
     simulate("--frames", 3, "--frame-size", 100)
-    assert "seed=0" in simulate("--frames", 3, "--frame-size", 100, "--seed", 1, expected_status=1).stderr
+    assert "--seed 0" in simulate("--frames", 3, "--frame-size", 100, "--seed", 1, expected_status=1).stderr
     assert "finished with 3 frames" in simulate("--frames", 4, "--frame-size", 100, expected_status=2).stderr
 
 

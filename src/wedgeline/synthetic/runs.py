@@ -32,7 +32,11 @@ def create_or_resume_run(
     status = run.get_status(gap_limit=0)
     if METADATA_KEY in run.metadata:
         if (existing := FrameSettings.from_metadata(run.metadata)) != frames:
-            raise RunExistsError(f"run {name} has {existing}, not {frames}; repeat its options or use another name")
+            max_option = f" --max-frame-size {existing.max_frame_size}" if existing.max_frame_size else ""
+            raise RunExistsError(
+                f"run {name} was sent with --frame-size {existing.frame_size}{max_option} --seed {existing.seed}; "
+                "repeat these options or use another name"
+            )
     elif status.saved_frame_count and run.processor != SYNTHETIC_PROCESSOR:
         raise RunExistsError(f"run {name} holds frames that are not synthetic; use another name")
     if status.frame_count not in (None, frame_count):
