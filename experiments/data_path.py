@@ -24,7 +24,7 @@ from wedgeline.protocol import placement
 from wedgeline.transport.connection import Connection
 
 DISCARDING = Settings(cluster_options={"receiver_command": discarding_receiver.COMMAND})
-SPLICING = Settings(cluster_options={"receiver_command": spliced_sends.COMMAND})
+COPYING = Settings(cluster_options={"receiver_command": spliced_sends.COPYING_COMMAND})
 PAGE_CACHE = Settings(cluster_options={"receiver_command": page_cache_receiver.COMMAND})
 
 
@@ -139,9 +139,9 @@ COMPARISONS = {
     },
     "streams": {f"{count} each": (measure_peak, DISCARDING, partial(set_stream_count, count)) for count in (1, 2, 3)},
     "splice": {
-        "sendmsg": (measure_peak, DISCARDING, contextlib.nullcontext),
-        "in the sender": (measure_peak, DISCARDING, spliced_sends.splice_sends),
-        "in the receivers": (measure_peak, SPLICING, contextlib.nullcontext),
+        "nowhere": (measure_peak, COPYING, contextlib.nullcontext),
+        "in the sender too": (measure_peak, DISCARDING, spliced_sends.splice_sends),
+        "in the receivers": (measure_peak, DISCARDING, contextlib.nullcontext),
     },
     "cache": {
         f"{name}, {case}": (measure, settings, contextlib.nullcontext)

@@ -236,3 +236,16 @@ def test_receiver_refuses_to_serve_another_registry(create_cluster):
         for future in sender.send_frames(0, map(create_payload, range(12))):
             future.result(60)
     assert {path.name for path in directory.iterdir()} == names
+
+
+def test_buffers_that_wait_for_a_hung_peer_do_not_stop_the_others(create_cluster):
+    """Frames of this size are forwarded without a copy, and a few of them fill the ingest pool."""
+    cluster = create_cluster(receiver_settings={"buffer_pool": "32MiB"})
+    payloads = [random.Random(number).randbytes(9_000_000) for number in range(24)]
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run")
+        with run.open_sender(timeout=120) as sender:
+            sender.send_frames(0, payloads[:12])[2].result(120)
+            cluster.signal_node("receiver-1", signal.SIGSTOP)
+            sender.send_frames(12, payloads[12:])
+        assert [frame.payload for frame in run.iter_frames(range(24))] == payloads

@@ -7,7 +7,7 @@ import queue
 import threading
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -18,7 +18,8 @@ from wedgeline.client.write_stream import WriteStream
 from wedgeline.config import Credential
 from wedgeline.protocol import control, data
 from wedgeline.protocol.placement import Membership, Placement, ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import Payload, Series, pack_rows
+from wedgeline.protocol.records import Series, pack_rows
+from wedgeline.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
 
@@ -51,10 +52,11 @@ class _Transmission:
     submission: _Submission
     forward_to: str | None
 
-    def get_message(self) -> tuple[data.WriteBatch, Sequence[Payload]]:
+    def send_on(self, connection: Connection) -> None:
         batch = self.submission.batch
         table = pack_rows(batch.get_rows())
-        return data.WriteBatch(self.batch_id, self.submission.series, table, self.forward_to), batch.payloads
+        message = data.WriteBatch(self.batch_id, self.submission.series, table, self.forward_to)
+        connection.send_message(message, batch.payloads)
 
     def on_dequeued(self, is_sent: bool) -> None:
         pass

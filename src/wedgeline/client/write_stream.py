@@ -3,7 +3,7 @@
 import logging
 import queue
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Protocol
 
 from wedgeline.config import Credential
@@ -11,7 +11,6 @@ from wedgeline.errors import ProtocolError
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import ReceiverInfo
-from wedgeline.protocol.records import Payload
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
 
 logger = logging.getLogger(__name__)
@@ -21,11 +20,11 @@ MAXIMUM_RECONNECT_DELAY = 0.5
 
 
 class OutgoingBatch(Protocol):
-    def get_message(self) -> tuple[data.WriteBatch, Sequence[Payload]]:
+    def send_on(self, connection: Connection) -> None:
         """Called on the thread that sends, so that checksums are computed in parallel."""
 
     def on_dequeued(self, is_sent: bool) -> None:
-        """Called exactly once, when the stream no longer needs the payloads."""
+        """Called exactly once, when the batch has left the queue."""
 
 
 class WriteStream:
@@ -102,7 +101,7 @@ class WriteStream:
             while batch := self._queue.get():
                 is_sent = False
                 try:
-                    connection.send_message(*batch.get_message())
+                    batch.send_on(connection)
                     is_sent = True
                 finally:
                     batch.on_dequeued(is_sent)

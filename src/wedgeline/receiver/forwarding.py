@@ -6,17 +6,18 @@ A failed copy is reported and never retried: the sender decides where it goes in
 import itertools
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 from wedgeline.client.write_stream import WriteStream
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import ReceiverInfo
-from wedgeline.protocol.records import Payload
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
+from wedgeline.transport.connection import Connection
+from wedgeline.transport.splicer import PIPE_SIZE, splice_payload
 
-STALL_TIMEOUT = 0.5
+STALL_TIMEOUT = 1.0
 STALL_BYTES_PER_SECOND = 20e6
 
 OutcomeCallback = Callable[[str | None, Failure | None], None]  # (disk_id, failure)
@@ -27,13 +28,17 @@ class _ForwardedBatch:
         self._peer, self._batch_id, self._entry = peer, batch_id, entry
         entry.buffer.retain()
 
-    def get_message(self) -> tuple[data.WriteBatch, Sequence[Payload]]:
+    def send_on(self, connection: Connection) -> None:
         entry = self._entry
-        self._peer.send_deadline = time.monotonic() + STALL_TIMEOUT + len(entry.payload) / STALL_BYTES_PER_SECOND
-        return data.WriteBatch(self._batch_id, entry.series, entry.table), [entry.payload]
+        self._peer.answer_deadline = time.monotonic() + STALL_TIMEOUT + len(entry.payload) / STALL_BYTES_PER_SECOND
+        message = data.WriteBatch(self._batch_id, entry.series, entry.table)
+        if len(entry.payload) < PIPE_SIZE:
+            connection.send_message(message, [entry.payload])
+            return
+        connection.send_message(message)
+        connection.socket.sendall(entry.payload[splice_payload(connection.socket, entry.payload) :])
 
     def on_dequeued(self, is_sent: bool) -> None:
-        self._peer.send_deadline = None
         self._entry.buffer.release()
         if not is_sent:
             self._peer.fail_batches([self._batch_id], "connection lost")
@@ -44,12 +49,25 @@ class _Peer:
         self._description = f"{context.name} could not forward to {receiver.name}"
         self._callbacks: dict[int, OutcomeCallback] = {}
         self._batch_ids = itertools.count()
-        self.send_deadline: float | None = None
+        self.answer_deadline = 0.0  # For the batch that was sent last.
         self.stream = WriteStream(receiver, context.credential, True, self._handle_replies, self._handle_disconnect)
 
+    def is_stalled(self) -> bool:
+        return bool(self._callbacks) and time.monotonic() > self.answer_deadline
+
     def forward_entry(self, entry: IncomingEntry, on_outcome: OutcomeCallback) -> None:
+        # The socket refers to the pages of a spliced payload, so the buffer is held until the outcome. After a lost
+        # connection the kernel may still send them, changed by then; the peer's checksum refuses that.
+        buffer = entry.buffer.retain()
+
+        def release_and_relay(disk_id: str | None, failure: Failure | None) -> None:
+            buffer.release()
+            on_outcome(disk_id, failure)
+
+        if not self._callbacks:
+            self.answer_deadline = time.monotonic() + STALL_TIMEOUT
         batch_id = next(self._batch_ids)
-        self._callbacks[batch_id] = on_outcome
+        self._callbacks[batch_id] = release_and_relay
         self.stream.send(_ForwardedBatch(self, batch_id, entry))
 
     def fail_batches(self, batch_ids: list[int], reason: str) -> None:
@@ -58,6 +76,7 @@ class _Peer:
                 on_outcome(None, Failure.create(UnavailableError(f"{self._description}: {reason}")))
 
     def _handle_replies(self, replies: list[data.Credit | data.CopyOutcome]) -> None:
+        self.answer_deadline = max(self.answer_deadline, time.monotonic() + STALL_TIMEOUT)
         for reply in replies:
             if isinstance(reply, data.CopyOutcome) and (on_outcome := self._callbacks.pop(reply.batch_id, None)):
                 on_outcome(reply.disk_id, reply.failure)
@@ -86,8 +105,8 @@ class Forwarder:
         peer.forward_entry(entry, on_outcome)
 
     def reset_stalled_peers(self) -> None:
-        """Free the buffers that are queued for a hung peer, if the inbound streams need them."""
+        """Free the buffers that wait for a hung peer, if the inbound streams need them."""
         if self._context.ingest_pool.has_waiters:
             for peer in list(self._peers.values()):
-                if (deadline := peer.send_deadline) and time.monotonic() > deadline:
+                if peer.is_stalled():
                     peer.stream.reset()
