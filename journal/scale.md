@@ -47,6 +47,7 @@ rejected on paper, because requests that wait for the disk would lose their orde
 
 **6. A takeover listed the wedges of every packed run.** Finding the full wedges of a run was half of the load time. A gapless
 run now takes one range: 1,000 runs load in 0.16 s, without etcd's time. [packing.md](packing.md) measured 0.45 s, under a heavier outside load.
+A real takeover with 1,000 runs took 1.5 and 2.0 s before, and 1.2 to 1.7 s after; 1.9 s once, with 48 receivers on the shared machine.
 
 **7. Repair planning grew with receivers times runs.** Each sync examined 64 series. With 48 receivers, 1,000 runs and tasks that
 fail, that took 0.76 cores of the state machine alone. All receivers now share 384: 0.19 cores.
