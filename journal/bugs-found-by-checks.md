@@ -173,3 +173,10 @@ the next calls overdue, and the client read one answer every 2 s for as long as 
 **Fix.** A confirmed answer proves that the coordinator is active, so the delay counts from the last one.
 
 **Test.** `tests/faults/test_hung_coordinator.py`.
+
+## Open: the checker takes unreachable frames for lost ones
+
+**Found by** an hour of random faults on separate machines, as its only violation. The status read before a read-back fell
+into the overlap of two receiver outages, and counted 1,397 frames as lost. All of them were then read back. Status means
+"no reachable copy", and the checker means "no copy". Any scenario with two receivers down at once can fail this way.
+[faults-on-separate-machines.md](faults-on-separate-machines.md) has the timing and two possible fixes.

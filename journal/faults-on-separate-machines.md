@@ -71,3 +71,56 @@ The receivers ran a temporary copy of the package in which segments are opened w
 
 The first attempt removed every `fdatasync` of the store. That proved less: each receiver then refused its directory,
 because its metadata file was corrupt, and the qualification failed before any read-back.
+
+## An hour of random faults
+
+Commit 7db536f, 63 minutes of load in 120 runs, with faults during the first 61. Leases lasted 2 s, and 2% of the attempts
+failed on purpose. Faults on servers and on the network were drawn at random and lasted 2 to 14 s, with about 6 s between
+them and one interval of 60 s. The pauses overlapped the faults that followed, and the faults on clients overlapped them all.
+A disk was emptied only if status showed every node up and two copies of everything; 11 draws were skipped for that reason
+and are not counted.
+
+| Fault | Count |
+|---|---|
+| Power loss on one receiver / on all five | 24 / 19 |
+| Power loss on one registry host / on all three | 22 / 10 |
+| A receiver / a registry node killed, and restarted on an empty disk | 24 / 8 |
+| Partition, both ways (two or three sides) / one way | 92 / 45 |
+| A receiver / a coordinator / an etcd member paused | 12 / 13 / 14 |
+| Slow disk | 14 |
+| Packet loss, with delay or with reordering and duplication | 8 |
+| A server's clock stepped by two hours | 6 |
+| **On servers and the network** | **311** |
+| A worker killed / terminated / paused | 64 / 73 / 66 |
+| A sender killed / paused | 37 / 33 |
+| **On clients** | **273** |
+
+**The checker's verdict was "failed", with one violation**, explained below. All of its other checks passed. Every
+acknowledged frame was read back with the right bytes (1,367,725 frames), 66,643 wedges had one result each, 2,428 stale
+commits were refused, and the final check found two copies of everything that was stored. The 24,635 gap frames were all
+reported as gaps; killed senders and frames skipped on purpose are expected to leave some.
+
+Emission to acknowledgment took a median of 23 ms, 10.2 s at the 99th percentile and at most 18.1 s. The longest times
+without a commit were 18.2, 17.3, 15.9 and 15.7 s. Each of those four began within 3 s of a sender being paused or killed
+for 8 to 14 s, and every wedge needs both senders. No server logged a traceback.
+
+After a power loss on all registry hosts, a coordinator was active 2 to 8 s after the restart. In the one slow case that was
+examined, 3.5 s passed before the launch guards started etcd, probably in reading its log.
+
+### The violation
+
+"Status reports 1397 frames without a copy", in run 53, 29 minutes in. The driver reads a run's status once, before it reads
+the frames back, and the checker fails any `lost_frame_count` above 0 there. That read came 7.8 s into a 14 s pause of one
+receiver and 3.9 s into a 13 s power loss on another. Status counts a frame as lost when no *reachable* receiver holds it,
+and 1,397 of 11,190 frames is about the tenth that one pair of five receivers shares. The read-back waited for them, and
+returned all 11,190 frames without an error.
+
+So no frame was lost, and status did what it is documented to do. The checker and the product disagree about the word
+"lost" while two receivers are down. Neither was changed and the hour was not repeated, so there is no hour with a passing
+verdict yet. Two ways to settle it: status could count frames apart whose holders are only unreachable, or the read-back
+could take its lost count after it has read the frames.
+
+### A later commit
+
+The same load ran for 13 minutes on 9b52f68, with four receivers: 19 partitions, 3 power losses on all receivers, 19 servers
+killed, 17 paused, and 49 faults on clients. All five promises held, over 250,224 frames and 12,174 results.
