@@ -104,8 +104,8 @@ Emission to acknowledgment took a median of 23 ms, 10.2 s at the 99th percentile
 without a commit were 18.2, 17.3, 15.9 and 15.7 s. Each of those four began within 3 s of a sender being paused or killed
 for 8 to 14 s, and every wedge needs both senders. No server logged a traceback.
 
-After a power loss on all registry hosts, a coordinator was active 2 to 8 s after the restart. In the one slow case that was
-examined, 3.5 s passed before the launch guards started etcd, probably in reading its log.
+In six of the power losses on all registry hosts, the time from the restart to an active coordinator was looked up: 2 to 8 s,
+and 13 s once, when a partition followed. In the one slow case that was examined, 3.5 s passed before the launch guards started etcd, probably in reading its log.
 
 ### The violation
 
