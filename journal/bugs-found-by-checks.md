@@ -174,9 +174,14 @@ the next calls overdue, and the client read one answer every 2 s for as long as 
 
 **Test.** `tests/faults/test_hung_coordinator.py`.
 
-## Open: the checker takes unreachable frames for lost ones
+## The checker took unreachable frames for lost ones
 
 **Found by** an hour of random faults on separate machines, as its only violation. The status read before a read-back fell
 into the overlap of two receiver outages, and counted 1,397 frames as lost. All of them were then read back. Status means
 "no reachable copy", and the checker means "no copy". Any scenario with two receivers down at once can fail this way.
 [faults-on-separate-machines.md](faults-on-separate-machines.md) has the timing and two possible fixes.
+
+**Fix.** The coordinator cannot tell a paused receiver from a destroyed one, and an operator must hear of both, so status
+keeps its meaning. The audit now takes the count after the read-back, and waits up to the scenario's timeout for it to reach
+0. A frame that is really gone still fails twice: in the read-back and in that count. The hour's verdict stands as failed;
+it has to be run again with this checker.

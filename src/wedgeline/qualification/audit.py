@@ -64,7 +64,7 @@ def audit_run(context: Context, run: Run) -> history.Audited:
     return history.Audited(
         status_event,
         status.is_drained,
-        status.lost_frame_count,
+        _count_lost_frames(run, 0 if errors else timeout),
         history.pack_numbers(number for number, _, _ in frames),
         history.pack_numbers(digest for _, digest, _ in frames),
         sum(size for _, _, size in frames),
@@ -73,6 +73,14 @@ def audit_run(context: Context, run: Run) -> history.Audited:
         errors,
         time.time(),
     )
+
+
+def _count_lost_frames(run: Run, timeout: float) -> int:
+    """Status also counts frames whose two receivers are only down, so only a count that outlasts `timeout` is final."""
+    deadline = time.monotonic() + timeout
+    while (count := retry_call(lambda: run.get_status(0)).lost_frame_count) and time.monotonic() < deadline:
+        time.sleep(POLL_SECONDS)
+    return count
 
 
 def _wait_until_drained(run: Run, timeout: float) -> None:
