@@ -16,6 +16,14 @@ lease_clients = { count = 0 }
 faults = [{ at = "1s", action = "kill", target = "sender", node = 1, duration = "1s" }]
 """
 
+LATE_CRASH_SCENARIO = """
+load = { frame_count = 205, frame_rate = 100, frame_size = "5kB", wedge_size = 10 }
+cluster = { receiver_count = 3 }
+workers = [{ count = 1 }]
+lease_clients = { count = 0 }
+faults = [{ at = "1s", action = "kill", target = "sender", duration = "2s" }]
+"""
+
 
 def run_scenario(name, directory):
     report = json.loads(run_cli("qualify", "run", name, directory, "--json", timeout=500).stdout)
@@ -56,6 +64,12 @@ def test_senders_crash_and_resume(tmp_path):
     counts = run_scenario("crashed-sender", tmp_path)
     assert counts["run_count"] == 3
     assert counts["gap_frame_count"] > 0
+
+
+def test_frames_past_the_highest_saved_one_are_filled_after_a_sender_crash(tmp_path):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(LATE_CRASH_SCENARIO)
+    assert run_scenario(scenario, tmp_path / "output")["read_back_frame_count"] == 205
 
 
 def test_roles_are_recorded_separately_and_checked_together(cluster, tmp_path):

@@ -142,10 +142,13 @@ def _stream_frames(context: Context, run: Run, partition: Partition, source: Fra
 
 
 def _fill_gaps(context: Context, run: Run, partition: Partition, source: FrameSource) -> bool:
-    """In a new session, send what status reports as missing. Return whether anything was missing."""
+    """In a new session, send the frames that are not saved. Return whether anything was missing."""
     sender = RecordingSender(context, run, partition)
-    gaps = retry_call(run.get_status).gaps
-    numbers = [number for gap in gaps for number in range(gap.first_frame, gap.last_frame + 1) if number in partition]
+    status = retry_call(run.get_status)
+    ranges = [range(gap.first_frame, gap.last_frame + 1) for gap in status.gaps]
+    # The gaps of an open run end at the highest frame that was saved or that failed.
+    ranges.append(range(status.saved_frame_count + status.missing_frame_count, context.scenario.load.frame_count))
+    numbers = [number for number in itertools.chain(*ranges) if number in partition]
     for number in numbers:
         sender.send_batch([(number, source.get_frame(number), math.nan)])
     if context.scenario.senders.conflict_fraction:
