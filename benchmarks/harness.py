@@ -107,9 +107,9 @@ class Stream:
             expected = None if number in self.detector.failed_frames else bytes(self.detector.source.get_frame(number))
             assert self.run.read_frame(number) == expected, f"frame {number} differs"
 
-    def check_results(self):
+    def check_results(self, allow_gaps=False):
         """Every wedge without a gap has the result that its frames determine."""
-        status = self.run.wait_until_complete(timeout=120, allow_gaps=True)
+        status = self.run.wait_until_complete(timeout=120, allow_gaps=allow_gaps)
         wedge_size, results = self.run.wedge_size, list(self.run.iter_results())
         gap_wedge_indexes = {number // wedge_size for number in self.detector.failed_frames}
         assert sorted(r.wedge_index for r in results) == sorted(set(range(status.wedge_count)) - gap_wedge_indexes)

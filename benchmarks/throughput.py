@@ -64,7 +64,7 @@ def measure_main_job(settings):
         stream.run.wait_until_complete(120, allow_gaps=True)
         drain_seconds = time.monotonic() - start
         disk_read_bytes = sum_receiver_metric(cluster, "disk_read_bytes_total")
-        stream.check_results()
+        stream.check_results(allow_gaps=True)
     return {
         "roofline GB/s": roofline / 1e9,
         "share of roofline": summary.bytes_per_second / roofline,
@@ -92,7 +92,7 @@ def measure_one_receiver(settings):
     with start_cluster(settings.directory, 2, worker_count=6, **options) as (cluster, client):
         stream = Stream.create(client, 4500, rate=4e9 / FRAME_SIZE, wedge_size=20)
         figures = stream_with_cpu(cluster, stream, on_overflow="refuse") | describe_open_loop(stream)
-        stream.check_results()
+        stream.check_results(allow_gaps=True)
     return figures
 
 

@@ -19,7 +19,7 @@ from benchmarks.harness import Stream, get_cpu_seconds, get_memory_bytes, start_
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.synthetic.detector import Detector, Schedule
 from wedgeline.synthetic.frames import FrameSettings, FrameSource
-from wedgeline.synthetic.integration import IntegrationSettings, compute_result, integrate_wedge
+from wedgeline.synthetic.integration import IntegrationSettings, integrate_wedge
 
 
 class Worker(subprocess.Popen):
@@ -50,14 +50,6 @@ class Worker(subprocess.Popen):
         return [self.pid, *map(int, Path(f"/proc/{self.pid}/task/{self.pid}/children").read_text().split())]
 
 
-def check_results(stream):
-    stream.run.wait_until_complete(timeout=120)
-    for result in stream.run.iter_results():
-        numbers = stream.detector.frame_numbers[result.wedge_index * stream.run.wedge_size :][: stream.run.wedge_size]
-        frames = ((number, stream.detector.source.get_frame(number)) for number in numbers)
-        assert result.payload == compute_result(frames, stream.run.metadata), f"wedge {result.wedge_index} differs"
-
-
 def describe_milliseconds(seconds):
     return dict(
         zip(("p50", "p99", "max"), np.percentile(np.array(seconds) * 1000, [50, 99, 100]).round(1), strict=True)
@@ -72,7 +64,7 @@ def measure_start(cluster, client):
         stream.send_frames()
         with Worker(cluster, module=module) as worker:
             seconds[module].append(worker.wait_for_events("granted")[0]["monotonic_time"] - worker.start_time)
-            check_results(stream)
+            stream.check_results()
     return {f"{module}, milliseconds": describe_milliseconds(values) for module, values in seconds.items()}
 
 
@@ -83,7 +75,7 @@ def measure_memory(cluster, client):
     with Worker(cluster) as worker:
         commits = worker.wait_for_events("commit_accepted", 3)
         supervisor, child = (get_memory_bytes(pid) // 10**6 for pid in worker.list_pids())
-    check_results(stream)
+    stream.check_results()
     stream.run.delete(force=True)
     rates = [round(0.9 / commit["seconds"], 2) for commit in commits]
     return {"supervisor_megabytes": supervisor, "child_megabytes": child, "gigabytes_per_second": rates}
@@ -109,7 +101,7 @@ def measure_latency(cluster, client):
         grant_times, output_times, commit_times = (
             worker.get_event_times(name, len(results)) for name in ("granted", "commit_started", "commit_accepted")
         )
-    check_results(stream)
+    stream.check_results()
     detector = stream.detector
     frame_times = detector.start_time + np.arange(len(detector.latencies)) / rate + detector.latencies
     saved_times = frame_times.reshape(-1, wedge_size).max(axis=1)
@@ -137,7 +129,7 @@ def measure_claim_ahead(cluster, client):
             with Worker(cluster, module=module) as worker:
                 stream.run.wait_until_complete(timeout=120)
                 times = [event["monotonic_time"] for event in worker.wait_for_events("commit_accepted", wedge_count)]
-            check_results(stream)
+            stream.check_results()
             rate = round((wedge_count - 1) / (times[-1] - times[0]), 1)
             rates.setdefault(f"{module}, {processor_milliseconds} ms", []).append(rate)
     return rates
@@ -161,7 +153,7 @@ def measure_many_workers(cluster, client, worker_count=200):
         anonymous_bytes = sum(get_memory_bytes(pid, "RssAnon") for pid in pids)
         for worker in workers:
             worker.terminate()
-    check_results(stream)
+    stream.check_results()
     assert {worker.returncode for worker in workers} == {0}
     return {
         "all_started_seconds": round(ready_time - workers[0].start_time, 1),

@@ -64,7 +64,7 @@ def measure_workers_keeping_up(settings):
     with settings.start_cluster(worker_count=4) as (cluster, client):
         stream = Stream.create(client, 1000)
         figures = throughput.stream_with_cpu(cluster, stream)
-        stream.check_results()
+        stream.check_results(allow_gaps=True)
     return figures
 
 
@@ -87,7 +87,7 @@ def measure_workers_far_behind(settings):
         summary = live.send_frames()
         backlog.run.wait_until_complete(120)
         seconds, cpu_seconds = time.monotonic() - start, get_cpu_seconds(receiver_pids) - cpu_start
-        backlog.check_results()
+        backlog.check_results(allow_gaps=True)
     return {"ingest GB/s": summary.bytes_per_second / 1e9, "s for both": seconds, "receiver core-s": cpu_seconds}
 
 

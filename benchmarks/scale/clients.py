@@ -100,7 +100,7 @@ def measure_readers(settings, reader_count=200, seconds=30):
             results = {entry.wedge_index: (time.monotonic(), entry) for entry in live.run.iter_results(follow=True)}
             assert not sending.result().failed_frame_count
             commit_times = worker.get_event_times("commit_accepted", len(results))
-        live.check_results()
+        live.check_results(allow_gaps=True)
     frame_times = live.detector.start_time + np.arange(rate * seconds) / rate + live.detector.latencies
     saved_times = frame_times.reshape(len(results), -1).max(axis=1)
     visible_times, processor_seconds = np.transpose(
