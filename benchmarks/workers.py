@@ -6,7 +6,6 @@ python -m benchmarks.workers [MEASUREMENT ...]
 import argparse
 import contextlib
 import json
-import subprocess
 import sys
 import tempfile
 import time
@@ -16,38 +15,30 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.harness import Stream, get_cpu_seconds, get_memory_bytes, start_cluster
+from tests.support.workers import WorkerProcess
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.synthetic.detector import Detector, Schedule
 from wedgeline.synthetic.frames import FrameSettings, FrameSource
 from wedgeline.synthetic.integration import IntegrationSettings, integrate_wedge
 
 
-class Worker(subprocess.Popen):
+class Worker(WorkerProcess):
     def __init__(self, cluster, *options, processor="synthetic", module="wedgeline"):
-        self.log_path = Path(tempfile.mkdtemp(dir=cluster.directory)) / "worker.log"
+        log_path = Path(tempfile.mkdtemp(dir=cluster.directory)) / "worker.log"
         command = [sys.executable, "-m", module, "worker", "--cluster", cluster.worker_config_path]
         self.start_time = time.monotonic()
-        with self.log_path.open("w") as log:
-            super().__init__([*command, "--processor", processor, *options], stderr=log)
+        super().__init__([*command, "--processor", processor, *options], log_path)
 
     def __exit__(self, *exception_info):
         self.terminate()
         self.wait()
-
-    def wait_for_events(self, name, count=1):
-        while True:
-            records = map(json.loads, self.log_path.read_text().split("\n")[:-1])
-            if len(events := [record for record in records if record.get("event") == name]) >= count:
-                return events
-            assert self.poll() is None, self.log_path.read_text()
-            time.sleep(0.05)
 
     def get_event_times(self, name, wedge_count):
         times = {event["wedge"]: event["monotonic_time"] for event in self.wait_for_events(name, wedge_count)}
         return np.array([times[index] for index in range(wedge_count)])
 
     def list_pids(self):
-        return [self.pid, *map(int, Path(f"/proc/{self.pid}/task/{self.pid}/children").read_text().split())]
+        return [self.pid, *self.list_child_pids()]
 
 
 def describe_milliseconds(seconds):
