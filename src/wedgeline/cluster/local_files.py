@@ -25,8 +25,10 @@ REGISTRY_NODE_COUNT = 3
 MAX_RECEIVER_COUNT = 256
 MAX_WORKER_COUNT = 2000
 SETTINGS_FILE = "local.json"
-# Below Linux's ephemeral range, so that no outgoing connection takes the port of a node that is down.
-_PORTS = range(16384, 32768)
+EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
+_PORTS = range(1024, 65536)
+_MIN_PREFERRED_PORT = 16384  # Most services have their default port below this.
+_START_PORT_COUNT = 16384  # Each user starts at a random one of this many best ports.
 _MIB = 1 << 20
 
 
@@ -88,24 +90,36 @@ def _fit_buffer_pool(receiver_count: int) -> int:
     return max(64 * _MIB, min(1024 * _MIB, memory_size // 4 // max(receiver_count, 1)))
 
 
+def rank_ports(ephemeral_ports: range, previous_port: int) -> list[int]:
+    """Return every unprivileged port, best first. Equally good ports are in cyclic order after `previous_port`.
+
+    Ephemeral ports are last, because an outgoing connection can take one while its node is down.
+    """
+    return sorted(
+        _PORTS, key=lambda port: (port in ephemeral_ports, port < _MIN_PREFERRED_PORT, port <= previous_port, port)
+    )
+
+
 @contextlib.contextmanager
 def _allocate_ports() -> Iterator[Iterator[int]]:
     """Yield an iterator of free ports.
 
-    A cursor in the user's cache rotates through `_PORTS`, so that clusters that are created at the same time get
+    The user's cache holds the port that was allocated last, so that clusters that are created at the same time get
     different ports although none has bound them yet.
     """
     cursor_path = get_cache_directory() / "port-cursor"
-    cursor = random.SystemRandom().randrange(len(_PORTS))
+    first_port, last_port = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
+    ephemeral_ports = range(first_port, last_port + 1)
+    cursor = random.SystemRandom().choice(rank_ports(ephemeral_ports, 0)[:_START_PORT_COUNT])
 
     def iter_free_ports() -> Iterator[int]:
         nonlocal cursor
-        for _ in _PORTS:
-            cursor = (cursor + 1) % len(_PORTS)
+        for port in rank_ports(ephemeral_ports, cursor):
             with contextlib.suppress(OSError):
-                socket.create_server((HOST, _PORTS[cursor])).close()
-                yield _PORTS[cursor]
-        raise ConfigurationError(f"too few ports from {_PORTS[0]} to {_PORTS[-1]} are free on {HOST}")
+                socket.create_server((HOST, port)).close()
+                cursor = port
+                yield port
+        raise ConfigurationError(f"too few ports are free on {HOST}")
 
     with lock_file(cursor_path):
         text = cursor_path.read_text()
