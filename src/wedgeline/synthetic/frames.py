@@ -5,15 +5,10 @@ A frame is a read-only slice of one pseudorandom pool, at an offset that no othe
 
 import hashlib
 import math
-from collections.abc import Mapping
-from typing import Any, Self
 
-import msgspec
-
-from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol.limits import MAX_FRAME_SIZE, validate_range
+from wedgeline.synthetic.settings import RunSettings
 
-METADATA_KEY = "synthetic_frames"
 OFFSET_BITS = 25  # Each block of 2**25 frame numbers has its own pool.
 MIN_SLICE_SIZE = 16  # Shorter slices of a pseudorandom pool could be equal by chance.
 
@@ -22,7 +17,9 @@ _MULTIPLIER = 0x9E3779B97F4A7C15F39CC0605CEDC835  # Odd, so that multiplication 
 _GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 
 
-class FrameSettings(msgspec.Struct, frozen=True, kw_only=True):
+class FrameSettings(RunSettings, frozen=True, kw_only=True):
+    METADATA_KEY = "synthetic_frames"
+
     frame_size: int
     max_frame_size: int | None = None  # If set, sizes are log-uniform from `frame_size` to this.
     seed: int = 0
@@ -32,16 +29,6 @@ class FrameSettings(msgspec.Struct, frozen=True, kw_only=True):
         if self.max_frame_size is not None:
             validate_range("max_frame_size", self.max_frame_size, self.frame_size, MAX_FRAME_SIZE)
         validate_range("seed", self.seed, 0, 2**63 - 1)
-
-    def to_metadata(self) -> dict[str, Any]:
-        return {METADATA_KEY: msgspec.to_builtins(self)}
-
-    @classmethod
-    def from_metadata(cls, metadata: Mapping[str, Any]) -> Self:
-        try:
-            return msgspec.convert(metadata.get(METADATA_KEY), cls)
-        except msgspec.ValidationError as error:
-            raise InvalidRequestError(f"run metadata {METADATA_KEY} is invalid: {error}") from None
 
 
 class FrameSource:

@@ -6,24 +6,25 @@ frames and `hit_rate`, and `compute_result` gives it without the cost.
 
 import time
 from collections.abc import Iterable, Mapping
-from typing import Any, Self
+from typing import Any
 
 import msgspec
 import xxhash
 
-from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.records import Payload, Row, compute_checksum, pack_rows
+from wedgeline.synthetic.settings import RunSettings
 from wedgeline.worker.wedge import Wedge
 
 SYNTHETIC_PROCESSOR = "synthetic"  # Both the name and the fingerprint.
-METADATA_KEY = "synthetic_integration"
 PARETO_SHAPE = 1.5
 MAX_HIT_COST_FACTOR = 100
 MAX_FRAME_SECONDS = 3600
 
 
-class IntegrationSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class IntegrationSettings(RunSettings, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    METADATA_KEY = "synthetic_integration"
+
     hit_rate: float = 0.1
     frame_seconds: float = 0.0001  # CPU time for each frame.
     hit_seconds: float = 0.0005  # The minimum extra CPU time for a hit. It is Pareto-distributed.
@@ -33,16 +34,6 @@ class IntegrationSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unkn
         validate_range("hit_rate", self.hit_rate, 0, 1)
         for name in ("frame_seconds", "hit_seconds", "sleep_seconds"):
             validate_range(name, getattr(self, name), 0, MAX_FRAME_SECONDS)
-
-    def to_metadata(self) -> dict[str, Any]:
-        return {METADATA_KEY: msgspec.to_builtins(self)}
-
-    @classmethod
-    def from_metadata(cls, metadata: Mapping[str, Any]) -> Self:
-        try:
-            return msgspec.convert(metadata.get(METADATA_KEY, {}), cls)
-        except msgspec.ValidationError as error:
-            raise InvalidRequestError(f"run metadata {METADATA_KEY} is invalid: {error}") from None
 
     def is_hit(self, checksum: int) -> bool:
         return checksum >> 32 < self.hit_rate * 2**32

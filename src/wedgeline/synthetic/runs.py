@@ -11,7 +11,7 @@ from wedgeline.client.run import Run
 from wedgeline.errors import InvalidRequestError, RunExistsError
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.status import RunStatus
-from wedgeline.synthetic.frames import METADATA_KEY, FrameSettings
+from wedgeline.synthetic.frames import FrameSettings
 from wedgeline.synthetic.integration import SYNTHETIC_PROCESSOR, IntegrationSettings
 
 
@@ -30,7 +30,7 @@ def create_or_resume_run(
         return client.create_run(name, processor, wedge_size, metadata, expected_frame_count=frame_count)
     run = client.get_run(name)
     status = run.get_status(gap_limit=0)
-    if METADATA_KEY in run.metadata:
+    if FrameSettings.METADATA_KEY in run.metadata:
         if (existing := FrameSettings.from_metadata(run.metadata)) != frames:
             max_option = f" --max-frame-size {existing.max_frame_size}" if existing.max_frame_size else ""
             raise RunExistsError(
