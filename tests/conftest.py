@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-import wedgeline
+from wedgeline import connect
 from wedgeline.cluster.local import LocalCluster
 
 SMALL_RECEIVER_SETTINGS = {"buffer_pool": "64MiB", "result_reserve": "16MiB"}
@@ -45,5 +45,5 @@ def shared_cluster(tmp_path_factory):
 
 @pytest.fixture
 def client(shared_cluster):
-    with wedgeline.connect(shared_cluster.config_path) as client:
+    with connect(shared_cluster.config_path) as client:
         yield client

@@ -1,9 +1,8 @@
 """A replicated frame pipeline for serial crystallography."""
 
-from wedgeline.client.client import Client, connect
-from wedgeline.client.lease import Frame, Lease
-from wedgeline.client.run import Result, Run
-from wedgeline.client.sender import Sender
+import importlib
+from typing import TYPE_CHECKING
+
 from wedgeline.errors import (
     AuthenticationError,
     ConfigurationError,
@@ -21,8 +20,36 @@ from wedgeline.errors import (
     UnsavedFramesError,
     WedgelineError,
 )
-from wedgeline.protocol.placement import Partition
-from wedgeline.protocol.status import ClusterStatus, Gap, RunStatus
+
+# Imported on first use. They take 0.1 s, and the command cannot handle Ctrl-C until this module has run.
+_LAZY_NAMES = {
+    "client.client": ("Client", "connect"),
+    "client.lease": ("Frame", "Lease"),
+    "client.run": ("Result", "Run"),
+    "client.sender": ("Sender",),
+    "protocol.placement": ("Partition",),
+    "protocol.status": ("ClusterStatus", "Gap", "RunStatus"),
+}
+
+if TYPE_CHECKING:
+    from wedgeline.client.client import Client, connect
+    from wedgeline.client.lease import Frame, Lease
+    from wedgeline.client.run import Result, Run
+    from wedgeline.client.sender import Sender
+    from wedgeline.protocol.placement import Partition
+    from wedgeline.protocol.status import ClusterStatus, Gap, RunStatus
+else:
+
+    def __getattr__(name: str) -> object:
+        for module_name, names in _LAZY_NAMES.items():
+            if name in names:
+                return getattr(importlib.import_module(f"{__name__}.{module_name}"), name)
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+
+
+def __dir__() -> list[str]:
+    return sorted({*globals(), *__all__})
+
 
 __all__ = [
     "AuthenticationError",

@@ -36,6 +36,7 @@ ClusterFile = Annotated[
 ]
 JsonFlag = Annotated[bool, Parameter(name="--json", help="Print JSON.")]
 Timeout = Annotated[Duration, Parameter(help="How long to wait for each answer of the registry.")]
+ConnectTimeout = Annotated[Duration, Parameter(help="How long to wait for the first answer of the registry.")]
 MetricsHost = Annotated[str, Parameter(help="The address on which to serve metrics.")]
 MetricsPort = Annotated[
     int | None, Parameter(help="Serve Prometheus metrics on this port.", validator=Number(gte=1, lte=65535))

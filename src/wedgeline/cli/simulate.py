@@ -9,7 +9,17 @@ from typing import Annotated
 import msgspec
 from cyclopts import Parameter
 
-from wedgeline.cli.common import EXIT_GAPS, SIZE, ClusterFile, Duration, JsonFlag, Size, print_json
+from wedgeline.cli.common import (
+    DEFAULT_TIMEOUT,
+    EXIT_GAPS,
+    SIZE,
+    ClusterFile,
+    ConnectTimeout,
+    Duration,
+    JsonFlag,
+    Size,
+    print_json,
+)
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
 from wedgeline.cli.terminal import escape_text
@@ -50,6 +60,7 @@ def simulate_detector(
     on_overflow: OverflowPolicy = "block",
     buffer: Size = DEFAULT_BUFFER_BYTES,
     stream_v2: Annotated[str | None, Parameter(name="--stream-v2")] = None,
+    connect_timeout: ConnectTimeout = DEFAULT_TIMEOUT,
     cluster: ClusterFile = None,
     json: JsonFlag = False,
 ) -> int:
@@ -110,7 +121,7 @@ def simulate_detector(
     if rate is None and on_overflow == "refuse":
         raise InvalidRequestError("--on-overflow refuse needs --rate, because nothing else limits the rate")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with connect(cluster) as client:
+    with connect(cluster, connect_timeout) as client:
         target = create_or_resume_run(client, run, processor, wedge_size, frames, frame_settings, integration)
         source, problem = FrameSource(frame_settings), None
         try:

@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 
 from cyclopts import Parameter
 
-from wedgeline.cli.common import LOOPBACK_HOST, ClusterFile, Duration, MetricsHost, MetricsPort
+from wedgeline.cli.common import DEFAULT_TIMEOUT, LOOPBACK_HOST, ClusterFile, Duration, MetricsHost, MetricsPort
 from wedgeline.cli.terminal import escape_text
 from wedgeline.client.client import DEFAULT_LEASE_DURATION, connect
 from wedgeline.errors import InvalidRequestError, WedgelineError
@@ -119,7 +119,7 @@ def _print_trial(settings: WorkerSettings, cluster_file: Path | None, target: st
     match = re.fullmatch(r"(.+):([0-9]{1,18})", target)
     if match is None:
         raise InvalidRequestError(f"--try is {target!r}, expected RUN:WEDGE, such as lyso-001:0")
-    with connect(cluster_file) as client:
+    with connect(cluster_file, DEFAULT_TIMEOUT) as client:
         start_time = time.monotonic()
         outcome = try_wedge(client, settings, match[1], int(match[2]))
     if isinstance(outcome, messages.Failed):
