@@ -52,6 +52,18 @@ ended with it, but clearing the halt needs etcd. The guard now keeps running.
 **The first unguarded test failed for the wrong reason.** Member 2 was killed right after its start, and the empty member
 then refused to join it as "incompatible with current running cluster". The test now writes 20 keys first.
 
+**A lost snapshot file could stop every guard.** A comparison of the log reader with etcd's `wal` and `snap` packages
+found four differences, each then reproduced in `test_etcd_log.py`:
+
+| Damage or entry | etcd | The reader, before |
+|---|---|---|
+| No snapshot for a log that starts after index 1 | Cannot start | Reported the last position, with wrong voters or none. With none, `decide_launch` raised `ValueError` for every guard that ranked this log first |
+| A corrupt snapshot | Uses an older one | Ignored the CRC, so it reported a wrong peer URL or no log |
+| A WAL file is missing between two others | Fails on the CRC chain | Read on, and reported a position that etcd cannot reach |
+| A member update | Changes the peer URL | Ignored it |
+
+The reader now reports no log in the first case, and ends the log at the missing file in the third.
+
 ## Other decisions
 
 - Recovery works on a copy and on private ports, and raises the epoch there. On the real ports a coordinator could take

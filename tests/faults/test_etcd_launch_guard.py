@@ -122,7 +122,8 @@ def test_each_member_rejoins_under_a_new_id_and_an_old_id_is_never_used_again(me
     assert members.count_keys(0) == 3
 
 
-def test_members_restart_after_the_log_was_compacted_into_a_snapshot(members):
+@pytest.mark.parametrize("lost_data", ["disk", "snapshots"])
+def test_members_restart_after_the_log_was_compacted_into_a_snapshot(members, lost_data):
     async def write_entries():
         address = f"{members.nodes[0].host}:{members.nodes[0].etcd_client_port}"
         async with grpc.aio.secure_channel(address, load_tls_credentials(members.config)) as channel:
@@ -143,10 +144,14 @@ def test_members_restart_after_the_log_was_compacted_into_a_snapshot(members):
     summaries = [read_log_summary(get_etcd_directory(node)) for node in members.nodes]
     voters = {get_peer_url(node): summary.member_id for node, summary in zip(members.nodes, summaries, strict=True)}
     assert all(summary.configurations[-1] == voters for summary in summaries)
-    members.wipe(0)
+    if lost_data == "disk":
+        members.wipe(0)
+    else:  # The log of member 2 starts after the snapshot that the leader sent.
+        for path in get_etcd_directory(members.nodes[2]).glob("member/snap/*.snap"):
+            path.unlink()
     members.start(0, 1, 2)
     members.wait_for_voters()
-    assert members.count_keys(0) == 5
+    assert [members.count_keys(index) for index in range(3)] == [5, 5, 5]
 
 
 def test_empty_member_completes_a_quorum_of_two_voters(members):

@@ -1,8 +1,9 @@
-"""Reads the Raft log in an etcd data directory, without running etcd.
+"""Reads the Raft log in an etcd data directory, and appends to it for a recovery, without running etcd.
 
 A WAL file is a sequence of frames: a little-endian 64-bit word, a `Record` and padding. The low 56 bits of the word are
 the record's size; if the top bit is set, the next-lower byte's low 3 bits are the padding's size. Each record carries
-the CRC-32C of all record data so far. A snapshot file holds the membership as JSON.
+the CRC-32C of all record data so far, and each file starts with a record that repeats the previous file's last CRC.
+A snapshot file holds its own CRC-32C, and the membership as JSON.
 """
 
 import json
@@ -56,8 +57,15 @@ class _Member(NamedTuple):
     is_voter: bool
 
 
+def _encode_frame(record: Any) -> bytes:
+    encoded: bytes = record.SerializeToString()
+    padding_size = -len(encoded) % _WORD_SIZE
+    word = len(encoded) | ((0x80 | padding_size) << 56 if padding_size else 0)
+    return word.to_bytes(_WORD_SIZE, "little") + encoded + bytes(padding_size)
+
+
 def _iter_frames(etcd_directory: Path) -> Iterator[_Frame]:
-    """Yield frames up to the first that is torn or corrupt."""
+    """Yield frames up to the first that is torn or corrupt, or that follows missing data."""
     crc = 0
     for path in sorted(etcd_directory.glob("member/wal/*.wal")):
         with path.open("rb") as file:
@@ -68,14 +76,24 @@ def _iter_frames(etcd_directory: Path) -> Iterator[_Frame]:
                     record = _Record.FromString(file.read(min(size, file_size)))
                 except DecodeError:
                     return
-                crc = record.crc if record.type == _CRC_RECORD else google_crc32c.extend(crc, record.data)
+                if record.type != _CRC_RECORD:
+                    crc = google_crc32c.extend(crc, record.data)
+                elif not crc:  # etcd has purged the files before the first.
+                    crc = record.crc
                 if crc != record.crc or not record.type:
                     return
                 yield _Frame(record, path, file.seek(word >> 56 & 7, os.SEEK_CUR))
 
 
-def _read_snapshot_members(path: Path) -> dict[int, _Member]:
-    store = json.loads(_Snapshot.FromString(_SnapshotFile.FromString(path.read_bytes()).data).data)
+def _read_snapshot_members(path: Path) -> dict[int, _Member] | None:
+    """Return None if the file is missing or corrupt."""
+    try:
+        snapshot_file = _SnapshotFile.FromString(path.read_bytes())
+    except (FileNotFoundError, DecodeError):
+        return None
+    if not snapshot_file.data or snapshot_file.crc != google_crc32c.value(snapshot_file.data):
+        return None
+    store = json.loads(_Snapshot.FromString(snapshot_file.data).data)
     members = {}
     for member_id, node in store["Root"]["Children"]["0"]["Children"]["members"]["Children"].items():
         attributes = json.loads(node["Children"]["raftAttributes"]["Value"])
@@ -84,14 +102,16 @@ def _read_snapshot_members(path: Path) -> dict[int, _Member]:
 
 
 def _apply_change(members: dict[int, _Member], change: Any) -> None:
+    """A learner that etcd refused when it applied the entry is added too. It is never promoted."""
     if change.type == _REMOVE_MEMBER:
         members.pop(change.member_id, None)
-    elif change.type in (_ADD_VOTER, _ADD_LEARNER):
-        context = json.loads(change.context)
-        if not context.get("isPromote"):
-            members[change.member_id] = _Member(context["peerURLs"][0], change.type == _ADD_VOTER)
-        elif change.member_id in members:
-            members[change.member_id] = members[change.member_id]._replace(is_voter=True)
+        return
+    context = json.loads(change.context)
+    if change.type != _UPDATE_MEMBER and not context.get("isPromote"):
+        members[change.member_id] = _Member(context["peerURLs"][0], change.type == _ADD_VOTER)
+    elif member := members.get(change.member_id):
+        fields = {"peer_url": context["peerURLs"][0]} if change.type == _UPDATE_MEMBER else {"is_voter": True}
+        members[change.member_id] = member._replace(**fields)
 
 
 def _get_voters(members: dict[int, _Member]) -> dict[str, int]:
@@ -99,7 +119,7 @@ def _get_voters(members: dict[int, _Member]) -> dict[str, int]:
 
 
 def read_log_summary(etcd_directory: Path) -> LogSummary | None:
-    """Return None if the directory holds no log, or none that can be read."""
+    """Return None if the directory holds no log, or none that etcd could start from."""
     try:
         return _read_log_summary(etcd_directory)
     except (DecodeError, ValueError, KeyError):
@@ -108,12 +128,14 @@ def read_log_summary(etcd_directory: Path) -> LogSummary | None:
 
 def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     member_id = commit_index = 0
-    last_position = (0, 0)
+    first_index, last_position = 1, (0, 0)  # The WAL holds every entry from the one to the other.
     snapshots: list[tuple[int, int]] = []
     changes: list[tuple[int, Any]] = []
     for record, _, _ in _iter_frames(etcd_directory):
         if record.type == _ENTRY_RECORD:
             entry = _Entry.FromString(record.data)
+            if not first_index <= entry.index <= last_position[1] + 1:
+                first_index = entry.index
             last_position = (entry.term, entry.index)
             while changes and changes[-1][0] >= entry.index:  # An entry replaces those at and after its index.
                 changes.pop()
@@ -129,15 +151,17 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     if not member_id:
         return None
 
-    # etcd starts from the newest snapshot that the WAL both names and commits.
+    # etcd starts from the newest valid snapshot that the WAL both names and commits.
     members: dict[int, _Member] = {}
     snapshot_index = 0
     for term, index in sorted(snapshots, reverse=True):
         path = etcd_directory / f"member/snap/{term:016x}-{index:016x}.snap"
-        if index <= commit_index and path.exists():
-            members, snapshot_index = _read_snapshot_members(path), index
+        if index <= commit_index and (snapshot_members := _read_snapshot_members(path)):
+            members, snapshot_index = snapshot_members, index
             last_position = max(last_position, (term, index))
             break
+    if first_index > snapshot_index + 1 or commit_index > last_position[1]:
+        return None  # Entries are missing, so the voters are unknown.
     configurations = [_get_voters(members)]
     for index, change in changes:
         if index > snapshot_index:
@@ -160,12 +184,9 @@ def commit_whole_log(etcd_directory: Path, summary: LogSummary, term_increase: i
             term = max(term, _HardState.FromString(frame.record.data).term)
     data = _HardState(term=term + term_increase, vote=0, commit=summary.position[1]).SerializeToString()
     record = _Record(type=_STATE_RECORD, crc=google_crc32c.extend(frame.record.crc, data), data=data)
-    encoded = record.SerializeToString()
-    padding_size = -len(encoded) % _WORD_SIZE
-    word = len(encoded) | ((0x80 | padding_size) << 56 if padding_size else 0)
     with frame.path.open("r+b") as file:
         file.truncate(frame.end_offset)
         file.seek(frame.end_offset)
-        file.write(word.to_bytes(_WORD_SIZE, "little") + encoded + bytes(padding_size))
+        file.write(_encode_frame(record))
         file.flush()
         os.fsync(file.fileno())
