@@ -27,18 +27,17 @@ from wedgeline.cluster.etcd_member import (
     get_peer_url,
     start_etcd,
 )
-from wedgeline.cluster.hosts import listen_on
-from wedgeline.cluster.launch_policy import Action, MemberState, decide_launch
-from wedgeline.cluster.probes import (
+from wedgeline.cluster.guard_messages import (
     GetGuardReport,
     GuardEndpoint,
     GuardReport,
     QuorumRebuilt,
     RebuildQuorum,
-    get_guard_report,
     guard_request_decoder,
-    probe_nodes,
 )
+from wedgeline.cluster.hosts import listen_on
+from wedgeline.cluster.launch_policy import Action, MemberState, decide_launch
+from wedgeline.cluster.probes import get_guard_report, probe_nodes
 from wedgeline.cluster.quorum_rebuild import rebuild_quorum
 from wedgeline.cluster.tasks import run_until_first_ends
 from wedgeline.config import ClusterConfig, Role

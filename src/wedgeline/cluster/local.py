@@ -16,6 +16,7 @@ import msgspec
 from wedgeline.cluster import local_files, probes
 from wedgeline.cluster.etcd_binary import ensure_etcd_binary
 from wedgeline.cluster.files import lock_file
+from wedgeline.cluster.guard_messages import GuardReport
 from wedgeline.cluster.layout import CONFIG_FILE, WORKER_CONFIG_FILE
 from wedgeline.cluster.node_process import PID_DIRECTORY, NodeProcess
 from wedgeline.config import ClusterConfig, load_config
@@ -207,7 +208,7 @@ class LocalCluster:
             local_files.append_local_receiver(self.config_path, name)
         return name
 
-    def _get_guard_report(self, node: _Node) -> probes.GuardReport:
+    def _get_guard_report(self, node: _Node) -> GuardReport:
         return probes.get_guard_report(self.config.get_registry_node(node.config_name), self._credential)
 
     def _get_etcd_pid(self, node: _Node) -> int | None:
