@@ -219,6 +219,30 @@ def test_page_does_not_round_a_token(page, client, monkeypatch):
         expect(page.locator("#history .token")).to_have_text(f"token {token}")
 
 
+def test_page_shows_the_exact_percentage_and_counts_the_gaps_that_it_omits(page, url, client):
+    run = create_unique_run(client, wedge_size=1)
+    send_frames(run, [*range(50), *range(51, 100, 2)])
+    for _ in range(29):  # 100 * (29 / 100) is below 29.
+        claim_wedge(client, run).commit(b"")
+    page.goto(f"{url}?run={run.name}")
+    expect(page.locator("#tile-progress .caption")).to_have_text("29%")
+    expect(page.locator("#faults button")).to_have_count(20)
+    expect(page.locator("#faults .empty")).to_have_text("Not listed: 5 missing frames")
+    run.delete(force=True)
+
+
+def test_page_keeps_the_backticks_in_a_fingerprint(page, client, monkeypatch):
+    status = client.get_status()
+    status.problems = ["the fingerprint is 'index --tag=`date`'; see `wedgeline status run`"]
+    monkeypatch.setattr(client, "get_status", lambda _: status)
+    with serve_in_process(client) as url:
+        page.goto(url)
+        expect(page.locator("#problems")).to_have_text(
+            "the fingerprint is 'index --tag=`date`'; see wedgeline status run"
+        )
+        expect(page.locator("#problems code")).to_have_text(["wedgeline status run"])
+
+
 def test_page_survives_outages_and_says_that_it_is_stale(page, cluster):
     banner = page.locator("#stale")
     with start_dashboard(cluster, "--timeout", "1s") as url:

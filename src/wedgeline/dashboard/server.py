@@ -67,7 +67,7 @@ class DashboardServer(socketserver.ThreadingTCPServer):
             super().__init__((host, port), _RequestHandler)
         except OSError as error:
             raise ConfigurationError(
-                f"cannot listen on {host}:{port}: {error.strerror}; choose another --host or --port"
+                f"cannot listen on {format_address(host, port)}: {error.strerror}; choose another --host or --port"
             ) from None
         self.url = f"http://{format_address(host, self.server_address[1])}{self.path_prefix}/"
 

@@ -1,10 +1,11 @@
-"""The answer to "is it keeping up?" as text, for both the terminal and the page. No I/O."""
+"""The status of runs and nodes as short texts with a severity, for both the terminal and the page. No I/O."""
 
 import enum
 from collections.abc import Sequence
 
 import msgspec
 
+from wedgeline.config import format_address
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import ClusterStatus, FailingWedge, Gap, ReceiverStatus, RunStatus
 from wedgeline.units import format_duration, format_size
@@ -99,6 +100,9 @@ def _assess_progress(run: RunStatus) -> tuple[str, str, Level]:
 
 def assess_run(run: RunStatus) -> Indicator:
     """Return the state of the run in a few words. Missing frames and failing wedges raise the level."""
+    if run.lost_frame_count or run.lost_object_count:
+        counts = f"{format_count(run.lost_frame_count, 'frame')} and {format_count(run.lost_object_count, 'object')}"
+        return Indicator(run.name, "Data unreachable", f"{counts} have no reachable copy", Level.CRITICAL)
     value, detail, level = _assess_progress(run)
     if level == Level.GOOD and not run.is_drained and (count_failed_frames(run) or run.failing_wedge_count):
         value += ", with gaps" if count_failed_frames(run) else ", with failures"
@@ -109,11 +113,6 @@ def assess_run(run: RunStatus) -> Indicator:
         if count:
             detail += f"; {format_count(count, noun)} {condition}"
             level = Level.CRITICAL if level == Level.CRITICAL else Level.WARNING
-    if run.lost_frame_count or run.lost_object_count:
-        lost_counts = (
-            f"{format_count(run.lost_frame_count, 'frame')} and {format_count(run.lost_object_count, 'object')}"
-        )
-        return Indicator(run.name, "Data unreachable", f"{lost_counts} have no reachable copy", Level.CRITICAL)
     return Indicator(run.name, value, detail, level)
 
 
@@ -204,7 +203,7 @@ def _describe_receiver(receiver: ReceiverStatus) -> Indicator:
     if receiver.state == ReceiverState.RETIRED:
         return Indicator(name, "retired")
     if not receiver.is_up or health is None:
-        return Indicator(name, "down", f"{receiver.host}:{receiver.port}", Level.CRITICAL)
+        return Indicator(name, "down", format_address(receiver.host, receiver.port), Level.CRITICAL)
     if receiver.state == ReceiverState.DRAINING:
         return Indicator(name, "draining", f"{format_count(receiver.remaining_record_count, 'record')} to move")
     if health.problem:
@@ -238,6 +237,25 @@ def describe_run_details(run: RunStatus) -> str:
     if run.finish_reason:
         details.append(f"finished: {run.finish_reason}")
     return ", ".join(details)
+
+
+def describe_unlisted_faults(run: RunStatus) -> str:
+    """Return what the lists in `run` omit, because their length is limited. Empty if they omit nothing."""
+    failed_gaps = [gap for gap in run.gaps if not gap.is_pending]
+    descriptions = [
+        format_count(count, noun)
+        for count, noun in (
+            (run.lost_frame_count - _count_frames(run.lost_frames), "unreachable frame"),
+            (run.failing_wedge_count - len(run.failing_wedges), "failing wedge"),
+            (count_failed_frames(run) - _count_frames(failed_gaps), "missing frame"),
+        )
+        if count > 0
+    ]
+    return f"Not listed: {', '.join(descriptions)}" if descriptions else ""
+
+
+def _count_frames(gaps: Sequence[Gap]) -> int:
+    return sum(gap.last_frame - gap.first_frame + 1 for gap in gaps)
 
 
 def describe_failure(wedge: FailingWedge) -> str:

@@ -43,6 +43,7 @@ class RunView(msgspec.Struct, frozen=True, kw_only=True):
     map_states: list[int]  # The wedge map, run-length encoded.
     map_lengths: list[int]
     faults: list[Fault]
+    unlisted_faults: str
     samples: list[Sample]
 
 
@@ -118,6 +119,7 @@ def create_run_view(run: RunStatus, wedge_map: bytes, samples: Iterable[Sample])
         map_states=states[starts].tolist(),
         map_lengths=np.diff(starts, append=len(states)).tolist(),
         faults=_list_faults(run),
+        unlisted_faults=summary.describe_unlisted_faults(run),
         samples=list(samples),
     )
 

@@ -6,7 +6,8 @@ from wedgeline.cli.status_view import render_status
 from wedgeline.cli.terminal import escape_text
 from wedgeline.dashboard import summary, views
 from wedgeline.dashboard.summary import Level
-from wedgeline.protocol.status import ClusterStatus, FailingWedge, RunStatus, WedgeState
+from wedgeline.protocol.placement import ReceiverState
+from wedgeline.protocol.status import ClusterStatus, FailingWedge, Gap, ReceiverStatus, RunStatus, WedgeState
 
 INGESTING = {"sender_count": 1, "ingest_frames_per_second": 1100.0, "worker_count": 200}
 BACKLOG = {"backlog_wedge_count": 500, "leased_wedge_count": 200}
@@ -80,6 +81,32 @@ def test_current_run_is_the_one_that_gets_frames():
     assert summary.select_current_run([ingesting, draining, newest]) is ingesting
     assert summary.select_current_run([draining, newest]) is draining
     assert summary.select_current_run([]) is None
+
+
+def test_faults_beyond_the_lists_are_counted():
+    gaps = [Gap(0, 9, "in flight", is_pending=True), Gap(20, 21, "refused")]
+    listed = {"gaps": gaps, "missing_frame_count": 12, "pending_frame_count": 10}
+    assert summary.describe_unlisted_faults(create_run_status(**listed)) == ""
+    run = create_run_status(**listed | {"missing_frame_count": 17, "lost_frame_count": 1, "failing_wedge_count": 2})
+    assert (
+        summary.describe_unlisted_faults(run) == "Not listed: 1 unreachable frame, 2 failing wedges, 5 missing frames"
+    )
+
+
+def test_ipv6_address_of_a_stopped_receiver_has_brackets():
+    receiver = ReceiverStatus(
+        name="receiver-0",
+        host="fd00::1",
+        port=7400,
+        failure_domain="host",
+        state=ReceiverState.ACTIVE,
+        is_up=False,
+        health=None,
+        write_bytes_per_second=0.0,
+        remaining_record_count=0,
+    )
+    (node,) = summary.list_node_indicators(create_struct(ClusterStatus, receivers=[receiver]))
+    assert (node.value, node.detail) == ("down", "[fd00::1]:7400")
 
 
 def test_long_failure_keeps_its_last_line():

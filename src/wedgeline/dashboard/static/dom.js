@@ -4,12 +4,16 @@ export const getElement = (id) => document.getElementById(id);
 
 export const formatNumber = (number) => number.toLocaleString("en-US");
 
-export function createElement(tag, attributes, ...children) {
-  const element = document.createElement(tag);
+function populateElement(element, attributes, ...children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
   return element;
 }
+
+export const createElement = (tag, ...content) => populateElement(document.createElement(tag), ...content);
+
+export const createSvgElement = (tag, ...content) =>
+  populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), ...content);
 
 const renderedKeys = new WeakMap();
 

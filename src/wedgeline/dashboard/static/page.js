@@ -38,10 +38,10 @@ function createRow({ label, value, detail, level }, tag = "div", attributes = {}
   return createElement(tag, { class: "row", "data-level": level, ...attributes }, ...cells);
 }
 
-/** The registry puts commands between backticks. */
+/** The registry puts commands between backticks. Any other backtick is a user's, such as one in a fingerprint. */
 function createProblemItem(problem) {
-  const parts = problem.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
-  return createElement("li", {}, ...parts);
+  const parts = problem.split(/`(wedgeline [^`]*)`/);
+  return createElement("li", {}, ...parts.map((part, index) => (index % 2 ? createElement("code", {}, part) : part)));
 }
 
 function createRunRow({ isShown, ...indicator }) {
@@ -119,7 +119,7 @@ function renderRun(latestRun, space) {
   run = latestRun;
   wedgeMap.setRun(run);
   const counts = wedgeMap.countStates();
-  const tiles = createTiles({ ...run.indicators, space }, run.samples, counts.done / (wedgeMap.wedgeCount || 1));
+  const tiles = createTiles({ ...run.indicators, space }, run.samples, counts.done, wedgeMap.wedgeCount);
   getElement("tiles").replaceChildren(...tiles);
   renderChildren("legend", counts, () =>
     LEGEND_STATES.filter((name) => name !== "expected" || counts.expected).map((name) => {
@@ -127,9 +127,11 @@ function renderRun(latestRun, space) {
       return createElement("li", { "data-state": name }, createSymbol(name, 32), name, count);
     }),
   );
-  renderChildren("faults", run.faults, (faults) =>
-    faults.length ? faults.map(createFaultRow).map(wrapInItem) : [createNote("None")],
-  );
+  const faultNote = run.unlisted_faults || (run.faults.length ? "" : "None");
+  renderChildren("faults", [run.faults, faultNote], () => [
+    ...run.faults.map(createFaultRow).map(wrapInItem),
+    ...(faultNote ? [createNote(faultNote)] : []),
+  ]);
   setText("run-name", run.name);
   setText("run-details", run.details);
   getElement("wedge-index").max = wedgeMap.wedgeCount - 1;

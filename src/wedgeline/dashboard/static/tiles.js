@@ -1,6 +1,6 @@
 // The key figures, each with its recent trend. Every chart starts at zero.
 
-import { createElement } from "./dom.js";
+import { createElement, createSvgElement } from "./dom.js";
 
 const MIN_WINDOW_SECONDS = 30;
 const MAX_SAMPLE_SPACING_SECONDS = 5; // A longer pause is an outage, and interrupts the line.
@@ -11,12 +11,6 @@ const CHARTS = {
   hit_rate: { field: "hit_rate" },
   space: { field: "free_frame_bytes", note: "free space, " },
 };
-
-function createSvgElement(tag, attributes) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  return element;
-}
 
 function splitSegments(samples, field) {
   const segments = [];
@@ -46,14 +40,14 @@ function createChart(samples, { field, referenceField, note = "" }) {
   return [chart, createElement("p", { class: "caption" }, `${note}last ${duration}`)];
 }
 
-function createProgressBar(fraction) {
+function createProgressBar(doneCount, wedgeCount) {
   return [
-    createElement("progress", { value: fraction, "aria-label": "Wedges done" }),
-    createElement("p", { class: "caption" }, `${Math.floor(100 * fraction)}%`),
+    createElement("progress", { value: doneCount, max: wedgeCount, "aria-label": "Wedges done" }),
+    createElement("p", { class: "caption" }, `${Math.floor((100 * doneCount) / wedgeCount)}%`),
   ];
 }
 
-export function createTiles(indicators, samples, doneFraction) {
+export function createTiles(indicators, samples, doneCount, wedgeCount) {
   return Object.entries(indicators).map(([key, { label, value, detail, level }]) => {
     const tile = createElement(
       "div",
@@ -62,7 +56,7 @@ export function createTiles(indicators, samples, doneFraction) {
       createElement("p", { class: "value" }, value),
       createElement("p", { class: "detail" }, detail),
     );
-    if (key === "progress") tile.append(...createProgressBar(doneFraction));
+    if (key === "progress") tile.append(...createProgressBar(doneCount, wedgeCount || 1));
     else if (samples.length) tile.append(...createChart(samples, CHARTS[key]));
     return tile;
   });
