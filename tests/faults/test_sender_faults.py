@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 
 import pytest
 
@@ -127,7 +127,7 @@ def test_changed_zero_copy_payload_is_never_stored_under_the_wrong_checksum(clie
 
 
 def test_frames_outlast_an_outage_unless_a_thread_waits_for_them(cluster, monkeypatch):
-    monkeypatch.setattr(wedgeline.client.sender, "AWAITED_FRAME_TIMEOUT", 0.5)
+    monkeypatch.setattr("wedgeline.client.sender.AWAITED_FRAME_TIMEOUT", 0.5)
     with wedgeline.connect(cluster.config_path) as client:
         sender = client.create_run("run", processor="run").open_sender()
         for index in range(2):
@@ -141,8 +141,8 @@ def test_frames_outlast_an_outage_unless_a_thread_waits_for_them(cluster, monkey
 
 
 def test_claim_waits_out_a_registry_outage_until_its_own_timeout(cluster, monkeypatch):
-    monkeypatch.setattr(wedgeline.client.client, "CLAIM_GRACE_SECONDS", 0.2)
-    monkeypatch.setattr(wedgeline.client.client, "MAX_WAIT_SECONDS", 0.2)
+    monkeypatch.setattr("wedgeline.client.client.CLAIM_GRACE_SECONDS", 0.2)
+    monkeypatch.setattr("wedgeline.client.client.MAX_WAIT_SECONDS", 0.2)
     with wedgeline.connect(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:
         with client.create_run("run", processor="run", wedge_size=1).open_sender() as sender:
             sender.send_frame(0, b"frame")
@@ -165,3 +165,40 @@ def test_open_sender_can_be_repeated_after_a_timeout(cluster):
         with run.open_sender(timeout=120) as sender:
             sender.send_frame(0, b"frame")
         assert run.read_frame(0) == b"frame"
+
+
+def test_duplicates_do_not_stop_ingest_while_the_registry_is_down(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run")
+        sender = run.open_sender(timeout=60)
+        sender.send_frames(0, [b"frame 0", b"frame 1"])
+        sender.flush()  # Only the registry has the checksums now.
+        signal_coordinators(cluster, signal.SIGSTOP)
+        duplicate, conflict, new = sender.send_frames(0, [b"frame 0", b"other bytes", b"frame 2"])
+        assert wait([duplicate, conflict, new], 50, FIRST_COMPLETED).done == {new}
+        signal_coordinators(cluster, signal.SIGCONT)
+        assert (new.exception(), duplicate.exception()) == (None, None)
+        assert isinstance(conflict.exception(), wedgeline.FrameConflictError)
+        with pytest.raises(wedgeline.UnsavedFramesError) as raised:
+            sender.close()
+        assert raised.value.ranges == [range(1, 2)]
+        assert run.read_frame(1) == b"frame 1"
+
+
+def test_frames_of_a_sealed_session_outlast_a_registry_outage(cluster, monkeypatch):
+    monkeypatch.setattr("wedgeline.client.sender.AWAITED_FRAME_TIMEOUT", 0.5)
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run")
+        sender = run.open_sender()
+        monkeypatch.setattr(sender._session, "_timeout", 0.2)  # Of calls to the registry.
+        run.finish(frame_count=2)  # Seals the session.
+        signal_coordinators(cluster, signal.SIGSTOP)
+        with pytest.raises(wedgeline.UnavailableError, match="sealed"):
+            sender.send_frame(0, b"awaited").result(60)
+        futures = sender.send_frames(0, [b"awaited", b"buffered"])
+        assert not wait(futures, 2).done
+        monkeypatch.undo()
+        signal_coordinators(cluster, signal.SIGCONT)
+        assert [future.exception(60) for future in futures] == [None, None]
+        sender.close()
+        assert run.get_status().gaps == []

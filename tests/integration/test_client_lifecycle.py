@@ -55,6 +55,27 @@ def test_interrupt_anywhere_in_send_frame_loses_no_other_frame(client, earlier_f
     assert event_index > 10
 
 
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_interrupt_anywhere_in_a_conflicting_send_keeps_the_first_frame(client, is_reported):
+    run = client.create_run(f"interrupt-conflict-{is_reported}", processor="interrupt")
+    sender = run.open_sender()
+    for event_index in itertools.count():
+        number = event_index * 10
+        sender.send_frame(number, b"first")
+        if is_reported:
+            sender.flush()
+        is_interrupted = call_with_interrupt(event_index, sender.send_frame, number, b"other bytes")
+        check_call_ends(sender.flush)
+        status = sender.get_status()
+        assert (status.buffered_bytes, status.buffered_frame_count) == (0, 0)
+        assert run.read_frame(number) == b"first"
+        if not is_interrupted:
+            break
+    with pytest.raises(wedgeline.UnsavedFramesError):
+        sender.close()
+    assert event_index > 10
+
+
 def test_callback_that_exits_does_not_stop_the_sender(client):
     sender = client.create_run("exiting-callback", processor="exiting-callback").open_sender()
     sender_thread = threading.current_thread()

@@ -66,7 +66,11 @@ MUTATIONS = {
     "accept-conflicting-duplicate": Mutation(
         "leases",
         "acknowledged with other bytes",
-        [Replacement("client/sender.py", "pinned_row != (number, len(payload), compute_checksum(payload))", "False")],
+        [
+            Replacement(
+                "client/dispatcher.py", "pinned_row != (number, len(payload), compute_checksum(payload))", "False"
+            )
+        ],
     ),
     "skip-read-checksums": Mutation(
         "flipped-bits",
@@ -158,9 +162,9 @@ MUTATIONS = {
         "neither an acknowledgment nor an error",
         [
             Replacement(
-                "client/sender.py",
-                """error = FrameRefusedError(f"the sender's buffer is full: {self._describe_problems()}")""",
-                "return True",
+                "client/dispatcher.py",
+                """error = FrameRefusedError(f"the sender's buffer is full: {self.describe_problems()}")""",
+                "return []",
             )
         ],
     ),

@@ -1,6 +1,7 @@
 """A claim on one wedge."""
 
 import threading
+import time
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
@@ -81,6 +82,7 @@ class Lease:
         self, result: Payload, counters: Mapping[str, int] | None = None, timeout: float = DEFAULT_TIMEOUT
     ) -> None:
         """Store `result` on two receivers, then ask the registry to accept it. Safe to repeat with the same bytes."""
+        deadline = time.monotonic() + timeout
         view = get_byte_view("result", result)
         validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
         valid_counters = validate_counters(counters or {})
@@ -97,7 +99,8 @@ class Lease:
                 except RunNotFoundError as error:
                     raise StaleTokenError(f"token {self.token} is stale: {error}") from None
                 self._is_stored = True
-        self._call_with_token(control.CommitResult(self.wedge_index, pointer, valid_counters), timeout)
+        request = control.CommitResult(self.wedge_index, pointer, valid_counters)
+        self._call_with_token(request, round(max(deadline - time.monotonic(), 0), 2))
 
     def _call_with_token(self, request: control.Request, timeout: float) -> None:
         try:

@@ -10,6 +10,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from typing import Protocol
 
 from wedgeline import errors
 from wedgeline.client.batch import FrameBatch
@@ -35,6 +36,13 @@ MAX_CHECKSUM_FAILURE_COUNT = 6
 
 # (batch, error or None, whether any receiver may hold it)
 Outcome = tuple[FrameBatch, errors.WedgelineError | None, bool]
+
+
+class ReplicatorOwner(Protocol):
+    def settle_batches(self, outcomes: list[Outcome]) -> None: ...
+    def mark_sealed(self, session_id: int) -> None: ...
+    def expire_suspended_frames(self, now: float) -> None: ...
+    def abort(self, cause: Exception) -> None: ...
 
 
 @dataclass(slots=True)
@@ -63,7 +71,7 @@ class _Transmission:
 
 
 class Replicator:
-    """One thread owns all state, and calls `on_outcomes` and `on_sealed`. Other threads only queue events for it.
+    """One thread owns all state, and makes every call to `owner`. Other threads only queue events for it.
 
     A lock that every stream's thread takes would form a convoy with the GIL. See journal/tcp-tuning.md.
     """
@@ -74,12 +82,9 @@ class Replicator:
         membership: Membership,
         credential: Credential,
         get_timeout: Callable[[], float],
-        on_outcomes: Callable[[list[Outcome]], None],
-        on_sealed: Callable[[int], None],
-        on_crash: Callable[[Exception], None],
+        owner: ReplicatorOwner,
     ) -> None:
-        self._run, self._credential, self._get_timeout = run, credential, get_timeout
-        self._on_outcomes, self._on_sealed, self._on_crash = on_outcomes, on_sealed, on_crash
+        self._run, self._credential, self._get_timeout, self._owner = run, credential, get_timeout, owner
         self._events: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._policy = FailoverPolicy(FAILOVER_SETTINGS)
         self._streams: dict[str, list[WriteStream]] = {}
@@ -90,7 +95,7 @@ class Replicator:
         self._batch_ids = itertools.count()
         self._outcomes: list[Outcome] = []
         # Counts only time in which this process ran, so that frames do not time out while the sender is paused.
-        self._tick_clock = self._acknowledgment_time = self._next_warning_time = 0.0
+        self.tick_clock = self._acknowledgment_time = self._next_warning_time = 0.0
         self._is_closed = False
         self._placement = Placement(run.frame_set_id, (), Membership(-1, []))
         self._apply_membership(membership)
@@ -125,7 +130,7 @@ class Replicator:
             self._run_events()
         except Exception as error:
             self._close_streams()
-            self._on_crash(error)
+            self._owner.abort(error)
 
     def _run_events(self) -> None:
         tick_time = time.monotonic()
@@ -135,15 +140,16 @@ class Replicator:
             for _ in range(self._events.qsize()):  # Before the tick, which must not take queued replies for silence.
                 self._events.get()()
             if (now := time.monotonic()) >= tick_time + TICK_INTERVAL:
-                self._tick_clock += min(now - tick_time, 1.0)
+                self.tick_clock += min(now - tick_time, 1.0)
                 tick_time = now
                 self._apply_actions()
                 self._policy.on_tick(now)
                 self.problems = self._policy.describe_problems(now)
                 self._expire_batches()
+                self._owner.expire_suspended_frames(self.tick_clock)
             self._apply_actions()
             if self._outcomes:
-                self._on_outcomes(self._outcomes)
+                self._owner.settle_batches(self._outcomes)
                 self._outcomes = []
 
     def _apply_membership(self, membership: Membership) -> None:
@@ -175,7 +181,7 @@ class Replicator:
 
     def _submit_batch(self, batch: FrameBatch, session_id: int) -> None:
         batch_id = next(self._batch_ids)
-        self._submissions[batch_id] = _Submission(batch, Series(self._run.frame_set_id, session_id), self._tick_clock)
+        self._submissions[batch_id] = _Submission(batch, Series(self._run.frame_set_id, session_id), self.tick_clock)
         self._policy.submit(batch_id, batch.size, self._placement.get_preference_list(batch.stripe_index))
 
     def _cancel_batches(self) -> None:
@@ -188,13 +194,13 @@ class Replicator:
         for batch_id, name, forward_to in sends:
             submission = self._submissions[batch_id]
             if submission.send_time is None:
-                submission.send_time = self._tick_clock
+                submission.send_time = self.tick_clock
             indexes = self._connected_indexes[name]  # Not empty: a disconnect withdraws the receiver's credit.
             indexes.rotate()
             self._streams[name][indexes[0]].send(_Transmission(batch_id, submission, forward_to))
         for batch_id, _ in acknowledgments:
             self._outcomes.append((self._submissions.pop(batch_id).batch, None, True))
-            self._acknowledgment_time = self._tick_clock
+            self._acknowledgment_time = self.tick_clock
 
     def _fail_batch(self, batch_id: int, error: errors.WedgelineError) -> None:
         self._policy.cancel(batch_id)
@@ -213,7 +219,7 @@ class Replicator:
                 error = reply.failure.to_error()
                 submission.checksum_failure_count += isinstance(error, errors.InvalidRequestError)
                 if isinstance(error, errors.SessionSealedError):
-                    self._on_sealed(submission.series.origin)
+                    self._owner.mark_sealed(submission.series.origin)
                 elif submission.checksum_failure_count >= MAX_CHECKSUM_FAILURE_COUNT:
                     self._apply_actions()  # An earlier reply may have acknowledged the batch.
                     self._fail_batch(reply.batch_id, error)
@@ -233,9 +239,9 @@ class Replicator:
         """Fail a batch that was sent `timeout` ago, or that has waited that long with no acknowledgment of any."""
         while self._submissions:
             batch_id, oldest = next(iter(self._submissions.items()))
-            age = self._tick_clock - (oldest.send_time or max(oldest.submit_time, self._acknowledgment_time))
-            if age > WARNING_DELAY and self._tick_clock >= self._next_warning_time:
-                self._next_warning_time = self._tick_clock + WARNING_INTERVAL
+            age = self.tick_clock - (oldest.send_time or max(oldest.submit_time, self._acknowledgment_time))
+            if age > WARNING_DELAY and self.tick_clock >= self._next_warning_time:
+                self._next_warning_time = self.tick_clock + WARNING_INTERVAL
                 logger.warning("frames of run %s are waiting: %s", self._run.name, self.problems)
             if age <= (timeout := self._get_timeout()):
                 return

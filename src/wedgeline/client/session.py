@@ -33,9 +33,9 @@ class SessionOwner(Protocol):
     def suspend_frames(self) -> None: ...
     def has_unresolved_frames(self) -> bool: ...
     def resume_frames(self, session_id: int, missing_frames: BitMap) -> None: ...
-    def fail_suspended_frames(self, error: WedgelineError) -> None: ...
+    def check_duplicates(self) -> None: ...
+    def fail_frames(self, error: WedgelineError) -> None: ...
     def update_membership(self, membership: Membership) -> None: ...
-    def stop_threads(self) -> None: ...
     def abort(self, cause: Exception) -> None: ...
 
 
@@ -84,9 +84,8 @@ class SenderSession:
         page = self._pages.get(number // PAGE_FRAME_COUNT, {})
         return self._unreported.get(number) or self._attempted.get(number) or page.get(number)
 
-    def load_page(self, number: int) -> Row:
-        """Fetch the row of a saved frame, and cache its neighbors."""
-        page_index = number // PAGE_FRAME_COUNT
+    def load_page(self, page_index: int) -> None:
+        """Fetch and cache the rows of the saved frames in one page."""
         request = control.GetFrameTable(self._run.run_id, page_index * PAGE_FRAME_COUNT, PAGE_FRAME_COUNT)
         page = {
             row[0]: row for row in unpack_rows(self._registry.call(request, control.FrameTable, self._timeout).table)
@@ -95,9 +94,6 @@ class SenderSession:
             if len(self._pages) >= MAX_PAGE_COUNT:
                 del self._pages[next(iter(self._pages))]
             self._pages[page_index] = page
-        if number not in page:
-            raise UnavailableError(f"the registry has no checksum for frame {number}; send it again")
-        return page[number]
 
     def record_acknowledged(self, numbers: list[int], rows: list[Row]) -> None:
         self._unreported.update(zip(numbers, rows, strict=True))
@@ -197,8 +193,7 @@ class SenderSession:
                 if not isinstance(error, UnavailableError) or self._registry.is_closed:
                     with self._lock:
                         self.abort(error)
-                    self._owner.stop_threads()
-                self._owner.fail_suspended_frames(error)
+                    self._owner.fail_frames(error)
             except Exception as error:
                 self._owner.abort(error)
 
@@ -212,6 +207,7 @@ class SenderSession:
                 self.session_id = None
         if session_id is not None:
             self._send_report(session_id, is_unused or (self._is_ending and not is_needed))
+            self._owner.check_duplicates()
             self._owner.update_membership(self._registry.get_membership())
         elif is_needed:
             logger.info("opening a new sender session", extra={"run": self._run.name})
