@@ -193,6 +193,23 @@ def test_worker_stops_if_a_restarted_child_has_another_version(pool):
     assert run.get_result(0) is None
 
 
+def test_worker_that_starts_before_its_cluster_says_so_and_waits(cluster, tmp_path):
+    with WorkerPool(cluster, tmp_path) as pool:
+        run = pool.create_run(2)
+        cluster.stop()
+        worker, stopped_worker, idle_worker = (
+            pool.start_worker(),
+            pool.start_worker(),
+            pool.start_worker("--exit-when-idle"),
+        )
+        assert "Connection refused" in worker.wait_for_events("registry_unavailable")[0]["reason"]
+        stopped_worker.wait_for_events("registry_unavailable")
+        stopped_worker.terminate()
+        assert (stopped_worker.wait(60), idle_worker.wait(120)) == (0, 1)
+        cluster.start()
+        assert_results_are_correct(run)
+
+
 def test_registry_outage_longer_than_the_lease_abandons_nothing(cluster, tmp_path):
     members = [node.name for node in cluster.get_nodes() if node.role == "etcd"]
     with WorkerPool(cluster, tmp_path) as pool:

@@ -12,8 +12,9 @@ from functools import partial
 from pathlib import Path
 
 from wedgeline.client.client import Client
+from wedgeline.client.registry_connection import DEFAULT_TIMEOUT
 from wedgeline.config import load_config
-from wedgeline.errors import ConfigurationError
+from wedgeline.errors import ConfigurationError, UnavailableError
 from wedgeline.observability import configure_logging, start_metrics_server
 from wedgeline.protocol import control
 from wedgeline.worker.process import ChildProcess
@@ -22,6 +23,7 @@ from wedgeline.worker.slot import Slot, WorkerContext
 
 STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 CHECK_INTERVAL = 0.25
+REGISTRY_WARNING_DELAY = 1.0
 SHUTDOWN_CHECK_INTERVAL = 0.02
 RELEASE_TIMEOUT = 2.0  # After that the process exits, and the registry revokes the leases of a closed connection.
 COUNTED_EVENTS = ("granted", "commit_accepted", "commit_refused", "failed", "fenced", "released")
@@ -41,10 +43,20 @@ def supervise_worker(
         configure_logging(settings.name)  # After the forks: a processor configures its own logging.
         client = stack.enter_context(Client(config))
         context = WorkerContext(settings, client, _receive_fingerprint(children), start_child)
-        client.registry.get_membership()
+        _wait_for_registry(client, None if settings.idle_timeout is None else DEFAULT_TIMEOUT)
         supervisor = Supervisor(context, [Slot(context, index, child) for index, child in enumerate(children)])
         start_metrics_server(metrics_host, metrics_port, supervisor.get_metrics)
         supervisor.run_slots()
+
+
+def _wait_for_registry(client: Client, timeout: float | None) -> None:
+    """A worker may start before its cluster. `timeout` counts from the warning."""
+    try:
+        client.registry.get_membership(REGISTRY_WARNING_DELAY)
+    except UnavailableError:
+        fields = {"event": "registry_unavailable", "reason": client.registry.describe_problems()}
+        logger.warning("waiting for the registry", extra=fields)
+        client.registry.get_membership(timeout)
 
 
 def _receive_fingerprint(children: list[ChildProcess]) -> str:
