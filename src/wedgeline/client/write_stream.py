@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from wedgeline.config import Credential
-from wedgeline.errors import ProtocolError
+from wedgeline.errors import ProtocolError, UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import ReceiverInfo
@@ -84,6 +84,8 @@ class WriteStream:
             while not self._closed.is_set():
                 replies = []
                 for reply in connection.receive_available_messages(data.data_reply_decoder):
+                    if isinstance(reply, data.Queued):
+                        raise UnavailableError("it has reached its limit of write streams; use fewer senders")
                     if not isinstance(reply, data.Credit | data.CopyOutcome):
                         raise reply.to_error() if isinstance(reply, Failure) else ProtocolError("unexpected reply")
                     replies.append(reply)

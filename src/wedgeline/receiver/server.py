@@ -51,7 +51,8 @@ class Receiver:
         self._context = ReceiverContext(config, credential, create_store)
         self._ingest = Ingest(self._context)
         self._link = RegistryLink(cluster, self._context, self._get_health)
-        self._streams = RequestQueue("stream", MAX_STREAM_COUNT)
+        self._sender_streams = RequestQueue("stream", MAX_STREAM_COUNT)
+        self._copy_streams = RequestQueue("copy-stream", MAX_STREAM_COUNT)  # Senders must not lock other receivers out.
         self._object_requests = RequestQueue("object", OBJECT_THREAD_COUNT)
         self._cache_reads = RequestQueue("cache-read", READ_THREAD_COUNT, SLOW_READER_COUNT)
         self._disk_reads = RequestQueue("read", READ_THREAD_COUNT, SLOW_READER_COUNT)
@@ -110,7 +111,8 @@ class Receiver:
             case data.OpenWriteStream():
                 if role != Role.ADMIN:
                     raise AuthenticationError("the worker credential cannot write frames; use the admin credential")
-                return self._streams, 0, partial(self._ingest.serve_stream, connection, request.is_copy)
+                queue = self._copy_streams if request.is_copy else self._sender_streams
+                return queue, 0, partial(self._ingest.serve_stream, connection, request.is_copy)
             case data.DescribeRecords():
                 return self._repair_reads, -1, partial(reads.describe_records, context, connection, request)
             case data.VerifyCollection():
