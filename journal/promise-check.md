@@ -46,7 +46,7 @@ matched by name and not run again for this check.
 
 ### Promises that no test covered
 
-Three were probed once, on a local cluster on a separate machine. They held, and still have no test.
+Three were probed once, on a local cluster on a separate machine. They held.
 
 | Promise | Probe |
 |---|---|
@@ -57,6 +57,11 @@ Three were probed once, on a local cluster on a separate machine. They held, and
 Neither tested nor probed: the limits of 512 receivers, 1,024 write streams and 16,000 connections, which were only found
 in the code; and the rule that ingest has the disk before reads and repair (`receiver/arbiter.py` has no unit test). The
 pauses that `docs/guarantees.md` states are measurements, and this run's overlapping faults cannot confirm them.
+
+The three probes and the three limits have since become tests: `test_sender_limits.py`, `test_etcd_tls.py`,
+`test_receiver_limit.py` and `test_connection_limits.py`. Those of unreported frames, write streams and connections lower
+the constant. Writing them showed two faults at the limit of write streams: a sender reported only "unexpected reply", and
+senders could take the threads that copies between receivers need.
 
 ## The run
 

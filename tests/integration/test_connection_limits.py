@@ -1,18 +1,22 @@
 """The limits on the connections and write streams of a node, lowered so that a few connections reach them."""
 
 import contextlib
+import queue
 import sys
 
 import pytest
 
 from tests.support import wait_until
+from wedgeline.client.write_stream import WriteStream
 from wedgeline.cluster import probes
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.protocol import data, limits
+from wedgeline.protocol.records import Series, compute_checksum, pack_rows
 from wedgeline.receiver import server
 from wedgeline.transport.connection import Connection
 
 LIMIT = 4
+SERIES = Series(1, 1 << 60)
 LIMITED_RECEIVER_PROGRAM = """
 import {module}
 from wedgeline.cli.main import main
@@ -84,3 +88,17 @@ def test_write_stream_beyond_the_limit_gets_no_credit_until_another_ends(start_r
 
     streams[0].shutdown()
     wait_until(lambda: isinstance(streams[-1].receive_message(data.data_reply_decoder), data.Credit), interval=0)
+
+
+def test_write_stream_limit_is_named_to_a_sender_and_excludes_no_copy_stream(start_receiver, open_connection):
+    config = start_receiver("wedgeline.receiver.server", "MAX_STREAM_COUNT").config
+    for _ in range(LIMIT):
+        call_receiver(open_connection(config), data.OpenWriteStream())
+    reasons = queue.SimpleQueue()
+    with contextlib.closing(WriteStream(config.receivers[0], config.load_credential(), False, list, reasons.put)):
+        wait_until(lambda: "limit of write streams" in reasons.get(timeout=60))
+
+    copy_stream = open_connection(config)
+    copy_stream.send_message(data.OpenWriteStream(is_copy=True))
+    copy_stream.send_message(data.WriteBatch(1, SERIES, pack_rows([(0, 1, compute_checksum(b"a"))])), [b"a"])
+    assert isinstance(copy_stream.receive_message(data.data_reply_decoder), data.CopyOutcome)
