@@ -240,7 +240,6 @@ def test_follow_waits_out_outages_of_the_registry_and_of_receivers(create_cluste
     assert restore_frames(tmp_path) == frames
 
 
-@pytest.mark.skipif(h5py.version.hdf5_version_tuple < (2,), reason="HDF5 1.x hides every error of a virtual source")
 def test_reader_of_the_master_file_gets_an_error_for_a_wedge_file_that_it_cannot_open(client, export, tmp_path):
     report = export(create_run(client))
     (path,) = tmp_path.glob("*_data_000001.h5")

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from cyclopts import App
 
 import wedgeline
-from wedgeline.cli.common import EXIT_GAPS, ClusterFile, JsonFlag, print_json
+from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, ConnectTimeout, JsonFlag, print_json
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
 from wedgeline.client.run import format_gaps
@@ -32,6 +32,7 @@ def write_results(
     format: ResultFormat = "raw",
     allow_incomplete: bool = False,
     cluster: ClusterFile = None,
+    connect_timeout: ConnectTimeout = DEFAULT_TIMEOUT,
     json: JsonFlag = False,
 ) -> int:
     """Write the accepted results to one file, in wedge order, and their offsets to FILE.index.json.
@@ -47,7 +48,7 @@ def write_results(
     allow_incomplete
         Export a run that is unfinished, lacks results or has gaps. The exit status is 3 if it has gaps.
     """
-    with wedgeline.connect(cluster) as client, show_progress("wedges") as report_progress:
+    with wedgeline.connect(cluster, connect_timeout) as client, show_progress("wedges") as report_progress:
         export = export_results(client.get_run(run), file, format, allow_incomplete, report_progress)
     if json:
         print_json(export)
@@ -70,6 +71,7 @@ def write_frames(
     partition: str = "0/1",
     jobs: int | None = None,
     cluster: ClusterFile = None,
+    connect_timeout: ConnectTimeout = DEFAULT_TIMEOUT,
     json: JsonFlag = False,
 ) -> int:
     """Write the frames as NXmx, verify them and record that for `run delete`. Repeat the command to resume.
@@ -92,7 +94,7 @@ def write_frames(
     from wedgeline.export.frames import export_frames  # Needs the hdf5 extra.
 
     wedge_partition = parse_partition(partition)
-    with wedgeline.connect(cluster) as client, show_progress("wedges") as report_progress:
+    with wedgeline.connect(cluster, connect_timeout) as client, show_progress("wedges") as report_progress:
         export = export_frames(client, run, directory, follow, allow_incomplete, wedge_partition, jobs, report_progress)
     if json:
         print_json(export)
@@ -121,8 +123,8 @@ def _print_frame_export(export: "FrameExport") -> None:
         print(f"the start message lacks {', '.join(export.missing_start_fields)}; NXmx readers need these fields")
     if export.has_images and export.wedge_file_count + SPARE_DESCRIPTOR_COUNT > USUAL_DESCRIPTOR_LIMIT:
         print(
-            f"run `ulimit -n {export.wedge_file_count + SPARE_DESCRIPTOR_COUNT}` before reading the master file: HDF5 "
-            "keeps each wedge file open, and before version 2.0 it returns masked images once it cannot open more"
+            "a reader that keeps /entry/data/data open gets an error once it runs out of file descriptors; reopen the "
+            f"dataset for each wedge, or run `ulimit -n {export.wedge_file_count + SPARE_DESCRIPTOR_COUNT}`"
         )
     if export.verified_frame_count and not export.has_images:
         print("no frame is a Stream V2 image, so there is no /entry/data/data; see /entry/frames in each wedge file")

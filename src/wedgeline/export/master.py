@@ -1,9 +1,6 @@
 """The master file: virtual datasets over the wedge files, the instrument, and the list of masked frames.
 
 It describes the files that are in the directory, not the run, so it is true at any moment of a live or split export.
-
-A virtual dataset reaches each wedge file through an external link to its root group. HDF5 2.0 then reports a file that
-it cannot open, whereas a file that is named directly would read as the fill value (journal/export.md).
 """
 
 from dataclasses import dataclass
@@ -12,23 +9,15 @@ import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.export.directory import ExportDirectory
+from wedgeline.export.virtual_dataset import WEDGES_PATH, get_link_path, write_virtual_dataset
 from wedgeline.formats.hdf5 import h5py
-from wedgeline.formats.nxmx import (
-    DETECTOR_PATH,
-    Channel,
-    create_group,
-    get_channel_path,
-    replace_nul,
-    write_entry,
-    write_field,
-)
+from wedgeline.formats.nxmx import DETECTOR_PATH, Channel, create_group, replace_nul, write_entry, write_field
 from wedgeline.formats.stream_v2 import StartMessage, get_filter
 from wedgeline.formats.wedge_file import FRAMES_PATH, read_contents
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.protocol.status import Gap, RunStatus
 from wedgeline.storage.atomic_file import replace_atomically
 
-WEDGES_PATH = f"{FRAMES_PATH}/wedges"
 NOT_EXPORTED_REASON = "not exported yet"
 OTHER_FORMAT_REASON = "exported, but not an image with the channels of the run's first image"
 GAP_DTYPE = np.dtype([("first_frame", "<u4"), ("last_frame", "<u4"), ("reason", h5py.string_dtype())])
@@ -79,8 +68,9 @@ class MasterWriter:
                 h5py.File(temporary_path, "w", locking=False) as file,
             ):
                 self._link_wedge_files(create_group(file, WEDGES_PATH, "NXcollection"))
+                wedge_frames = self._list_image_wedges(contents)
                 for channel_index, channel in enumerate(contents.channels):
-                    self._write_virtual_dataset(file, channel_index, channel, contents)
+                    write_virtual_dataset(file, channel_index, channel, contents.frame_count, wedge_frames)
                 write_entry(file, status.name, contents.channels, self._start)
                 if self._start and contents.channels:
                     _write_calibration(file[DETECTOR_PATH], contents.channels[0], self._start)
@@ -126,20 +116,15 @@ class MasterWriter:
     def _link_wedge_files(self, group: h5py.Group) -> None:
         for wedge_index in self._summaries:
             file_name = self._directory.get_wedge_path(wedge_index).name  # Relative, so the directory can be moved.
-            group[f"{wedge_index:06d}"] = h5py.ExternalLink(file_name, "/")
+            group[get_link_path(wedge_index)] = h5py.ExternalLink(file_name, "/")
 
-    def _write_virtual_dataset(
-        self, file: h5py.File, channel_index: int, channel: Channel, contents: MasterContents
-    ) -> None:
-        path = get_channel_path(channel_index)
-        layout = h5py.VirtualLayout((contents.frame_count, *channel.shape), channel.dtype)
-        for wedge_index, summary in self._summaries.items():
-            if _get_array_types(summary.channels) == _get_array_types(contents.channels):
-                source_path = f"{WEDGES_PATH}/{wedge_index:06d}{path}"
-                source = h5py.VirtualSource(".", source_path, (len(summary.frame_numbers), *channel.shape))
-                first_frame, stop = summary.frame_numbers.start, min(summary.frame_numbers.stop, contents.frame_count)
-                layout[first_frame:stop] = source[: stop - first_frame]
-        file.create_virtual_dataset(path, layout, fillvalue=channel.mask_value)
+    def _list_image_wedges(self, contents: MasterContents) -> dict[int, range]:
+        """Return the frame numbers of each wedge file that has the run's channels."""
+        return {
+            wedge_index: range(summary.frame_numbers.start, min(summary.frame_numbers.stop, contents.frame_count))
+            for wedge_index, summary in self._summaries.items()
+            if _get_array_types(summary.channels) == _get_array_types(contents.channels)
+        }
 
     def _write_frame_lists(self, group: h5py.Group, contents: MasterContents, status: RunStatus) -> None:
         rows = [(gap.first_frame, gap.last_frame, replace_nul(gap.reason)) for gap in contents.gaps]
