@@ -4,13 +4,15 @@ A stored frame is one whole image message, and the start message is the attachme
 Every function raises `ProtocolError` for a malformed message.
 """
 
+import contextlib
 import io
 import math
 import struct
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import datetime
 from functools import cached_property
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, Literal, NamedTuple, TypeAlias, TypeGuard, TypeVar
 
 import msgspec
 import numpy as np
@@ -24,6 +26,7 @@ if TYPE_CHECKING:
 
 START_ATTACHMENT = "start.cbor"
 MAX_ARRAY_SIZE = 1 << 30  # Bytes after decompression.
+MAX_BLOCK_SIZE = 2**31 - 1
 MAX_UNIQUE_ID_LENGTH = 1024
 ARRAY_TAG = 40
 SELF_DESCRIBED_TAG = 55799
@@ -36,6 +39,7 @@ _CHUNK_HEADER = struct.Struct(">QI")  # Uncompressed size and block size, in byt
 _BLOCK_HEADER = struct.Struct(">I")  # Compressed size of the block.
 
 Compression: TypeAlias = Literal["bslz4", "lz4"]
+Unsigned: TypeAlias = Annotated[int, msgspec.Meta(ge=0)]
 _T = TypeVar("_T")
 
 
@@ -80,7 +84,7 @@ class PixelData:
         size, block_size = _CHUNK_HEADER.unpack_from(self.chunk)
         # Bitshuffle compresses groups of 8 elements, and stores the remainder as it is.
         group_size = 8 * self.dtype.itemsize if self.compression == "bslz4" else 1
-        if not 0 < block_size <= MAX_ARRAY_SIZE or block_size % group_size:
+        if not 0 < block_size <= MAX_BLOCK_SIZE or block_size % group_size:
             raise ProtocolError(f"the {self.compression} data of the image has an invalid block size of {block_size}")
         remainder = size % group_size
         offset = _CHUNK_HEADER.size
@@ -97,13 +101,17 @@ class GoniometerAxis(msgspec.Struct, frozen=True):
     increment: float | None = None
 
 
-class StartMessage(msgspec.Struct, frozen=True):
-    """A field that is absent, or whose value has an unexpected type, is None or empty. `fields` has every raw value."""
+class StartMessage(msgspec.Struct, frozen=True, eq=False):
+    """A field that is absent, or whose value has an unexpected type, is None or empty. `fields` has every raw value.
+
+    Instances are compared and hashed by identity, so that they can be cache keys.
+    """
 
     series: SeriesKey
     fields: dict[str, Any]
     pixel_mask: dict[str, PixelData]  # By channel. A nonzero pixel is masked.
     flatfield: dict[str, PixelData]
+    threshold_energy: dict[str, float]  # eV.
     arm_date: datetime | None = None
     beam_center_x: float | None = None  # Pixels.
     beam_center_y: float | None = None
@@ -117,18 +125,17 @@ class StartMessage(msgspec.Struct, frozen=True):
     frame_time: float | None = None
     goniometer: dict[str, GoniometerAxis] = {}
     image_dtype: str | None = None
-    image_size_x: int | None = None
-    image_size_y: int | None = None
+    image_size_x: Unsigned | None = None
+    image_size_y: Unsigned | None = None
     incident_energy: float | None = None  # eV.
     incident_wavelength: float | None = None  # Angstroms.
-    number_of_images: int | None = None
+    number_of_images: Unsigned | None = None
     pixel_mask_enabled: bool | None = None
     pixel_size_x: float | None = None  # Meters.
     pixel_size_y: float | None = None
-    saturation_value: int | None = None
+    saturation_value: Unsigned | None = None
     sensor_material: str | None = None
     sensor_thickness: float | None = None  # Meters.
-    threshold_energy: dict[str, float] = {}
     virtual_pixel_interpolation_enabled: bool | None = None
 
 
@@ -169,9 +176,15 @@ def get_filter(compression: Compression | None) -> dict[str, Any]:
     return dict(hdf5plugin.Bitshuffle(cname="lz4") if compression == "bslz4" else hdf5plugin.LZ4())
 
 
+def _is_unsigned(item: object) -> TypeGuard[int]:
+    return type(item) is int and item >= 0  # `isinstance` would accept a boolean.
+
+
 def _parse_pixel_data(name: str, item: object) -> PixelData:
     match item:
-        case Tag(40, [[int(row_count), int(column_count)], Tag(type_tag, content)]) if type_tag in DTYPES:
+        case Tag(40, [[row_count, column_count], Tag(type_tag, content)]) if (
+            type_tag in DTYPES and _is_unsigned(row_count) and _is_unsigned(column_count)
+        ):
             dtype = DTYPES[type_tag]
         case _:
             raise ProtocolError(f"channel {name!r:.100} is not a two-dimensional array of a supported type")
@@ -193,11 +206,13 @@ def _parse_pixel_data(name: str, item: object) -> PixelData:
     return PixelData((row_count, column_count), dtype, compression, chunk)
 
 
-def _parse_optional_arrays(item: object) -> dict[str, PixelData]:
-    try:
-        return {name: _parse_pixel_data(name, value) for name, value in item.items()} if isinstance(item, dict) else {}
-    except ProtocolError:
-        return {}
+def _parse_channel_map(item: object, parse_entry: Callable[[str, object], _T]) -> dict[str, _T]:
+    """Omit each channel whose entry is malformed."""
+    entries = {}
+    for name, value in item.items() if isinstance(item, dict) else ():
+        with contextlib.suppress(ProtocolError, msgspec.ValidationError):
+            entries[name] = parse_entry(name, value)
+    return entries
 
 
 def _parse_start_fields(series: SeriesKey, fields: dict[str, Any]) -> StartMessage:
@@ -208,8 +223,14 @@ def _parse_start_fields(series: SeriesKey, fields: dict[str, Any]) -> StartMessa
             values[name] = msgspec.convert(value.value if isinstance(value, Tag) else value, field_type)
         except msgspec.ValidationError:
             continue
-    pixel_mask = _parse_optional_arrays(fields.get("pixel_mask"))
-    return StartMessage(series, fields, pixel_mask, _parse_optional_arrays(fields.get("flatfield")), **values)
+    return StartMessage(
+        series,
+        fields,
+        _parse_channel_map(fields.get("pixel_mask"), _parse_pixel_data),
+        _parse_channel_map(fields.get("flatfield"), _parse_pixel_data),
+        _parse_channel_map(fields.get("threshold_energy"), lambda _, value: msgspec.convert(value, float)),
+        **values,
+    )
 
 
 def parse_message(payload: Payload) -> StartMessage | ImageMessage | EndMessage:
@@ -224,7 +245,7 @@ def parse_message(payload: Payload) -> StartMessage | ImageMessage | EndMessage:
     if len(series.series_unique_id or "") > MAX_UNIQUE_ID_LENGTH:
         raise ProtocolError(f"series_unique_id is longer than {MAX_UNIQUE_ID_LENGTH} characters")
     match fields:
-        case {"type": "image", "image_id": int(image_id), "data": dict(data)} if image_id >= 0 and data:
+        case {"type": "image", "image_id": image_id, "data": dict(data)} if _is_unsigned(image_id) and data:
             return ImageMessage(series, image_id, fields)
         case {"type": "image"}:
             raise ProtocolError("the image message has no valid image_id or no data")

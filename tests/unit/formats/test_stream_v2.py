@@ -10,6 +10,7 @@ from tests.support.gateway import create_series, read_sample
 from wedgeline.errors import ConfigurationError, InvalidRequestError, ProtocolError
 from wedgeline.formats.cbor import decode_cbor
 from wedgeline.formats.stream_v2 import EndMessage, decode_image, parse_image, parse_message, parse_start
+from wedgeline.synthetic.stream_v2 import encode_array
 
 SERIES = create_series(10)
 VALUES = st.recursive(
@@ -113,3 +114,29 @@ def test_real_capture():
     assert (image.shape, image.dtype) == ((start.image_size_y, start.image_size_x), np.uint16)
     assert (image[512:550] == 65535).all()  # The first gap between modules.
     assert image[image < 65535].sum() == 13712
+
+
+@pytest.mark.parametrize("value", [True, -1, -(2**64)])
+def test_integers_are_unsigned_and_not_booleans(value):
+    start = parse_start(SERIES.encode_start(saturation_value=value, number_of_images=value, image_size_x=value))
+    assert (start.saturation_value, start.number_of_images, start.image_size_x) == (None, None, None)
+    with pytest.raises(ProtocolError, match="image_id"):
+        parse_image(cbor2.dumps({"type": "image", "image_id": value, "data": {"one": None}}))
+    with pytest.raises(ProtocolError, match="two-dimensional"):
+        decode_image(SERIES.encode_image(0, data={"one": cbor2.CBORTag(40, [[value, 2], cbor2.CBORTag(64, b"ab")])}))
+
+
+def test_malformed_entry_of_one_channel_does_not_hide_the_others():
+    mask = encode_array(SERIES.pixel_mask, "bslz4")
+    start = parse_start(
+        SERIES.encode_start(pixel_mask={"a": b"\0", "b": mask}, threshold_energy={"a": [1.0, 2.0], "b": 6000})
+    )
+    assert (list(start.pixel_mask), start.threshold_energy) == (["b"], {"b": 6000.0})
+
+
+@pytest.mark.parametrize("compression", ["bslz4", "lz4"])
+def test_block_size_can_exceed_the_image_size(compression):
+    series = create_series(1, compression=compression)
+    chunk = bytes(parse_image(series.encode_image(0)).get_channel().chunk)
+    payload = encode_with_chunk(chunk[:8] + (2**31 - 16).to_bytes(4) + chunk[12:], compression)
+    np.testing.assert_array_equal(decode_image(payload), series.compute_image(0))
