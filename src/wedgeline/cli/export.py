@@ -89,7 +89,7 @@ def write_frames(
     partition
         I/N: export only the wedges whose index modulo N is I, so that N hosts can share one directory.
     jobs
-        The number of wedges in progress at once. The default is 8, or the number of cores if that is lower.
+        The number of wedges in progress at once. The default is 8, or twice the number of cores if that is lower.
     """
     from wedgeline.export.frames import export_frames  # Needs the hdf5 extra.
 

@@ -16,6 +16,7 @@ from wedgeline.export.directory import ExportDirectory
 from wedgeline.export.intervals import list_intervals
 from wedgeline.export.master import MasterWriter, get_frame_extent, get_gap_frames
 from wedgeline.export.pool import ExportPool
+from wedgeline.export.wedges import WedgeOutcome
 from wedgeline.formats.nxmx import list_missing_fields, load_start_message
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.placement import Partition
@@ -25,6 +26,7 @@ from wedgeline.protocol.status import Gap, RunStatus, WedgeState
 logger = logging.getLogger(__name__)
 
 DEFAULT_JOB_COUNT = 8
+JOBS_PER_CORE = 2  # A job also waits for the registry, the receivers and the disk.
 MAX_JOB_COUNT = 256
 MAX_PENDING_COUNT = 1024
 POLL_INTERVAL = 0.5
@@ -53,9 +55,15 @@ class _WedgeQueue:
     """Exports each selected wedge of the partition once, and records the frames that come back verified."""
 
     def __init__(
-        self, run: Run, pool: ExportPool, partition: Partition, report_progress: Callable[[int, int], None]
+        self,
+        run: Run,
+        pool: ExportPool,
+        master_writer: MasterWriter,
+        partition: Partition,
+        report_progress: Callable[[int, int], None],
     ) -> None:
         self._run, self._pool, self._partition, self._report_progress = run, pool, partition, report_progress
+        self._master_writer = master_writer
         self._started_wedges, self._waiting_wedges = BitMap(), BitMap()
         self._frame_count: int | None = None
         self._lost_frames, self._unrecorded_frames = BitMap(), BitMap()
@@ -78,26 +86,24 @@ class _WedgeQueue:
         while self.remaining_count and time.monotonic() < deadline:
             while self._waiting_wedges and self._pool.pending_count < MAX_PENDING_COUNT:
                 self._submit_wedge(self._waiting_wedges.min())
-            self._collect_outcomes(deadline - time.monotonic())
+            if indexed_outcome := self._pool.wait_for_outcome(deadline - time.monotonic()):
+                self._record_outcome(*indexed_outcome)
             self._report_progress(self.verified_wedge_count, self.verified_wedge_count + self.remaining_count)
         if self._unrecorded_frames:
             self._run.record_export(self._unrecorded_frames)
             self._unrecorded_frames = BitMap()
 
-    def _collect_outcomes(self, timeout: float) -> None:
-        error = None
-        for wedge_index, outcome in self._pool.collect_outcomes(timeout).items():
-            if isinstance(outcome, UnavailableError):
-                self._started_wedges.remove(wedge_index)
-                error = outcome
-            else:
-                self._unrecorded_frames |= outcome.verified_frames
-                self.verified_wedge_count += 1
-                self.verified_frame_count += len(outcome.verified_frames)
-                self.written_wedge_count += outcome.written_bytes > 0
-                self.written_bytes += outcome.written_bytes
-        if error:
-            raise error
+    def _record_outcome(self, wedge_index: int, outcome: WedgeOutcome | UnavailableError) -> None:
+        if isinstance(outcome, UnavailableError):
+            self._started_wedges.remove(wedge_index)
+            raise outcome
+        if outcome.summary:
+            self._master_writer.add_summary(wedge_index, outcome.summary)
+        self._unrecorded_frames |= outcome.verified_frames
+        self.verified_wedge_count += 1
+        self.verified_frame_count += len(outcome.verified_frames)
+        self.written_wedge_count += outcome.written_bytes > 0
+        self.written_bytes += outcome.written_bytes
 
     def _submit_wedge(self, wedge_index: int) -> None:
         first_frame, stop = wedge_index * self._run.wedge_size, (wedge_index + 1) * self._run.wedge_size
@@ -122,7 +128,8 @@ def export_frames(
     With `follow`, export each wedge once its frames are all saved, until the run is finished, through any outage.
     The work is done in spawned processes, so a calling script needs an `if __name__ == "__main__"` guard.
     """
-    job_count = min(DEFAULT_JOB_COUNT, len(os.sched_getaffinity(0))) if job_count is None else job_count
+    if job_count is None:
+        job_count = min(DEFAULT_JOB_COUNT, JOBS_PER_CORE * len(os.sched_getaffinity(0)))
     validate_range("the number of jobs", job_count, 1, MAX_JOB_COUNT)
     run = client.get_run(run_name)
     status = run.get_status()
@@ -133,7 +140,7 @@ def export_frames(
     start = load_start_message(run.attachments)
     master_writer = MasterWriter(directory, start)
     with ExportPool(client.config, run.info, directory, job_count) as pool:
-        queue = _WedgeQueue(run, pool, partition or Partition(), report_progress)
+        queue = _WedgeQueue(run, pool, master_writer, partition or Partition(), report_progress)
         if follow:
             status = _follow_run(run, queue, master_writer)
         if allow_incomplete or not _describe_missing(status):

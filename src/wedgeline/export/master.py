@@ -9,11 +9,12 @@ import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.export.directory import ExportDirectory
+from wedgeline.export.summary import WedgeSummary, get_file_version, read_summary
 from wedgeline.export.virtual_dataset import WEDGES_PATH, get_link_path, write_virtual_dataset
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.nxmx import DETECTOR_PATH, Channel, create_group, replace_nul, write_entry, write_field
 from wedgeline.formats.stream_v2 import StartMessage, get_filter
-from wedgeline.formats.wedge_file import FRAMES_PATH, read_contents
+from wedgeline.formats.wedge_file import FRAMES_PATH
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.protocol.status import Gap, RunStatus
 from wedgeline.storage.atomic_file import replace_atomically
@@ -33,15 +34,6 @@ class MasterContents:
     other_format_frames: BitMap  # In a wedge file, but masked in the image datasets.
 
 
-@dataclass(frozen=True)
-class _WedgeSummary:
-    file_version: tuple[int, int]
-    frame_numbers: range
-    channels: list[Channel]
-    frames: BitMap
-    image_frames: BitMap
-
-
 def get_frame_extent(status: RunStatus) -> int:
     """Return the frame count of a finished run, and one more than the highest known frame of an open one."""
     return status.saved_frame_count + status.missing_frame_count if status.frame_count is None else status.frame_count
@@ -57,7 +49,11 @@ def get_gap_frames(gaps: list[Gap]) -> BitMap:
 class MasterWriter:
     def __init__(self, directory: ExportDirectory, start: StartMessage | None) -> None:
         self._directory, self._start = directory, start
-        self._summaries: dict[int, _WedgeSummary] = {}
+        self._summaries: dict[int, WedgeSummary] = {}
+
+    def add_summary(self, wedge_index: int, summary: WedgeSummary) -> None:
+        """Save `write_master` from reading this wedge file, unless it is replaced before then."""
+        self._summaries[wedge_index] = summary
 
     def write_master(self, status: RunStatus) -> MasterContents:
         with self._directory.hold_lock():
@@ -81,18 +77,11 @@ class MasterWriter:
         known_summaries, self._summaries = self._summaries, {}
         for wedge_index in self._directory.list_wedge_indexes():
             path = self._directory.get_wedge_path(wedge_index)
-            file_status = path.stat()
-            file_version = (file_status.st_ino, file_status.st_mtime_ns)
-            if (summary := known_summaries.get(wedge_index)) and summary.file_version == file_version:
+            summary = known_summaries.get(wedge_index)
+            if summary is None or summary.file_version != get_file_version(path):
+                summary = read_summary(path)
+            if summary:
                 self._summaries[wedge_index] = summary
-            elif contents := read_contents(path):
-                self._summaries[wedge_index] = _WedgeSummary(
-                    file_version,
-                    range(contents.first_frame, contents.first_frame + contents.frame_count),
-                    contents.channels,
-                    BitMap(contents.index["number"].tolist()),
-                    BitMap(contents.image_frame_numbers),
-                )
 
     def _describe_contents(self, status: RunStatus) -> MasterContents:
         summaries = self._summaries.values()

@@ -2,9 +2,10 @@
 
 import multiprocessing
 import os
+import queue
 import signal
 import threading
-from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
+from concurrent.futures import Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from multiprocessing.connection import Connection
 from typing import Self
@@ -30,6 +31,8 @@ class ExportPool:
         self._executor = ProcessPoolExecutor(job_count, context, _initialize_child, (self._pipe_reader,))
         self._arguments = (config, run_info, directory)
         self._futures: dict[Future[WedgeOutcome], int] = {}  # With the wedge index.
+        # `concurrent.futures.wait` would visit every pending future for each one that ends.
+        self._done_futures: queue.SimpleQueue[Future[WedgeOutcome]] = queue.SimpleQueue()
 
     def __enter__(self) -> Self:
         return self
@@ -51,19 +54,21 @@ class ExportPool:
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
         self._futures[future] = wedge_index
+        future.add_done_callback(self._done_futures.put)
 
-    def collect_outcomes(self, timeout: float) -> dict[int, WedgeOutcome | UnavailableError]:
-        """Wait until one wedge has ended or `timeout` expires. Raise any error that a retry cannot cure."""
-        outcomes: dict[int, WedgeOutcome | UnavailableError] = {}
-        for future in wait(self._futures, timeout, FIRST_COMPLETED).done:
-            wedge_index = self._futures.pop(future)
-            try:
-                outcomes[wedge_index] = future.result()
-            except UnavailableError as error:
-                outcomes[wedge_index] = error
-            except BrokenProcessPool:
-                raise WedgelineError("an export process was killed; repeat the command to resume") from None
-        return outcomes
+    def wait_for_outcome(self, timeout: float) -> tuple[int, WedgeOutcome | UnavailableError] | None:
+        """Return the index and outcome of one wedge, or None after `timeout`. Raise an error that no retry cures."""
+        try:
+            future = self._done_futures.get(timeout=max(timeout, 0))
+        except queue.Empty:
+            return None
+        wedge_index = self._futures.pop(future)
+        try:
+            return wedge_index, future.result()
+        except UnavailableError as error:
+            return wedge_index, error
+        except BrokenProcessPool:
+            raise WedgelineError("an export process was killed; repeat the command to resume") from None
 
 
 def _initialize_child(pipe_reader: Connection) -> None:

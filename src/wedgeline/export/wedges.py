@@ -23,8 +23,9 @@ from wedgeline.client.run import BULK_READ_PRIORITY, Attachments
 from wedgeline.errors import StorageError
 from wedgeline.export.directory import ExportDirectory
 from wedgeline.export.disk_reader import DiskReader
+from wedgeline.export.summary import WedgeSummary, create_summary, get_file_version, read_summary
 from wedgeline.formats.nxmx import load_start_message
-from wedgeline.formats.wedge_file import iter_intact_frames, iter_intact_views, write_wedge_file
+from wedgeline.formats.wedge_file import WedgeContents, iter_intact_frames, iter_intact_views, write_wedge_file
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, format_ranges, iter_ranges, pack_rows, unpack_rows
 from wedgeline.storage.atomic_file import replace_atomically
@@ -38,6 +39,7 @@ _Frame = TypeVar("_Frame", tuple[int, bytes], tuple[Row, memoryview])
 class WedgeOutcome:
     verified_frames: BitMap
     written_bytes: int  # 0 if the file was up to date.
+    summary: WedgeSummary | None  # None if no frame is verified.
 
 
 class WedgeExporter:
@@ -60,12 +62,16 @@ class WedgeExporter:
                 )
             rows = kept_rows.union(new_rows)
             if new_rows:
-                self._replace_file(path, frame_numbers, kept_rows, new_rows)
+                contents = self._replace_file(path, frame_numbers, kept_rows, new_rows)
+                summary: WedgeSummary | None = create_summary(get_file_version(path), contents)
             else:
                 sync_directory(path.parent)  # An earlier export can have been killed between its rename and its sync.
-        return WedgeOutcome(BitMap(row[0] for row in rows), sum(row[1] for row in rows) if new_rows else 0)
+                summary = read_summary(path) if kept_rows else None
+        return WedgeOutcome(BitMap(row[0] for row in rows), sum(row[1] for row in rows) if new_rows else 0, summary)
 
-    def _replace_file(self, path: Path, frame_numbers: range, kept_rows: set[Row], new_rows: list[Row]) -> None:
+    def _replace_file(
+        self, path: Path, frame_numbers: range, kept_rows: set[Row], new_rows: list[Row]
+    ) -> WedgeContents:
         kept_frames = iter_intact_frames(path) if kept_rows else ()
         table = pack_rows(new_rows)
         fetched = iter_table_frames(self._client.records, self._run_info, table, BULK_READ_PRIORITY, DEFAULT_TIMEOUT)
@@ -75,13 +81,16 @@ class WedgeExporter:
             # Linux reports a writeback error to the descriptors that were open at the time.
             with open_descriptor(temporary_path, os.O_RDONLY) as descriptor:
                 paced_frames = limit_page_cache(frames, descriptor)
-                write_wedge_file(temporary_path, self._run_info.name, frame_numbers, paced_frames, self._start)
+                contents = write_wedge_file(
+                    temporary_path, self._run_info.name, frame_numbers, paced_frames, self._start
+                )
                 sync_file(descriptor)
             if unverified_rows := kept_rows.union(new_rows) - _read_back(temporary_path):
                 raise StorageError(
                     f"frames {_format_rows(unverified_rows)} of {path} differ from what was written; "
                     "check the file system and export again"
                 )
+        return contents
 
 
 def limit_page_cache(frames: Iterable[_Frame], descriptor: int) -> Iterator[_Frame]:

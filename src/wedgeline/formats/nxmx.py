@@ -1,5 +1,7 @@
 """The NXmx entry that wedge files and master files share: names, image datasets and the instrument."""
 
+import functools
+import io
 from collections.abc import Mapping
 from typing import Any
 
@@ -88,6 +90,27 @@ def write_entry(file: h5py.File, run_name: str, channels: list[Channel], start: 
         create_group(entry, "channels", "NXcollection")
     for channel_index, channel in enumerate(channels):
         file[get_channel_path(channel_index)].attrs["channel"] = replace_nul(channel.name)
+    if start is not None:
+        write_field(entry, "start_time", start.arm_date and start.arm_date.isoformat())
+    with h5py.File(io.BytesIO(_create_template(run_name, channels[0], start)), "r") as template:
+        for name in template:
+            template.copy(name, entry)
+
+
+def replace_nul(text: str) -> str:
+    return text.replace("\0", "\ufffd")  # An HDF5 string cannot hold NUL.
+
+
+@functools.lru_cache(maxsize=1)
+def _create_template(run_name: str, channel: Channel, start: StartMessage | None) -> bytes:
+    """Return an HDF5 file with the groups that all files of a run share. Copying them is faster than writing them."""
+    buffer = io.BytesIO()
+    with h5py.File(buffer, "w") as file:
+        _write_experiment(file, run_name, channel, start)
+    return buffer.getvalue()
+
+
+def _write_experiment(entry: h5py.Group, run_name: str, channel: Channel, start: StartMessage | None) -> None:
     sample = create_group(entry, "sample", "NXsample")
     write_field(sample, "name", run_name)
     write_field(sample, "depends_on", ".")  # Still images: no goniometer.
@@ -96,22 +119,17 @@ def write_entry(file: h5py.File, run_name: str, channels: list[Channel], start: 
     detector = create_group(instrument, "detector", "NXdetector")
     module = create_group(detector, "module", "NXdetector_module")
     write_field(module, "data_origin", (0, 0))
-    write_field(module, "data_size", channels[0].shape)
-    dtype = np.dtype(channels[0].dtype)
+    write_field(module, "data_size", channel.shape)
+    dtype = np.dtype(channel.dtype)
     if dtype.kind == "u":  # With these, dxtbx turns the mask value into -1 and distrusts it.
         write_field(detector, "bit_depth_image", 8 * dtype.itemsize)
         write_field(detector, "bit_depth_readout", 8 * dtype.itemsize)
         write_field(detector, "underload_value", 0)
     if start is not None:
-        write_field(entry, "start_time", start.arm_date and start.arm_date.isoformat())
         write_field(beam, "incident_wavelength", start.incident_wavelength, "angstrom")
         write_field(beam, "incident_energy", start.incident_energy, "eV")
-        _write_detector(detector, channels[0], start)
+        _write_detector(detector, channel, start)
         _write_geometry(detector, module, start)
-
-
-def replace_nul(text: str) -> str:
-    return text.replace("\0", "\ufffd")  # An HDF5 string cannot hold NUL.
 
 
 def _write_detector(detector: h5py.Group, channel: Channel, start: StartMessage) -> None:
@@ -149,7 +167,7 @@ def _write_geometry(detector: h5py.Group, module: h5py.Group, start: StartMessag
     distance = abs(start.detector_translation[2])  # Real detectors send a negative z for a downstream position.
     corner = (start.beam_center_x * start.pixel_size_x, start.beam_center_y * start.pixel_size_y, 0.0)
     transformations = create_group(detector, "transformations", "NXtransformations")
-    distance_path, offset_path = f"{transformations.name}/distance", f"{module.name}/module_offset"
+    distance_path, offset_path = f"{DETECTOR_PATH}/transformations/distance", f"{DETECTOR_PATH}/module/module_offset"
     write_field(detector, "distance", distance, "m")
     write_field(detector, "depends_on", distance_path)
     for group, name, length, vector, offset, depends_on in (
