@@ -68,3 +68,14 @@ One 32-core VM that other jobs kept at a load average of 30 to 55, so the latenc
 | `full-run` at ten times the rate, with 500-byte frames | Passed. 1,320,000 frames with no gap; 13,200 results from 13,204 grants |
 | `cluster-restart` | Passed, with no gap |
 | `random-faults` | Seeds 1, 2, 4, 5, 6, 8 and 9 passed, with 60 to 70 faults each. Seeds 3 and 7 hung a sender in `close` (bugs-found-by-checks.md) |
+
+## Filling gaps hid lost frames
+
+A sender fills the gaps of its run with the same bytes. If the product had lost an acknowledged frame and listed it as a gap,
+the filling restored it, and the read-back passed. An independent review showed this with the `skip-adoption` mutation, which
+passed once the last frames of a run were filled too (802fe7c). Runs with `fill_gaps = "never"`, and every second run under
+`"alternate"`, were not affected.
+
+The history already tells the cases apart: a sender sends a frame that an earlier sender had acknowledged only if status called
+it a gap. The checker now reports that, so earlier records can be judged again. The mutation
+`skip-adoption-before-gaps-are-filled` fails with "acknowledged frames 302-399 are lost, and were sent again".

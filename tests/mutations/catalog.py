@@ -63,14 +63,15 @@ MUTATIONS = {
         "acknowledged frames .* are lost",
         [Replacement("registry/sealing.py", "if not self._is_adoptable(series):", "if True:")],
     ),
+    "skip-adoption-before-gaps-are-filled": Mutation(
+        "refilled-frames",
+        "acknowledged frames .* are lost, and were sent again",
+        [Replacement("registry/sealing.py", "if not self._is_adoptable(series):", "if True:")],
+    ),
     "accept-conflicting-duplicate": Mutation(
         "leases",
         "acknowledged with other bytes",
-        [
-            Replacement(
-                "client/dispatcher.py", "pinned_row != (number, len(payload), compute_checksum(payload))", "False"
-            )
-        ],
+        [Replacement("client/dispatcher.py", "if row == pinned_row:", "if True:")],
     ),
     "skip-read-checksums": Mutation(
         "flipped-bits",
@@ -163,7 +164,7 @@ MUTATIONS = {
         [
             Replacement(
                 "client/dispatcher.py",
-                """error = FrameRefusedError(f"the sender's buffer is full: {self.describe_problems()}")""",
+                "return None if self._is_blocking else self._fail_frame(number, future, error)",
                 "return []",
             )
         ],

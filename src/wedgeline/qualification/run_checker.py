@@ -65,6 +65,7 @@ class RunChecker:
         yield from self._audit.errors
         acknowledged = self._acknowledged
         yield from _report_numbers("acknowledged frames {} are lost", _get_numbers(acknowledged) - self._saved_frames)
+        yield from _report_numbers("acknowledged frames {} are lost, and were sent again", self._find_refilled_frames())
         is_different = self._digests[acknowledged["number"]] != acknowledged["digest"]
         yield from _report_numbers(
             "frames {} were acknowledged with other bytes than were read back",
@@ -82,6 +83,19 @@ class RunChecker:
             if event.time < self._deletion_time:
                 yield f"{process} was told that the run does not exist, before it was deleted"
         yield from self._check_status_field("saved_frame_count")
+
+    def _find_refilled_frames(self) -> BitMap:
+        """Return the acknowledged frames that a later sender filled in as gaps. The read-back cannot show their loss.
+
+        A sender repeats only frames of its own, and otherwise sends another's number only with other bytes.
+        """
+        refilled_frames, acknowledged_frames = BitMap(), BitMap()
+        senders = [sender.sends for sender in self._run.senders if len(sender.sends)]
+        for sends in sorted(senders, key=lambda sends: sends["send_time"][0]):
+            is_source = self._digests[sends["number"]] == sends["digest"]
+            refilled_frames |= _get_numbers(sends[is_source]) & acknowledged_frames
+            acknowledged_frames |= _get_numbers(sends[sends["outcome"] == Outcome.OK])
+        return refilled_frames
 
     def check_fencing(self) -> Iterator[str]:
         counts = collections.Counter(result.wedge_index for result in self._audit.results)
