@@ -9,6 +9,7 @@ historical. The current ones are in [performance](../docs/performance.md) and [s
 | [write-path](write-path.md) | The roofline; forwarding against fan-out; failover timeouts |
 | [tcp-tuning](tcp-tuning.md) | Streams, congestion control and vmsplice |
 | [small-frames](small-frames.md) | The sender's cost for each frame; stripes and batches |
+| [frames-that-wait-for-the-registry](frames-that-wait-for-the-registry.md) | Repeats and sealed sessions, without stopping the caller |
 | [read-path](read-path.md) | `O_DIRECT` against the page cache; who gets the disk |
 | [segment-store](segment-store.md) | Lanes, preallocation and recovery |
 | [registry](registry.md) | One coordinator over compare-and-swap |

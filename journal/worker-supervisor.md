@@ -70,6 +70,18 @@ Two other runs had a p99 of 32 ms and, under the heaviest outside load, 118 ms. 
 in synced writes that follow one another on a disk which etcd shared with the receivers. In a separate probe, the medians were 5.7 ms for
 a claim, 3.8 ms for storing a result and 5.7 ms for its commit. A separate disk for etcd has not been tried.
 
+Blaming the syncs was a wrong guess. An `fdatasync` takes 0.3 ms there, an etcd write 3.3 ms at the leader and 3.8 ms at a
+follower, and a read that touches no disk 1.5 ms: the time is in gRPC and in waking threads. Most of the miss was other jobs on the
+machine. On an idle one, p99 in ms, alternately:
+
+| Change | Without | With |
+|---|---|---|
+| etcd's `--backend-batch-interval` at 1 s, for 100 ms | 26.5, 24.3, 25.6, 21.1 | 24.5, 24.9, 22.5, 22.2 |
+| The coordinator sends to etcd's leader, not to its own member | 29.0, 23.8, 23.5, 23.0, 24.1, 23.6, 22.0 | 23.4, 24.0, 22.2, 22.7, 21.1, 22.0, 20.6 |
+
+Each gains about 6% in the median, which is inside the range of the unchanged code. Neither is in the product: both change
+behaviour during faults, for a gain that these runs do not establish.
+
 ## Memory and many workers
 
 With wedges of 900 MB, the peak resident size was 29 MB for the supervisor and 113 MB for the child. 200 workers that were started

@@ -170,9 +170,9 @@ def test_open_sender_can_be_repeated_after_a_timeout(cluster):
 def test_duplicates_do_not_stop_ingest_while_the_registry_is_down(cluster):
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", processor="run")
-        sender = run.open_sender(timeout=60)
-        sender.send_frames(0, [b"frame 0", b"frame 1"])
-        sender.flush()  # Only the registry has the checksums now.
+        with run.open_sender() as sender:
+            sender.send_frames(0, [b"frame 0", b"frame 1"])
+        sender = run.open_sender(buffer_bytes=7, on_overflow="refuse", timeout=60)  # Space for one frame.
         signal_coordinators(cluster, signal.SIGSTOP)
         duplicate, conflict, new = sender.send_frames(0, [b"frame 0", b"other bytes", b"frame 2"])
         assert wait([duplicate, conflict, new], 50, FIRST_COMPLETED).done == {new}
@@ -185,7 +185,24 @@ def test_duplicates_do_not_stop_ingest_while_the_registry_is_down(cluster):
         assert run.read_frame(1) == b"frame 1"
 
 
-def test_frames_of_a_sealed_session_outlast_a_registry_outage(cluster, monkeypatch):
+def test_duplicate_that_could_not_be_compared_fails_the_close_unless_it_is_sent_again(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run")
+        with run.open_sender() as sender:
+            sender.send_frames(0, [b"frame 0", b"frame 1"])
+        sender = run.open_sender(timeout=5)
+        signal_coordinators(cluster, signal.SIGSTOP)
+        for future in sender.send_frames(0, [b"frame 0", b"other bytes"]):
+            with pytest.raises(wedgeline.UnavailableError, match="checksums"):
+                future.result(60)
+        signal_coordinators(cluster, signal.SIGCONT)
+        wait_until(lambda: sender.send_frame(0, b"frame 0").exception() is None)
+        with pytest.raises(wedgeline.UnsavedFramesError) as raised:
+            sender.close()
+        assert raised.value.ranges == [range(1, 2)]
+
+
+def test_frames_of_a_sealed_session_outlast_a_registry_outage(cluster, monkeypatch, caplog):
     monkeypatch.setattr("wedgeline.client.sender.AWAITED_FRAME_TIMEOUT", 0.5)
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", processor="run")
@@ -197,6 +214,7 @@ def test_frames_of_a_sealed_session_outlast_a_registry_outage(cluster, monkeypat
             sender.send_frame(0, b"awaited").result(60)
         futures = sender.send_frames(0, [b"awaited", b"buffered"])
         assert not wait(futures, 2).done
+        wait_until(lambda: "are waiting: the sender session was sealed" in caplog.text)
         monkeypatch.undo()
         signal_coordinators(cluster, signal.SIGCONT)
         assert [future.exception(60) for future in futures] == [None, None]

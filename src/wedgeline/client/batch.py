@@ -51,5 +51,8 @@ class FrameBatch:
             self._rows += zip(self.numbers[start:], map(len, payloads), map(compute_checksum, payloads), strict=True)
             return self._rows
 
+    def get_row(self, number: int) -> Row:
+        return self.get_rows()[self.numbers.index(number)]
+
     def list_futures(self) -> list[FrameFuture]:
         return self.futures + [future for _, future in self.duplicates]

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from wedgeline.client.records import RecordClient
+from wedgeline.client.records import RETRY_DELAY, RecordClient
 from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, RegistryConnection
 from wedgeline.client.validation import get_byte_view, validate_counters
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, StaleTokenError
@@ -100,7 +100,7 @@ class Lease:
                     raise StaleTokenError(f"token {self.token} is stale: {error}") from None
                 self._is_stored = True
         request = control.CommitResult(self.wedge_index, pointer, valid_counters)
-        self._call_with_token(request, round(max(deadline - time.monotonic(), 0), 2))
+        self._call_with_token(request, round(max(deadline - time.monotonic(), RETRY_DELAY), 2))
 
     def _call_with_token(self, request: control.Request, timeout: float) -> None:
         try:

@@ -41,7 +41,7 @@ Outcome = tuple[FrameBatch, errors.WedgelineError | None, bool]
 class ReplicatorOwner(Protocol):
     def settle_batches(self, outcomes: list[Outcome]) -> None: ...
     def mark_sealed(self, session_id: int) -> None: ...
-    def expire_suspended_frames(self, now: float) -> None: ...
+    def expire_waiting_frames(self, now: float) -> None: ...
     def abort(self, cause: Exception) -> None: ...
 
 
@@ -122,6 +122,12 @@ class Replicator:
     def close(self) -> None:
         self._queue_event(self._close_streams)
 
+    def warn_of_delay(self, seconds: float, problem: str) -> None:
+        """Only for the replicator's own thread, and so for the calls that it makes to `owner`."""
+        if seconds > WARNING_DELAY and self.tick_clock >= self._next_warning_time:
+            self._next_warning_time = self.tick_clock + WARNING_INTERVAL
+            logger.warning("frames of run %s are waiting: %s", self._run.name, problem)
+
     def _queue_event(self, handler: Callable[..., None], *arguments: object) -> None:
         self._events.put(partial(handler, *arguments))
 
@@ -146,7 +152,7 @@ class Replicator:
                 self._policy.on_tick(now)
                 self.problems = self._policy.describe_problems(now)
                 self._expire_batches()
-                self._owner.expire_suspended_frames(self.tick_clock)
+                self._owner.expire_waiting_frames(self.tick_clock)
             self._apply_actions()
             if self._outcomes:
                 self._owner.settle_batches(self._outcomes)
@@ -240,9 +246,7 @@ class Replicator:
         while self._submissions:
             batch_id, oldest = next(iter(self._submissions.items()))
             age = self.tick_clock - (oldest.send_time or max(oldest.submit_time, self._acknowledgment_time))
-            if age > WARNING_DELAY and self.tick_clock >= self._next_warning_time:
-                self._next_warning_time = self.tick_clock + WARNING_INTERVAL
-                logger.warning("frames of run %s are waiting: %s", self._run.name, self.problems)
+            self.warn_of_delay(age, self.problems)
             if age <= (timeout := self._get_timeout()):
                 return
             error = errors.UnavailableError(f"not acknowledged in {timeout:g} s: {self.problems}")

@@ -53,11 +53,18 @@ class Sender:
         self._frame_timeout, timeout = timeout, DEFAULT_TIMEOUT if timeout is None else timeout
         validate_range("timeout", timeout, 0.1, 1e9)
         self._waiting_thread_ids: set[int] = set()
-        self._partition, self._is_blocking, self._is_closed = partition, on_overflow == "block", False
+        self._partition, self._is_closed = partition, False
         self._lock = threading.RLock()
         self._changed = threading.Condition(self._lock)
         self._dispatcher = FrameDispatcher(
-            registry, run, partition, buffer_bytes, timeout, self._get_frame_timeout, self._changed
+            registry,
+            run,
+            partition,
+            buffer_bytes,
+            on_overflow == "block",
+            timeout,
+            self._get_frame_timeout,
+            self._changed,
         )
         self._session, self._buffer = self._dispatcher.session, self._dispatcher.buffer
 
@@ -81,13 +88,14 @@ class Sender:
         future: FrameFuture = FrameFuture()
         future.waiting_thread_ids = self._waiting_thread_ids
         with self._lock:
-            if not self._is_closed and self._dispatcher.buffer_new_frame(number, payload, future):
-                return future
-            while self._is_blocking and not self._is_admissible(len(payload)):
+            while True:
+                if self._is_closed:
+                    raise InvalidRequestError("the sender is closed")
+                if self._dispatcher.buffer_new_frame(number, payload, future):
+                    return future
+                if (resolutions := self._dispatcher.admit_frame(number, payload, future)) is not None:
+                    break
                 self._changed.wait()
-            if self._is_closed:
-                raise InvalidRequestError("the sender is closed")
-            resolutions = self._dispatcher.admit_frame(number, payload, future)
         for resolution in resolutions:
             resolve_futures(*resolution)
         return future
@@ -134,16 +142,12 @@ class Sender:
         with self._lock:
             return SenderStatus(
                 self._buffer.byte_count,
-                self._buffer.frame_count,
+                self._buffer.frame_count + self._buffer.repeated_frame_count,
                 self._dispatcher.acknowledged_frame_count,
                 len(self._dispatcher.failures.get_unsaved_frames()),
                 self._dispatcher.replicator.resent_bytes,
                 self._dispatcher.describe_problems(),
             )
-
-    def _is_admissible(self, size: int) -> bool:
-        """Return whether a frame of `size` bytes can be buffered or failed without waiting."""
-        return self._dispatcher.has_space(size) or self._is_closed or self._session.fatal_error is not None
 
     def _get_frame_timeout(self) -> float:
         return self._frame_timeout or (AWAITED_FRAME_TIMEOUT if self._waiting_thread_ids else DEFAULT_FRAME_TIMEOUT)
