@@ -56,6 +56,8 @@ def test_package_provides_every_public_name():
         ("simulate run --frames 1", "5 s"),
         ("simulate run --frames 1 --connect-timeout 500ms", "0.5 s"),
         ("worker --processor synthetic --try run:0", "5 s"),
+        ("export results run results.bin", "5 s"),
+        ("export frames run frames --connect-timeout 500ms", "0.5 s"),
     ],
 )
 def test_command_fails_at_first_contact_with_a_stopped_cluster(tmp_path, arguments, expected_timeout):
