@@ -185,3 +185,30 @@ into the overlap of two receiver outages, and counted 1,397 frames as lost. All 
 keeps its meaning. The audit now takes the count after the read-back, and waits up to the scenario's timeout for it to reach
 0. A frame that is really gone still fails twice: in the read-back and in that count. The hour's verdict stands as failed;
 it has to be run again with this checker.
+
+## Sealing trusted an inventory from before a disk loss
+
+**Found by** the deterministic simulation: seed 528743, the only failure in 100,000 new seeds. A sender and one of its
+frame's two receivers died together. During sealing, repair copied the frame to a third receiver, which had already
+answered the seal and lost power before its next message. The other copy was then found corrupt. Every receiver had
+"answered", none had listed the frame, and the session ended without it. The run drained with a gap at an acknowledged
+frame, which a disk still held. That breaks promise 1.
+
+**Cause.** The answers are not one snapshot. They suffice only while no copy disappears: a frame can move from a receiver
+that answers late to one that answered early.
+
+**Fix.** A disk loss voids the earlier answers, so sealing waits for each receiver to answer again.
+
+**Test.** `test_inventory_from_before_a_disk_loss_does_not_end_sealing` in `tests/unit/registry/test_sealing.py`.
+
+## Senders at the stream limit locked out copies
+
+**Found by** writing a test for the documented limit of 1,024 write streams. Senders and forwarding receivers shared it, so
+a primary that reconnected to its secondary could be refused, and the admitted senders then got no acknowledgment. They have
+a limit each now.
+
+## A lost etcd snapshot crashed the launch guards
+
+**Found by** comparing `cluster/etcd_log.py` with etcd's source. A member whose snapshot files were gone reported no voters,
+and every guard that ranked its log first raised `ValueError`. Such a log now counts as absent. The reader also ignored
+snapshot checksums, breaks in the checksum chain between log files, and member updates.

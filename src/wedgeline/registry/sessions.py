@@ -34,7 +34,7 @@ class ActiveSession:
     frame_set: FrameSet
     contact_time: float  # Of its last report, or of the start of sealing.
     disk_loss_time: float
-    seal_position: Position  # Every directive that is confirmed after this position excludes a sealing session.
+    seal_position: Position  # A directive confirmed after it excludes a sealing session, and follows every disk loss.
     report_count: int = 0  # Since `disk_loss_time`.
 
     @property
@@ -203,6 +203,8 @@ class Sessions:
     def record_disk_loss(self, failure_domain: str) -> None:
         for session in self.active.values():
             session.disk_loss_time, session.report_count = self._state.clock.service, 0
+            # Repair may have copied a lost frame to a receiver after its last inventory, so each must answer again.
+            session.seal_position = self._state.batches.position
             if failure_domain not in session.record.disk_loss_domains:
                 session.record.disk_loss_domains.append(failure_domain)
                 self._state.batches.put_record(session.record)

@@ -145,6 +145,24 @@ def test_copy_is_lost_before_any_inventory_of_this_epoch_lists_it(harness, admin
     assert admin.get_status(run).saved_frame_count == 1
 
 
+def test_inventory_from_before_a_disk_loss_does_not_end_sealing(harness, admin, run, sender):
+    session_id = sender.open_session(run)
+    harness.store_frames(run, session_id, [0], holders=(0, 1))
+    harness.receivers[0].stop()
+    harness.receivers[2].accepts_repair = False
+    finish = admin.send(control.FinishRun(run.run_id, None))
+    harness.advance_time(1)  # Receivers 1 and 2 have answered.
+    harness.receivers[2].is_running = False  # A power loss closes no connection.
+    harness.store_frames(run, session_id, [0], holders=(2,))  # Repaired, but not listed.
+    harness.receivers[1].rows = {}
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.advance_time(20)
+    assert finish.reply is None
+    harness.receivers[2].start()
+    harness.wait_until(lambda: finish.reply is not None)
+    assert admin.get_status(run).saved_frame_count == 1
+
+
 def test_receiver_declared_dead_ends_the_wait_after_a_power_loss_everywhere(harness, admin, run, sender):
     harness.store_frames(run, sender.open_session(run), [0], holders=(0, 1))
     harness.receivers[0].stop()
