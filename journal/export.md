@@ -4,7 +4,7 @@
 
 `run delete` trusts the record that `export frames` leaves, so the export must hold everything that the cluster held. The
 same files must open in DIALS and CrystFEL, and be written at close to the disk's rate. The aim was 80% of the lower of
-the read rate and the disk's write rate. **It was missed: 41% to 50%.** The last section says why.
+the read rate and the disk's write rate. **It was missed: 48% to 51%.** [Speed](#speed) says why.
 
 ## What a file holds
 
@@ -33,7 +33,7 @@ Decisions that came from asking how the record could be false:
 
 - **HDF5 hides a source file that it cannot open.** With 13,200 wedge files and a limit of 1,024 descriptors, reads through
   the master file returned the fill value from wedge 995 on, with no error. The fill value is the mask
-  value, so those images are not taken for blank shots, and the command prints the `ulimit` to use. Three layouts were
+  value, so those images are not taken for blank shots, and version 0.1.0 only printed the `ulimit` to use. Three layouts were
   then read with 60 files, one of them deleted, and a limit of 30 descriptors:
 
   | Source of each mapping | HDF5 1.12.2, 1.14.2, 1.14.4, 1.14.6 | HDF5 2.0.0 |
@@ -42,7 +42,7 @@ Decisions that came from asking how the record could be false:
   | An external link to its dataset | Fill value | Fill value |
   | A path through an external link to its root group (chosen) | Fill value | **Error** |
 
-  None avoids the limit. For HDF5 1.x only fewer, larger files would, at the cost of exporting one wedge at a time.
+  None avoids the limit, and HDF5 1.x needed [a fourth layout](#an-error-instead-of-the-fill-value).
   dxtbx 3.26.0, on HDF5 1.14.6, is not affected: it read an image from each of 1,100 wedge files with at most 7 descriptors
   open. A program that keeps the dataset open got the error at wedge 1,018, on HDF5 2.0.0.
 - **`--follow` could succeed with frames left out.** A wedge whose receivers were down at that moment was exported
@@ -53,6 +53,38 @@ Decisions that came from asking how the record could be false:
   compares the path.
 - The real EIGER2 capture has a negative z in `detector_translation`. With its absolute value, dxtbx 3.26.0 reports the
   start message's beam center (2049.38, 2163.62), a distance of 237.16 mm, equal pixels, and 0 valid pixels in a gap.
+
+## An error instead of the fill value
+
+A warning did not stop HDF5 1.x from returning wrong pixels. `tests/unit/export/test_master.py` reproduced it on 1.14.6, both
+past the descriptor limit and for an absent or truncated file. The fill value for a missing source is documented behaviour,
+and `H5Dvirtual.c` shows the rest: a source stays open until the virtual dataset is closed, every error while opening one is
+discarded, and every error while reading one is reported.
+
+| Option | Verdict |
+|---|---|
+| A bounded number of files, each with many wedges | Not built. It is the only way to read a whole long run through one open dataset. But an absent file, or several master files open at once, would still be silent. A CrystFEL stream names the file of each wedge, and `--follow` does not know the run's length, so its files would have to grow without bound |
+| External links `data_000001` and so on, as in an EIGER master file | Not built. NXdata's signal is one field, so `/entry/data/data` would be gone. dxtbx follows such links only in a file that claims an EIGER firmware version, and then opens all of them for each image |
+| An overlapping mapping to external raw storage, which HDF5 opens at every read | Not built. It would write into the image, and its path is relative to the reader's working directory |
+| A virtual dataset over virtual datasets whose fill value cannot be converted | **Chosen** |
+
+HDF5 reads a source straight into the reader's type, so the type of an intermediate virtual dataset matters only for its fill
+value. A float with `H5T_NORM_MSBSET` is a legal type from which no conversion is implemented. So an unopened file becomes a
+read error, while wedges without a file are not mapped and still get the outer dataset's mask value. This rests on a missing
+feature, in releases that are already published; HDF5 2.0 fails earlier, at the external link. The price is an obscure message.
+
+The tests pass with readers on HDF5 1.10.6, 1.12.2, 1.14.6 and 2.0.0. An export of 13,200 wedges by version 0.1.0 was then
+resumed, which rewrote no wedge file, and both master files were read with a limit of 1,024 descriptors:
+
+| Reader | One level | Two levels |
+|---|---|---|
+| h5py on 1.14.6, dataset kept open | Masked images from wedge 1,018 | Error at wedge 1,018 |
+| h5py on 1.14.6, dataset reopened for each image | 98 ms an image | 1.5 ms |
+| h5py on 2.0.0, the same | 61 ms | 1.6 ms |
+| dxtbx 3.26.0 | 94 ms an image | 6.5 ms; 1,200 images from as many files were right, with 6 descriptors open |
+| dxtbx 3.26.0, one file absent | Masked image | Error |
+
+The time fell because an open now decodes 104 + 128 mappings instead of 13,200. That makes reopening a practical way to read any run.
 
 ## Speed
 
@@ -88,8 +120,28 @@ and the machine was busier for the later ones.
 
 Reading back shares the disk with writing. Even with reads as fast as writes and a source that costs nothing, that caps the
 export at half of the write rate; a plain `O_DIRECT` copy with read-back reached 35% to 72% of it. Verifying from the page
-cache could come closer to the aim, but would prove nothing about the disk, so it was not built. Not yet measured: a quiet
-machine, a separate disk for the export, and a run long enough to hide the start of the processes.
+cache could come closer to the aim, but would prove nothing about the disk, so it was not built. Not yet measured: a separate
+disk for the export, and a run long enough to hide the start of the processes.
+
+A quieter machine changed nothing: 48% to 51% of the disk and 78% to 90% of the verified copy, with 400 frames.
+
+### The cost of a wedge
+
+A wedge of four tiny images took 30 ms, of which 21 ms were CPU. Four changes:
+
+| Change | Effect |
+|---|---|
+| Copy the sample and instrument groups from a template, instead of creating about 30 datasets in every file | `write_wedge_file` from 15 to 8.7 ms of CPU |
+| A child returns the summary of its file, so the parent does not open every file again for the master file | Removes a serial 3.6 ms a wedge, as measured under the profiler |
+| A queue of finished futures, instead of `concurrent.futures.wait` on 1,024 for each one that ends | Not measured alone |
+| Two jobs a core, because a job waits about 9 ms for the registry and the receivers | 26 to 18 s for the run below |
+
+| Run, alternately | Version 0.1.0, seconds | Now |
+|---|---|---|
+| 1,500 tiny wedges on 2 cores | 34.5, 39.3, 35.1 | 18.9, 19.1, 21.0 |
+| The same without the last change | 30.8, 30.3 | 32.5, 25.7, 26.0 |
+| 13,200 tiny wedges on 32 cores, once each | 77 | 55 |
+| 16 wedges of twenty 9 MB frames | 4.4, 4.6, 4.7 | 4.7, 4.6, 4.7 |
 
 ## Results
 

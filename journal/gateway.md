@@ -62,5 +62,39 @@ GIL, which the writer and the sender's threads then take.
 | `mallopt` against heap trimming | 17,300 and 18,300 | 22,800 and 17,900 | 70 to 65 µs | No: within the noise |
 | One completion callback per 1 MiB instead of per frame | 17,300 and 18,300 | 23,600 and 17,400 | 70 to 68 µs | No: within the noise |
 
-These should be repeated on an idle machine. Not tried: reading ZeroMQ's wire protocol from a plain socket,
-which would receive many messages per system call and bound the queue in bytes, at the price of owning that protocol.
+A second series of trials ran at a load average of 7 to 19, with discarding receivers and 50,000 frames. Bare ZeroMQ took
+44,000 frames/s, and the sender alone 83,000 to 89,000. The unchanged gateway varied from 14,000 to 22,600.
+
+| Change | Frames/s without | With | Kept |
+|---|---|---|---|
+| A view instead of a copy of each 20 kB message | 21,900 | 19,600 | No |
+| No wait for the writer | 21,900 | 22,500 | No: within the noise |
+| Batches of 64 messages instead of 256 | 21,900 | 20,600 | No |
+| A queue of 1,000 with `mallopt` | 21,500, 22,600, 20,600 | 27,300, 28,300, 27,700 | No: that queue breaks the memory budget |
+| Batches of 1,024 messages and 32 MiB | 19,000, 17,100, 19,700 | 20,200, 18,200, 21,600 | No: see below |
+| Those batches, and one completion callback per 64 frames | 19,000, 17,100, 19,700 | 19,700, 22,400, 24,000 | No: one stalled frame would hold the budget of 63 saved ones |
+| ZeroMQ's wire protocol, read from a plain socket (a prototype of 30 lines) | 22,600, 20,600 | 30,200, 27,500 | No: 65% of bare ZeroMQ does not pay for owning that protocol |
+
+The larger batches won all of eight such pairs, so they were built. In the benchmark itself, alternately, they gave 24,000,
+18,000 and 20,700 frames/s against 18,200, 23,300 and 20,200, and with 9 MB frames 79% to 90% of bare ZeroMQ against 92% to 95%
+(three runs each, not alternated). They were removed again.
+
+The guess was that one step dominates. A profile of the thread that holds the GIL is flat: the largest entry is `recv` with
+16%, and the completion callbacks together have about 12%. The process needs about 37 µs of user time per frame, nearly all
+under the GIL, and 90% of bare ZeroMQ allows 25 µs. Reaching it would take a second process, or a sender that accepts
+batches of frames with one future.
+
+## The parser against the Stream V2 specification
+
+`formats/stream_v2.py` was compared with DECTRIS's Stream V2 and compression tag documents and its decompression library.
+
+| Fault | Effect |
+|---|---|
+| Integers of the start message could be negative; the specification's are unsigned | A `saturation_value` of -2^64 stopped every export of the run with a `TypeError` |
+| A CBOR `true` passed as an integer | It was image 1, or a `TypeError` as a dimension |
+| One malformed channel discarded a whole map | The other channels lost their pixel mask, flat field or threshold |
+| A block size from 1 GiB to 2 GiB was refused, though it is only an upper bound | The image was stored, but could not be decoded |
+
+Blocks that decompress to too few bytes were already errors in both filters. Left as they are: big-endian arrays, pixels in
+an indefinite-length byte string, and the library's `bszstd` and `trpx`, which the specification does not list. Such images are
+stored and exported byte for byte, and are masked and listed in the master file.
