@@ -183,8 +183,9 @@ into the overlap of two receiver outages, and counted 1,397 frames as lost. All 
 
 **Fix.** The coordinator cannot tell a paused receiver from a destroyed one, and an operator must hear of both, so status
 keeps its meaning. The audit now takes the count after the read-back, and waits up to the scenario's timeout for it to reach
-0. A frame that is really gone still fails twice: in the read-back and in that count. The hour's verdict stands as failed;
-it has to be run again with this checker.
+0. A frame that is really gone still fails twice: in the read-back and in that count. The hour's verdict stands as failed.
+A second hour, with this checker, reported no lost frame. It failed at the assumed clock uncertainty of 100 ms, because the
+client hosts' clocks drifted 153 ms apart, and all five promises held at the measured 160 ms. The same page has both verdicts.
 
 ## Sealing trusted an inventory from before a disk loss
 

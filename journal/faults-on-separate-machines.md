@@ -116,11 +116,83 @@ and 1,397 of 11,190 frames is about the tenth that one pair of five receivers sh
 returned all 11,190 frames without an error.
 
 So no frame was lost, and status did what it is documented to do. The checker and the product disagree about the word
-"lost" while two receivers are down. Neither was changed and the hour was not repeated, so there is no hour with a passing
-verdict yet. Two ways to settle it: status could count frames apart whose holders are only unreachable, or the read-back
-could take its lost count after it has read the frames.
+"lost" while two receivers are down. There were two ways to settle it: status could count frames apart whose holders are
+only unreachable, or the read-back could take its lost count after it has read the frames. The second was chosen. This
+hour's verdict stands as failed; "A second hour" below ran with the new checker.
 
 ### A later commit
 
 The same load ran for 13 minutes on 9b52f68, with four receivers: 19 partitions, 3 power losses on all receivers, 19 servers
 killed, 17 paused, and 49 faults on clients. All five promises held, over 250,224 frames and 12,174 results.
+
+## A second hour
+
+Commit 96cd866, on the same layout: 67 minutes of load in 128 runs, with faults on servers during 66 and on clients during 64.
+It ran once. **The check failed with `--clock-uncertainty 100ms`, the value chosen beforehand, because the client hosts'
+clocks drifted 153 ms apart. With the measured bound, all five promises held.** Both results are under "The verdicts".
+
+Three senders emitted 80 frames/s of 100 B to 4 MiB, log-uniform (28.5 MB/s on average), so about one frame in eight was 1 MiB or
+more. That is a fifth of the first hour's frame rate. Wedges had 5 frames. The seed was 2027. Leases, deliberate failures
+and duplicates were as in the first hour, and the faults on clients were those of `random-faults-hour`.
+
+Faults on servers and on the network were drawn at random, lasted 2 to 14 s, and had 2 to 8 s between them. Pauses and
+clock steps overlapped the faults that followed. A disk was emptied only if status showed every node up and two copies of
+everything; 21 draws were skipped for that reason and are not counted.
+
+| Fault | Count |
+|---|---|
+| Power loss on one receiver / on all five | 27 / 21 |
+| Power loss on one registry host / on all three | 28 / 17 |
+| A receiver / a registry node killed, and restarted on an empty disk | 27 / 9 |
+| Partition, both ways (two or three sides) / one way | 97 / 51 |
+| A receiver / a coordinator / an etcd member paused | 16 / 18 / 17 |
+| Slow disk | 16 |
+| Packet loss, with delay or with reordering and duplication | 10 |
+| A server's clock stepped by two hours | 8 |
+| **On servers and the network** | **362** |
+| A worker killed / terminated / paused | 219 / 245 / 223 |
+| A sender killed / paused | 98 / 100 |
+| **On clients** | **885** |
+
+Every acknowledged frame was read back with the right bytes (286,564 frames), 56,020 wedges had one result each, 2,867
+stale commits were refused, and the final check found two copies of everything that was stored. The 10,780 gap frames were
+all reported as gaps. The coordinator's epoch reached 61.
+
+Emission to acknowledgment took a median of 24 ms, 11.7 s at the 99th percentile and at most 21.0 s. The longest times
+without a worker's commit were 14.6, 13.3, 12.6 and 10.9 s. No server logged a traceback. The clients logged 1,096, all
+from the attempts that fail on purpose.
+
+### The verdicts
+
+| Timestamps | `--clock-uncertainty` | Verdict |
+|---|---|---|
+| As recorded | 100 ms, chosen beforehand | **Failed**: 9 violations of promise 2 and 34 of promise 4 |
+| As recorded | 160 ms, the measured offset rounded up | All five promises held |
+| Corrected for the measured offset and drift | 100, 20, 10, 5 and 2 ms | All five promises held |
+
+The checkers of 96cd866 and of 904dee5 gave the same verdicts. The later one also reports acknowledged frames that were
+filled in as gaps.
+
+All 43 violations were about the order of two events in real time. In 9, a lease client got a token "after" a worker had a
+greater one. In 34, from minute 56 on, a reader missed a result or read a lower watermark "after" a commit. The lease
+clients and the readers ran on the driver's host, and the workers on two others.
+
+The clocks were not synchronized during the load. Two minutes after it, their offsets were measured with a UDP echo, three times in
+90 s, each the shortest of 20 round trips (at most 2.5 ms):
+
+| Host | Behind the driver's host | Drift | Extrapolated to the start of the load |
+|---|---|---|---|
+| First worker host | 155 ms | 32 ppm | 25 ms |
+| Second worker host | 135 ms | 27 ppm | 24 ms |
+| Sender host | 98 ms | 18 ppm | 23 ms |
+
+A worker's commit was therefore stamped up to 153 ms too early, and seemed to precede reads that really came first. The
+100 ms was an assumption, and false from about minute 40.
+
+A larger uncertainty alone would prove little, since it also hides real violations. So a one-off script mapped each
+timestamp to the driver's clock, with a straight line through the first and last measurement and nothing fitted to the
+history. That history passes at 2 ms, a check 50 times stricter than the one that failed.
+
+The offsets were not measured before or during the load, so the constant drift is an assumption too. A long qualification
+needs synchronized clocks on the client hosts, or offsets measured at both ends: `qualify check` trusts the value that it
+is given.
