@@ -6,6 +6,7 @@ import signal
 import subprocess
 from pathlib import Path
 
+import wedgeline
 from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
 
 DISTRIBUTED_SCENARIO = """
@@ -93,6 +94,28 @@ def test_roles_are_recorded_separately_and_checked_together(cluster, tmp_path):
     assert report["counts"]["faults"] == {"kill sender": 1, "an outside fault": 1}
     assert report["counts"]["read_back_frame_count"] == 1210
     assert "FAILED" in run_cli("qualify", "check", tmp_path / "history" / "driver", expected_status=1).stdout
+
+
+def test_killed_record_command_resumes_without_repeating_frames(cluster, tmp_path):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(LATE_CRASH_SCENARIO.split("faults")[0].replace("frame_rate = 100", "frame_rate = 30"))
+
+    def get_arguments(*roles):
+        return ["qualify", "record", scenario, tmp_path / roles[0], "--cluster", cluster.config_path, "--role", *roles]
+
+    with contextlib.ExitStack() as stack, wedgeline.connect(cluster.config_path) as client:
+        driver, sender = hosts = [
+            stack.enter_context(subprocess.Popen([*WEDGELINE_COMMAND, *get_arguments(*roles)]))
+            for roles in (["driver", "reader", "worker"], ["sender"])
+        ]
+        for host in hosts:
+            stack.callback(host.kill)
+        wait_until(lambda: any(run.saved_frame_count for run in client.get_status().runs))
+        sender.kill()
+        wait_until(lambda: not list_processes_using(tmp_path / "sender"))
+        run_cli(*get_arguments("sender"), timeout=300)
+        assert driver.wait(300) == 0
+    assert json.loads(run_cli("qualify", "check", tmp_path, "--json").stdout)["is_passed"]
 
 
 def test_other_hosts_exit_when_the_driver_fails(shared_cluster, tmp_path):

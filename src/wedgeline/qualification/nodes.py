@@ -72,7 +72,7 @@ class ClientNode(Node):
         self.process = NodeProcess(directory, self.name)
         self._scenario, self._qualification_name = scenario, qualification_name
         self._cluster_file, self._directory = cluster_file, directory
-        self._has_started = False
+        self._has_started = self.process.log_path.exists()  # True if an earlier `record` command was killed.
 
     def start(self) -> None:
         log_file = str(self.process.log_path)
