@@ -140,6 +140,21 @@ def test_frames_outlast_an_outage_unless_a_thread_waits_for_them(cluster, monkey
         sender.close()
 
 
+def test_short_wait_in_a_long_outage_fails_no_frame(cluster, monkeypatch):
+    monkeypatch.setattr("wedgeline.client.sender.AWAITED_FRAME_TIMEOUT", 3)
+    with wedgeline.connect(cluster.config_path) as client:
+        sender = client.create_run("run", processor="run").open_sender()
+        for index in range(2):
+            cluster.signal_node(f"receiver-{index}", signal.SIGKILL)
+        future = sender.send_frame(0, b"frame")
+        for _ in range(10):
+            with pytest.raises(TimeoutError):
+                future.result(0.5)
+        cluster.start_node("receiver-0")
+        assert not wait([future], 60).not_done
+        sender.close()
+
+
 def test_claim_waits_out_a_registry_outage_until_its_own_timeout(cluster, monkeypatch):
     monkeypatch.setattr("wedgeline.client.client.CLAIM_GRACE_SECONDS", 0.2)
     monkeypatch.setattr("wedgeline.client.client.MAX_WAIT_SECONDS", 0.2)

@@ -8,6 +8,7 @@ the attributes `_condition`, `_state` and `_waiters`.
 import functools
 import logging
 import threading
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from concurrent.futures._base import FINISHED, RUNNING
@@ -23,7 +24,7 @@ _LOCK = threading.RLock()
 class FrameFuture(Future[None]):
     """Resolved at the acknowledgment of one frame. It cannot be cancelled."""
 
-    waiting_thread_ids: set[int] = set()  # A sender replaces it with one set for all its futures.
+    wait_start_times: dict[int, float] = {}  # By thread id. A sender replaces it with one dict for all its futures.
     _condition = threading.Condition(_LOCK)
     _state = RUNNING
     _result = None
@@ -46,22 +47,23 @@ class FrameFuture(Future[None]):
         super().add_done_callback(fn)
 
     def result(self, timeout: float | None = None) -> None:
-        self._wait_until_done(timeout)
+        self.wait_until_done(time.monotonic(), timeout)
         return super().result(0)
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        self._wait_until_done(timeout)
+        self.wait_until_done(time.monotonic(), timeout)
         return self._exception
 
-    def _wait_until_done(self, timeout: float | None) -> None:
+    def wait_until_done(self, start_time: float, timeout: float | None = None) -> None:
+        """`start_time` is when the caller began to wait, for this future or an earlier one."""
         if self._state != FINISHED:
             try:
-                self.waiting_thread_ids.add(threading.get_ident())
+                self.wait_start_times[threading.get_ident()] = start_time
                 with _LOCK:
                     if not self._condition.wait_for(lambda: self._state == FINISHED, timeout):
                         raise TimeoutError
             finally:
-                self.waiting_thread_ids.discard(threading.get_ident())
+                self.wait_start_times.pop(threading.get_ident(), None)
 
 
 def resolve_futures(futures: Sequence[FrameFuture], error: WedgelineError | None) -> None:

@@ -1,6 +1,7 @@
 """The frame writer: each frame stays in a bounded buffer until it is acknowledged or has failed."""
 
 import threading
+import time
 from collections.abc import Iterable
 from concurrent.futures import Future
 from typing import Literal, Self
@@ -19,7 +20,8 @@ from wedgeline.protocol.records import Payload
 
 # At 9.9 GB/s, every frame waits out a 0.25 s failover (2.5 GB) on top of 0.1 s of acknowledgment latency.
 DEFAULT_BUFFER_BYTES = 4 << 30
-# A frame may be irreplaceable, so by default it outlasts the reboot of a host, unless a thread waits for an outcome.
+# A frame may be irreplaceable, so by default it outlasts the reboot of a host.
+# It fails sooner only once a thread has waited `AWAITED_FRAME_TIMEOUT` for an outcome, in one call.
 DEFAULT_FRAME_TIMEOUT = 600.0
 AWAITED_FRAME_TIMEOUT = DEFAULT_TIMEOUT
 
@@ -52,7 +54,7 @@ class Sender:
         validate_range("buffer_bytes", buffer_bytes, 1, 1 << 50)
         self._frame_timeout, timeout = timeout, DEFAULT_TIMEOUT if timeout is None else timeout
         validate_range("timeout", timeout, 0.1, 1e9)
-        self._waiting_thread_ids: set[int] = set()
+        self._wait_start_times: dict[int, float] = {}
         self._partition, self._is_closed = partition, False
         self._lock = threading.RLock()
         self._changed = threading.Condition(self._lock)
@@ -86,7 +88,7 @@ class Sender:
         """
         number, payload = validate_frame(frame_number, payload, copy, self._partition)
         future: FrameFuture = FrameFuture()
-        future.waiting_thread_ids = self._waiting_thread_ids
+        future.wait_start_times = self._wait_start_times
         with self._lock:
             while True:
                 if self._is_closed:
@@ -113,8 +115,9 @@ class Sender:
         with self._lock:
             self._buffer.submit_filling_batches(float("inf"))
             futures = self._buffer.list_futures()
+        start_time = time.monotonic()
         for future in futures:
-            future.exception()
+            future.wait_until_done(start_time)
         with self._lock:
             self._session.wait_until_reported()
 
@@ -150,4 +153,6 @@ class Sender:
             )
 
     def _get_frame_timeout(self) -> float:
-        return self._frame_timeout or (AWAITED_FRAME_TIMEOUT if self._waiting_thread_ids else DEFAULT_FRAME_TIMEOUT)
+        latest_start_time = time.monotonic() - AWAITED_FRAME_TIMEOUT
+        is_awaited = any(start_time <= latest_start_time for start_time in self._wait_start_times.copy().values())
+        return self._frame_timeout or (AWAITED_FRAME_TIMEOUT if is_awaited else DEFAULT_FRAME_TIMEOUT)
