@@ -185,7 +185,7 @@ into the overlap of two receiver outages, and counted 1,397 frames as lost. All 
 keeps its meaning. The audit now takes the count after the read-back, and waits up to the scenario's timeout for it to reach
 0. A frame that is really gone still fails twice: in the read-back and in that count. The hour's verdict stands as failed.
 A second hour, with this checker, reported no lost frame. It failed at the assumed clock uncertainty of 100 ms, because the
-client hosts' clocks drifted 153 ms apart, and all five promises held at the measured 160 ms. The same page has both verdicts.
+client hosts' clocks drifted 153 ms apart, and passed at 2 ms with corrected timestamps. The same page has the verdicts and their review.
 
 ## Sealing trusted an inventory from before a disk loss
 
@@ -213,3 +213,11 @@ a limit each now.
 **Found by** comparing `cluster/etcd_log.py` with etcd's source. A member whose snapshot files were gone reported no voters,
 and every guard that ranked its log first raised `ValueError`. Such a log now counts as absent. The reader also ignored
 snapshot checksums, breaks in the checksum chain between log files, and member updates.
+
+## Waiting for a frame in a long outage failed the whole buffer
+
+**Found by** the independent check of the promises, with senders cut off from the registry for a minute. Frames wait 10 minutes
+by default, but only 30 s while a thread waits for them. Those 30 s counted from the send, so a call of `close`, or a poll with
+`result(timeout=1)`, failed every older frame at once.
+
+**Fix.** They count from the start of the call. **Test.** `test_short_wait_in_a_long_outage_fails_no_frame`.

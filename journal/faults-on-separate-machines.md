@@ -129,7 +129,7 @@ killed, 17 paused, and 49 faults on clients. All five promises held, over 250,22
 
 Commit 96cd866, on the same layout: 67 minutes of load in 128 runs, with faults on servers during 66 and on clients during 64.
 It ran once. **The check failed with `--clock-uncertainty 100ms`, the value chosen beforehand, because the client hosts'
-clocks drifted 153 ms apart. With the measured bound, all five promises held.** Both results are under "The verdicts".
+clocks drifted 153 ms apart. With the timestamps corrected for that drift, all five promises held at 2 ms.** The results are under "The verdicts".
 
 Three senders emitted 80 frames/s of 100 B to 4 MiB, log-uniform (28.5 MB/s on average), so about one frame in eight was 1 MiB or
 more. That is a fifth of the first hour's frame rate. Wedges had 5 frames. The seed was 2027. Leases, deliberate failures
@@ -191,8 +191,25 @@ A worker's commit was therefore stamped up to 153 ms too early, and seemed to pr
 
 A larger uncertainty alone would prove little, since it also hides real violations. So a one-off script mapped each
 timestamp to the driver's clock, with a straight line through the first and last measurement and nothing fitted to the
-history. That history passes at 2 ms, a check 50 times stricter than the one that failed.
+history. That history passes at 2 ms, and the verdict rests on it.
 
-The offsets were not measured before or during the load, so the constant drift is an assumption too. A long qualification
-needs synchronized clocks on the client hosts, or offsets measured at both ends: `qualify check` trusts the value that it
-is given.
+The script subtracted, from each `time`, `start_time` and `end_time`, the line through these offsets from the driver's clock. They
+were measured at the Unix times 1799392272.5 and 1799392361.9: -98.28 and -99.91 ms on the sender host, -154.65 and -157.47 ms
+on the first worker host, and -134.83 and -137.23 ms on the second.
+
+### An independent review of the correction
+
+The offsets were not measured before or during the load, so constant drift was an assumption. A model that had written neither
+the script nor the checker tested it against the history, with pairs of events whose order does not depend on promises 2 and 4.
+
+- The worker hosts drifted at 30 and at 24 to 27 ppm, against the measured 32 and 27. Near the end they lagged by 127 to 177 and
+  111 to 157 ms. The raw record has 121 results that were computed before their frames were sent; the corrected one has none.
+- Each of the 43 violations is between two hosts, and at least 14 ms smaller than the offset at that time. Between processes of
+  one host there is none at 0 ms. The corrected record passes at 0 ms too.
+- Of 80 injected violations of 10 to 99 ms, the corrected check at 2 ms caught all, the original one 43, and the raw one at 160 ms
+  16. So the pass at 160 ms is no evidence, and the corrected check is stricter than the one that failed.
+- The history confirms the offsets only to within about 40 ms, so a smaller violation between hosts could be hidden. The sender
+  host's lag is bounded only from above; none of the 43 involves that host.
+
+`qualify check` trusts the uncertainty that it is given. Later runs kept the client hosts' clocks synchronized
+([promise-check.md](promise-check.md)).

@@ -14,7 +14,8 @@ because of an unrelated hang in `Sender.close`, and the history had no trace of 
 
 `python -m tests.mutations --jobs 4`, three times, on a shared 32-core machine with a load average of 33 to 80. Each
 time all 20 mutations were caught and all 12 controls passed, in about 2 minutes (14 minutes of CPU). The messages are
-from the first of the three.
+from the first of the three. On deb48ee, with `skip-adoption-before-gaps-are-filled` added, all 21 were caught and all 13 controls
+passed.
 
 | Mutation | Scenario | Promise | Violation |
 |---|---|---|---|

@@ -104,7 +104,7 @@ Neither breaks a promise.
 **`close` during an outage gives up frames that would have waited.** The 30 s of a waiting thread count from the start of the
 frame's wait, not from the call. In seven senders whose run ended while they had no answer from the registry, the first frames failed
 within 0.1 s of the last send. Timeouts in `close` failed 79,570 new frames, and `close` named each one that was not saved. A
-caller who would rather wait must pass `timeout`.
+caller who would rather wait had to pass `timeout`. Since deb48ee, the 30 s count from the call.
 
 **Small frames of mixed sizes are read slowly.** The read-back ran at about 2,000 frames/s, with faults, and stretched that load
 from 32 to 39 minutes. The likely cause, from reading only: the stripe depends on the frame's size, and `iter_records` starts a new
@@ -115,7 +115,7 @@ request whenever the stripe changes from one frame to the next.
 | Commits | Finding |
 |---|---|
 | 802fe7c and 9ce2584: the last frames of a run are filled too, and a refilled frame that had been acknowledged is a violation | **At least as strict as before both.** A lost frame either fails the read-back, or is sent again by a later sender, which records the send first. Losses inside a run, which filling always hid, are now reported too |
-| The same | **One false alarm at 904dee5.** A `record` command that is killed and run again, as `docs/qualification.md` allows, starts its senders from frame 0 of the current run. On a healthy cluster the checker then reported "acknowledged frames 0-191 are lost, and were sent again"; before 9ce2584 it passed the same history |
+| The same | **One false alarm at 904dee5.** A `record` command that is killed and run again, as `docs/qualification.md` allows, starts its senders from frame 0 of the current run. On a healthy cluster the checker then reported "acknowledged frames 0-191 are lost, and were sent again"; before 9ce2584 it passed the same history. Fixed in 349792c |
 | 2314119: a disk loss voids the answers to a seal | No fault found by reading. The run killed senders at disk losses, but is unlikely to have reached the sequence that needed this fix |
 | 91d2ce0: repeated frames are held by page | No fault found by reading, or in the run |
 

@@ -64,7 +64,7 @@ were:
 
 ## Results
 
-The simulation found two bugs against promise 1 (sealing trusted an old disk, and a drain overlooked new attachments) and
+The simulation found three bugs against promise 1 (sealing trusted an old disk and an old inventory, and a drain overlooked new attachments) and
 one exception (`Placement` with an outdated membership). [bugs-found-by-checks.md](bugs-found-by-checks.md) describes them.
 These runs came after the first two fixes, on 12 processes of a busy 32-core machine. The product changed between them.
 
@@ -73,6 +73,8 @@ These runs came after the first two fixes, on 12 processes of a busy 32-core mac
 | 0 to 99,999 | With each write | 0 | 48 ms | 7 min 16 s |
 | 100,000 to 199,999 | After each step | 1: the `Placement` exception | 63 ms | 9 min 35 s |
 | 160,000 to 199,999, after that fix | With each write | 0 | 52 ms | About 3 min |
+| 500,000 to 599,999 | With each write | 1: sealing trusted an inventory from before a disk loss | 51 ms | About 10 min |
+| 500,000 to 799,999, after that fix (2314119), on 24 processes | With each write | 0 | 53 ms | 11 min |
 
 A seed replays exactly only on the same source: any change to the product or a model can change its schedule.
 

@@ -71,8 +71,9 @@ in synced writes that follow one another on a disk which etcd shared with the re
 a claim, 3.8 ms for storing a result and 5.7 ms for its commit. A separate disk for etcd has not been tried.
 
 Blaming the syncs was a wrong guess. An `fdatasync` takes 0.3 ms there, an etcd write 3.3 ms at the leader and 3.8 ms at a
-follower, and a read that touches no disk 1.5 ms: the time is in gRPC and in waking threads. Most of the miss was other jobs on the
-machine. On an idle one, p99 in ms, alternately:
+follower, and a read that touches no disk 1.5 ms: the time is in gRPC and in waking threads. The figure follows the load of the
+machine and probably of its host: an idle VM gave 48 to 87 ms, within minutes of 21 to 27 ms on one with a high CPU weight. On the
+latter kind, p99 in ms, alternately:
 
 | Change | Without | With |
 |---|---|---|
