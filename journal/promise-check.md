@@ -6,6 +6,7 @@ Done on commit 904dee5, by a model that had written none of the product or its c
 than 240 faults on servers and the network and about 200 on senders and workers. `wedgeline qualify check` and a second checker
 found no violation. No server exited by itself, and no log has a traceback except those of the attempts that the scenario makes
 fail. A review found one false alarm in the checker, which this run did not meet. An [earlier check](#the-earlier-check) failed.
+Two fixes followed, and a [shorter repeat](#the-repeat-after-the-last-fix) passed.
 
 The promises were listed afresh from the design and from `README.md`, `CHANGELOG.md`, `docs/guarantees.md`, `docs/operations.md`
 and `docs/python-api.md`.
@@ -118,6 +119,20 @@ request whenever the stripe changes from one frame to the next.
 | The same | **One false alarm at 904dee5.** A `record` command that is killed and run again, as `docs/qualification.md` allows, starts its senders from frame 0 of the current run. On a healthy cluster the checker then reported "acknowledged frames 0-191 are lost, and were sent again"; before 9ce2584 it passed the same history. Fixed in 349792c |
 | 2314119: a disk loss voids the answers to a seal | No fault found by reading. The run killed senders at disk losses, but is unlikely to have reached the sequence that needed this fix |
 | 91d2ce0: repeated frames are held by page | No fault found by reading, or in the run |
+
+## The repeat after the last fix
+
+Commit deb48ee, by another model that had written none of the code: twelve machines, 10 minutes of frames from 100 B to 4 MiB, seeds
+81753 and 81907, and clocks within 0.5 ms. It ran once. **All five promises held**, at a clock uncertainty of 100 and of 10 ms, and
+the second checker agreed: 43,740 frames, 8,524 results and 438 refused stale commits.
+
+There were 43 faults on servers and the network, among them 7 power losses on all receivers, 7 emptied disks and 14 partitions, and
+136 on senders and workers. The draws had no power loss of the whole registry and no paused coordinator or receiver, and the load
+of small frames was not repeated.
+
+Two senders were closing during a 49 s partition from the registry. Their 659 waiting sends failed 30.03 s after the last send, not
+0.1 s as before, and `close` named the unsaved frames. The review noted that a pause of the process counts toward those 30 s, though
+not toward a frame's own age.
 
 ## The earlier check
 
