@@ -43,7 +43,8 @@ else:
     def __getattr__(name: str) -> object:
         for module_name, names in _LAZY_NAMES.items():
             if name in names:
-                return getattr(importlib.import_module(f"{__name__}.{module_name}"), name)
+                globals()[name] = value = getattr(importlib.import_module(f"{__name__}.{module_name}"), name)
+                return value
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
 
 

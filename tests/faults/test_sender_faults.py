@@ -43,6 +43,13 @@ def signal_coordinators(cluster, signal_number):
         cluster.signal_node(f"coordinator-{index}", signal_number)
 
 
+def create_run_with_two_frames(client):
+    run = client.create_run("run", processor="run")
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"frame 0", b"frame 1"])
+    return run
+
+
 @pytest.mark.parametrize("is_receiver_down", [False, True])
 def test_acknowledged_frames_of_a_crashed_sender_are_adopted(cluster, is_receiver_down):
     with wedgeline.connect(cluster.config_path) as client:
@@ -184,9 +191,7 @@ def test_open_sender_can_be_repeated_after_a_timeout(cluster):
 
 def test_duplicates_do_not_stop_ingest_while_the_registry_is_down(cluster):
     with wedgeline.connect(cluster.config_path) as client:
-        run = client.create_run("run", processor="run")
-        with run.open_sender() as sender:
-            sender.send_frames(0, [b"frame 0", b"frame 1"])
+        run = create_run_with_two_frames(client)
         sender = run.open_sender(buffer_bytes=7, on_overflow="refuse", timeout=60)  # Space for one frame.
         signal_coordinators(cluster, signal.SIGSTOP)
         duplicate, conflict, new = sender.send_frames(0, [b"frame 0", b"other bytes", b"frame 2"])
@@ -202,9 +207,7 @@ def test_duplicates_do_not_stop_ingest_while_the_registry_is_down(cluster):
 
 def test_duplicate_that_could_not_be_compared_fails_the_close_unless_it_is_sent_again(cluster):
     with wedgeline.connect(cluster.config_path) as client:
-        run = client.create_run("run", processor="run")
-        with run.open_sender() as sender:
-            sender.send_frames(0, [b"frame 0", b"frame 1"])
+        run = create_run_with_two_frames(client)
         sender = run.open_sender(timeout=5)
         signal_coordinators(cluster, signal.SIGSTOP)
         for future in sender.send_frames(0, [b"frame 0", b"other bytes"]):

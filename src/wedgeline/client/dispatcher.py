@@ -205,9 +205,10 @@ class FrameDispatcher:
             self.session.mark_sealed(session_id)
 
     def expire_waiting_frames(self, now: float) -> None:
-        buffer, timeout = self.buffer, self._get_frame_timeout()
+        buffer = self.buffer
         if not buffer.suspended and not buffer.repeated:
             return
+        timeout = self._get_frame_timeout()
         with self._lock:
             problem = _SEALED_PROBLEM if buffer.suspended else _REPEATED_PROBLEM
             start_time = next(iter(buffer.suspended.values()), self._repeat_progress_time if buffer.repeated else now)
