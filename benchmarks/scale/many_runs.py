@@ -21,7 +21,6 @@ from benchmarks.scale.clients import check_wedge_results
 from benchmarks.scale.long_run import FRAME_SIZE, measure_milliseconds
 from benchmarks.scale.nodes import get_leader, measure_longest_pause, measure_resources, measure_takeovers
 from benchmarks.scale.protocol_clients import PROCESSOR, ProtocolClient, Target, run_clients
-from wedgeline.client.connection_pool import receive_reply
 from wedgeline.protocol import control, data
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import RecordSet, Series, pack_rows
@@ -29,6 +28,7 @@ from wedgeline.receiver.registry_link import MINIMUM_SYNC_INTERVAL, SYNC_INTERVA
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.store import ReadPage, Transaction
+from wedgeline.rpc.connection_pool import receive_reply
 
 ID_STEP = 100_000  # Between the ids of two copies of the run.
 RECEIVER_PROCESS_COUNT = 3

@@ -6,10 +6,10 @@ import sys
 
 import wedgeline
 from tests.support import wait_until
-from wedgeline.client.connection_pool import receive_reply
 from wedgeline.errors import SessionSealedError
 from wedgeline.protocol import data
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
+from wedgeline.rpc.connection_pool import receive_reply
 from wedgeline.transport.connection import Connection
 
 # A receiver whose fdatasync blocks while the file DIRECTORY/NAME exists. Arguments: DIRECTORY receiver serve ...

@@ -11,12 +11,12 @@ import pytest
 
 import wedgeline
 from tests.support import wait_until
-from wedgeline.client.connection_pool import receive_reply
 from wedgeline.config import Credential, Role
 from wedgeline.errors import AuthenticationError, WedgelineError
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, compute_checksum, pack_rows
+from wedgeline.rpc.connection_pool import receive_reply
 from wedgeline.transport.connection import Connection
 
 SERIES = Series(1, 1 << 60)

@@ -7,12 +7,12 @@ import sys
 import pytest
 
 from tests.support import wait_until
-from wedgeline.client.write_stream import WriteStream
 from wedgeline.cluster import probes
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.protocol import data, limits
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
 from wedgeline.receiver import server
+from wedgeline.rpc.data_channel import WriteStream
 from wedgeline.transport.connection import Connection
 
 LIMIT = 4

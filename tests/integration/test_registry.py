@@ -12,7 +12,6 @@ from aetcd.rpc import rpc_pb2
 
 import wedgeline
 from tests.support import wait_until
-from wedgeline.client.registry_connection import RegistryConnection
 from wedgeline.errors import RunNotFoundError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import encode_value
@@ -23,6 +22,7 @@ from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.recovery import raise_epoch
 from wedgeline.registry.schema import HEAD_KEY, RunRecord
 from wedgeline.registry.store import ReadPage, Transaction
+from wedgeline.rpc.registry_client import RegistryClient
 from wedgeline.transport.connection import Connection
 
 TIMEOUT = 90
@@ -36,7 +36,7 @@ def cluster(create_cluster):
 @pytest.fixture
 def registry(cluster):
     config = cluster.config
-    with contextlib.closing(RegistryConnection(config.registry_nodes, config.load_credential())) as registry:
+    with contextlib.closing(RegistryClient(config.registry_nodes, config.load_credential())) as registry:
         yield registry
 
 

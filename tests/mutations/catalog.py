@@ -46,7 +46,7 @@ MUTATIONS = {
     "store-result-once": Mutation(
         "tests/faults/test_receiver_protocol.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
         "acknowledged before fdatasync returned",
-        [Replacement("client/records.py", "while len(stored_domains) < 2:", "while len(stored_domains) < 1:")],
+        [Replacement("rpc/record_client.py", "while len(stored_domains) < 2:", "while len(stored_domains) < 1:")],
     ),
     "ignore-seals": Mutation(
         "tests/faults/test_receiver_protocol.py::test_receiver_refuses_frames_of_an_ended_session",
@@ -61,12 +61,12 @@ MUTATIONS = {
     "skip-adoption": Mutation(
         "unreported-frames",
         "acknowledged frames .* are lost",
-        [Replacement("registry/sealing.py", "if not self._is_adoptable(series):", "if True:")],
+        [Replacement("registry/frame_sets/sealing.py", "if not self._is_adoptable(series):", "if True:")],
     ),
     "skip-adoption-before-gaps-are-filled": Mutation(
         "refilled-frames",
         "acknowledged frames .* are lost, and were sent again",
-        [Replacement("registry/sealing.py", "if not self._is_adoptable(series):", "if True:")],
+        [Replacement("registry/frame_sets/sealing.py", "if not self._is_adoptable(series):", "if True:")],
     ),
     "accept-conflicting-duplicate": Mutation(
         "leases",
@@ -78,13 +78,13 @@ MUTATIONS = {
         "other frames than were read back|other bytes than were read back",
         [
             Replacement("receiver/reads.py", "compute_checksum(payload) == location.checksum", "True"),
-            Replacement("client/records.py", "(number, size, compute_checksum(payload)) in requested_rows", "True"),
+            Replacement("rpc/record_client.py", "(number, size, compute_checksum(payload)) in requested_rows", "True"),
         ],
     ),
     "skip-client-checksum": Mutation(
         "tests/faults/test_receiver_protocol.py::test_reader_rejects_a_copy_that_is_corrupted_in_transit",
         "read with corrupt bytes",
-        [Replacement("client/records.py", "(number, size, compute_checksum(payload)) in requested_rows", "True")],
+        [Replacement("rpc/record_client.py", "(number, size, compute_checksum(payload)) in requested_rows", "True")],
     ),
     "skip-repair": Mutation(
         "lost-disk",
@@ -96,7 +96,7 @@ MUTATIONS = {
         "was accepted, but",
         [
             Replacement(
-                "registry/scheduler.py",
+                "registry/runs/scheduler.py",
                 "self._find_lease(pointer.collection_id, request.wedge_index, pointer.object_id)",
                 "next((x for x in self.leases.values() if x.wedge.wedge_index == request.wedge_index), None)",
             )
@@ -107,7 +107,7 @@ MUTATIONS = {
         "had the greater token|was granted . times",
         [
             Replacement(
-                "registry/scheduler.py",
+                "registry/runs/scheduler.py",
                 "token = self._state.allocate_id()",
                 "token = self._state.allocate_id() & 0xFFFFFF",  # Removes the epoch.
             )
@@ -145,14 +145,14 @@ MUTATIONS = {
     "omit-short-last-wedge": Mutation(
         "leases",
         "have all their frames and no result",
-        [Replacement("registry/frames.py", "frames |= bitmaps.create_range(", "bitmaps.create_range(")],
+        [Replacement("registry/frame_sets/frame_set.py", "frames |= bitmaps.create_range(", "bitmaps.create_range(")],
     ),
     "advance-watermark-past-hole": Mutation(
         "overflow",
         "the final watermark is",
         [
             Replacement(
-                "registry/wedges.py",
+                "registry/runs/run.py",
                 "while self.watermark in self.completed:",
                 "while self.watermark <= self.completed.max():",
             )
@@ -174,7 +174,7 @@ MUTATIONS = {
         "neither saved nor reported as gaps",
         [
             Replacement(
-                "registry/frames.py",
+                "registry/frame_sets/frame_set.py",
                 "groups = [(reason, False, missing & frames) for reason, frames in self.failures.items()]",
                 "groups = []",
             )

@@ -7,9 +7,9 @@ from wedgeline.config import Role
 from wedgeline.errors import WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE
-from wedgeline.registry.archive import ReadArchive, WriteArchive
 from wedgeline.registry.core import CloseConnection, CoordinatorCore, Phase, SendAnswer
 from wedgeline.registry.invariants import check_invariants, describe_durable_state
+from wedgeline.registry.packed_parts import ReadPart, WritePart
 from wedgeline.registry.store import Transaction
 
 TICK_INTERVAL = 0.2  # Longer than the product's, to save steps, but below `core.OVERDUE_SECONDS`.
@@ -62,8 +62,8 @@ class Coordinator(Process):
             self._connections[output.connection_id].send_message(answer)
         elif isinstance(output, CloseConnection):
             self._connections[output.connection_id].close()
-        elif isinstance(output, ReadArchive | WriteArchive):
-            self.start_task(self._transfer_archive(output, self.core.machine.state))
+        elif isinstance(output, ReadPart | WritePart):
+            self.start_task(self._transfer_part(output, self.core.machine.state))
         else:
             self.resume_task(self._call_store(output), None)
 
@@ -73,10 +73,10 @@ class Coordinator(Process):
         )
         self._deliver_event(self.core.finish_store_request, request, result)
 
-    def _transfer_archive(self, request, state):
+    def _transfer_part(self, request, state):
         pointer, arguments = request.pointer, (request.primaries, state.membership)
         try:
-            if isinstance(request, ReadArchive):
+            if isinstance(request, ReadPart):
                 self.record_event("registry: archive read", pointer)
                 outcome = yield from records.read_object(self, pointer, *arguments)
             else:
@@ -87,7 +87,7 @@ class Coordinator(Process):
                     yield self.random.uniform(0.5, 2)  # A large part: one copy is synced long before the other.
         except WedgelineError as error:
             outcome = error
-        self._deliver_event(self.core.finish_archive_request, request, outcome)
+        self._deliver_event(self.core.finish_part_request, request, outcome)
 
     def check_reload(self):
         """Check that a successor would load this coordinator's state from the store. Return whether that was tested."""

@@ -4,14 +4,15 @@ import msgspec
 
 from wedgeline.client import failover
 from wedgeline.receiver.admission import Admission
-from wedgeline.registry import queries, sealing
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.core import CoordinatorCore, SendAnswer
-from wedgeline.registry.receivers import Receivers
-from wedgeline.registry.repair import RepairPlanner
-from wedgeline.registry.scheduler import Scheduler
+from wedgeline.registry.frame_sets import sealing
+from wedgeline.registry.replicas.receivers import Receivers
+from wedgeline.registry.replicas.reconciler import RepairPlanner
+from wedgeline.registry.runs import queries
+from wedgeline.registry.runs.run import Run
+from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.schema import WedgeRecord
-from wedgeline.registry.wedges import Run
 
 
 def acknowledge_on_one_copy(monkeypatch):

@@ -12,12 +12,12 @@ from wedgeline.cli.common import DEFAULT_TIMEOUT, ClusterFile, JsonFlag, Timeout
 from wedgeline.cli.status import GAP_LIMIT, get_exit_status
 from wedgeline.cli.terminal import escape_text, format_time, print_table
 from wedgeline.client.client import Client
-from wedgeline.client.registry_connection import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
 from wedgeline.client.run import Run
 from wedgeline.config import load_config
 from wedgeline.dashboard.summary import assess_run, count_failed_frames, format_count
 from wedgeline.errors import RunNotFoundError
 from wedgeline.protocol.status import RunStatus
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
 from wedgeline.units import format_size
 
 CONCURRENT_REQUEST_COUNT = 64  # Each reply waits for one etcd transaction, which concurrent requests share.

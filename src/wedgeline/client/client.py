@@ -10,8 +10,6 @@ from collections.abc import Mapping
 from typing import Any, Self
 
 from wedgeline.client.lease import Lease
-from wedgeline.client.records import RecordClient
-from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryConnection
 from wedgeline.client.run import Run, create_run
 from wedgeline.config import ClusterConfig, load_config
 from wedgeline.errors import RunNotFoundError
@@ -19,6 +17,8 @@ from wedgeline.protocol import control
 from wedgeline.protocol.limits import validate_name
 from wedgeline.protocol.records import Payload
 from wedgeline.protocol.status import ClusterStatus
+from wedgeline.rpc.record_client import RecordClient
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
 
 DEFAULT_LEASE_DURATION = 10.0
 DEFAULT_WEDGE_SIZE = 100
@@ -42,7 +42,7 @@ class Client:
     def __init__(self, config: ClusterConfig) -> None:
         self.config = config
         credential = config.load_credential()
-        self.registry = RegistryConnection(config.registry_nodes, credential)
+        self.registry = RegistryClient(config.registry_nodes, credential)
         self.records = RecordClient(credential, self.registry.get_membership)
         self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
         self._get_run_info = functools.lru_cache(256)(self._fetch_run_info)

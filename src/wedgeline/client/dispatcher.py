@@ -12,13 +12,13 @@ from wedgeline.client.batch import FrameBatch
 from wedgeline.client.failures import FrameFailures
 from wedgeline.client.frame_buffer import FrameBuffer, FrameGroup, RepeatedFrame
 from wedgeline.client.future import FrameFuture, resolve_futures
-from wedgeline.client.registry_connection import RegistryConnection
 from wedgeline.client.replicator import Outcome, Replicator
 from wedgeline.client.session import PAGE_FRAME_COUNT, SenderSession
 from wedgeline.errors import FrameConflictError, FrameRefusedError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Membership, Partition
 from wedgeline.protocol.records import Payload, Row, compute_checksum
+from wedgeline.rpc.registry_client import RegistryClient
 
 logger = logging.getLogger(__name__)
 
@@ -39,7 +39,7 @@ class FrameDispatcher:
 
     def __init__(
         self,
-        registry: RegistryConnection,
+        registry: RegistryClient,
         run: control.RunInfo,
         partition: Partition,
         buffer_bytes: int,

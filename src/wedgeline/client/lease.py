@@ -7,13 +7,13 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from wedgeline.client.records import RETRY_DELAY, RecordClient
-from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, RegistryConnection
 from wedgeline.client.validation import get_byte_view, validate_counters
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
 from wedgeline.protocol.records import ROW, ObjectPointer, Payload, unpack_rows
+from wedgeline.rpc.record_client import RETRY_DELAY, RecordClient
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -49,7 +49,7 @@ class Lease:
     """Does not renew itself. After `StaleTokenError`, abandon the wedge: another worker has it or will get it."""
 
     def __init__(
-        self, registry: RegistryConnection, records: RecordClient, run_info: control.RunInfo, grant: control.Grant
+        self, registry: RegistryClient, records: RecordClient, run_info: control.RunInfo, grant: control.Grant
     ) -> None:
         self._registry, self._records = registry, records
         self.run_info, self.grant = run_info, grant

@@ -15,11 +15,11 @@ from typing import Protocol
 from wedgeline import errors
 from wedgeline.client.batch import FrameBatch
 from wedgeline.client.failover import FailoverPolicy, FailoverSettings
-from wedgeline.client.write_stream import WriteStream
 from wedgeline.config import Credential
 from wedgeline.protocol import control, data
 from wedgeline.protocol.placement import Membership, Placement, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import Series, pack_rows
+from wedgeline.rpc.data_channel import WriteStream
 from wedgeline.transport.connection import Connection
 
 logger = logging.getLogger(__name__)

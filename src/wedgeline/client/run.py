@@ -10,8 +10,6 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.client.lease import Frame, iter_table_frames
-from wedgeline.client.records import RecordClient
-from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryConnection
 from wedgeline.client.sender import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 from wedgeline.client.validation import get_byte_view
 from wedgeline.errors import IncompleteRunError, InvalidRequestError, UnavailableError
@@ -20,6 +18,8 @@ from wedgeline.protocol.limits import validate_name, validate_range
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import Payload, format_ranges
 from wedgeline.protocol.status import Gap, RunStatus
+from wedgeline.rpc.record_client import RecordClient
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
 
 PAGE_SIZE = 50_000
 BULK_READ_PRIORITY = 2**63 - 1  # After every worker, whose priority is its token.
@@ -35,7 +35,7 @@ class Result(msgspec.Struct, frozen=True):
 
 
 def create_run(
-    registry: RegistryConnection,
+    registry: RegistryClient,
     records: RecordClient,
     name: str,
     processor: str,
@@ -92,7 +92,7 @@ class Attachments(Mapping[str, bytes]):
 
 
 class Run:
-    def __init__(self, registry: RegistryConnection, records: RecordClient, info: control.RunInfo) -> None:
+    def __init__(self, registry: RegistryClient, records: RecordClient, info: control.RunInfo) -> None:
         self._registry, self._records = registry, records
         self.info = info
         self.name = info.name

@@ -10,13 +10,13 @@ import msgspec
 
 from wedgeline.client.dispatcher import FrameDispatcher
 from wedgeline.client.future import FrameFuture, resolve_futures
-from wedgeline.client.registry_connection import DEFAULT_TIMEOUT, RegistryConnection
 from wedgeline.client.validation import validate_frame
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import Payload
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 
 # At 9.9 GB/s, every frame waits out a 0.25 s failover (2.5 GB) on top of 0.1 s of acknowledgment latency.
 DEFAULT_BUFFER_BYTES = 4 << 30
@@ -42,7 +42,7 @@ class Sender:
 
     def __init__(
         self,
-        registry: RegistryConnection,
+        registry: RegistryClient,
         run: control.RunInfo,
         partition: Partition,
         buffer_bytes: int,

@@ -10,13 +10,13 @@ from typing import Protocol
 
 from pyroaring import BitMap
 
-from wedgeline.client.registry_connection import RegistryConnection
 from wedgeline.client.wakeup import Wakeup
 from wedgeline.errors import SessionSealedError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT, MAX_TEXT_LENGTH
 from wedgeline.protocol.placement import Membership, Partition
 from wedgeline.protocol.records import Row, decode_bitmap, pack_rows, unpack_rows
+from wedgeline.rpc.registry_client import RegistryClient
 
 logger = logging.getLogger(__name__)
 
@@ -48,7 +48,7 @@ class SenderSession:
 
     def __init__(
         self,
-        registry: RegistryConnection,
+        registry: RegistryClient,
         run: control.RunInfo,
         partition: Partition,
         timeout: float,

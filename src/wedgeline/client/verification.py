@@ -10,11 +10,11 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.client.client import Client
-from wedgeline.client.connection_pool import receive_reply
 from wedgeline.client.run import Run
 from wedgeline.protocol import control, data
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import Series, find_overlaps, iter_ranges
+from wedgeline.rpc.connection_pool import receive_reply
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
 
 SILENCE_TIMEOUT = 30.0

@@ -18,7 +18,6 @@ from pyroaring import BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.lease import iter_table_frames
-from wedgeline.client.registry_connection import DEFAULT_TIMEOUT
 from wedgeline.client.run import BULK_READ_PRIORITY, Attachments
 from wedgeline.errors import StorageError
 from wedgeline.export.directory import ExportDirectory
@@ -28,6 +27,7 @@ from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.wedge_file import WedgeContents, iter_intact_frames, iter_intact_views, write_wedge_file
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, format_ranges, iter_ranges, pack_rows, unpack_rows
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.storage.atomic_file import replace_atomically
 from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
 

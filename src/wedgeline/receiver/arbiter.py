@@ -40,7 +40,7 @@ class DiskArbiter:
         self._ingest_bytes = self._peak_ingest_bytes = 0  # In flight now, and at most in the present interval.
         self._last_ingest_time = self._control_time = 0.0
         self._worst_latency = 0.0  # In the present interval.
-        self._calm_latencies: deque[float] = deque(maxlen=BASELINE_INTERVAL_COUNT)
+        self._baseline_latencies: deque[float] = deque(maxlen=BASELINE_INTERVAL_COUNT)
         self._rate = MINIMUM_RATE
         self._next_start_time = 0.0
         self._operation_count = 0
@@ -99,11 +99,11 @@ class DiskArbiter:
         return self._next_start_time - now if self.is_ingest_active() else 0
 
     def _adjust_rate(self, now: float) -> None:
-        latencies = sorted(self._calm_latencies) or [0.0]
+        latencies = sorted(self._baseline_latencies) or [0.0]
         threshold = CONGESTION_FACTOR * latencies[len(latencies) // 2]
         threshold = min(max(threshold, MINIMUM_CONGESTION_LATENCY), MAXIMUM_CONGESTION_LATENCY)
         if self._rate == MINIMUM_RATE:  # Only then is the latency known to be ingest's own.
-            self._calm_latencies.append(self._worst_latency)
+            self._baseline_latencies.append(self._worst_latency)
         previous_rate = self._rate
         if self._worst_latency > threshold and self._peak_ingest_bytes > CONGESTION_BYTES:
             self._rate = max(self._rate / 2, MINIMUM_RATE)

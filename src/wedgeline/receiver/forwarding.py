@@ -8,12 +8,12 @@ import threading
 import time
 from collections.abc import Callable
 
-from wedgeline.client.write_stream import WriteStream
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
+from wedgeline.rpc.data_channel import WriteStream
 from wedgeline.transport.connection import Connection
 from wedgeline.transport.splicer import PIPE_SIZE, splice_payload
 

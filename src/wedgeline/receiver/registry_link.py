@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from wedgeline.client.registry_connection import RegistryConnection
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import WedgelineError
 from wedgeline.protocol import control
@@ -17,6 +16,7 @@ from wedgeline.protocol.records import RecordTable
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver.context import ReceiverContext
 from wedgeline.receiver.repair import Repairer
+from wedgeline.rpc.registry_client import RegistryClient
 
 logger = logging.getLogger(__name__)
 
@@ -34,11 +34,11 @@ class RegistryLink:
         config, store = context.config, context.store
         self._context, self._get_health = context, get_health
         self._info = ReceiverInfo(config.name, config.host, config.port, config.domain)
-        self._registry = RegistryConnection(
+        self._registry = RegistryClient(
             cluster.registry_nodes, context.credential, store.registry_id, store.seen_position
         )
-        self._has_news = threading.Event()
-        self._repairer = Repairer(context, self._has_news.set)
+        self._sync_requested = threading.Event()
+        self._repairer = Repairer(context, self._sync_requested.set)
         # A slow disk must not delay the next message, or the receiver would count as down.
         self._disk_executor = ThreadPoolExecutor(1, "directives")
         self._deleting_ids: set[int] = set()
@@ -67,7 +67,7 @@ class RegistryLink:
         stream_key, sequence = secrets.token_hex(16), 0
         descriptions: list[RecordTable] = []
         while True:
-            self._has_news.clear()
+            self._sync_requested.clear()
             task_ids = list(self._repairer.task_ids)  # Before the changes, so that an ended task's records are in them.
             added, removed, is_complete = context.inventory.take_changes()
             request = control.SyncReceiver(
@@ -95,7 +95,7 @@ class RegistryLink:
                 descriptions.append(RecordTable(records.series, table))
             time.sleep(MINIMUM_SYNC_INTERVAL)
             if is_complete and was_serving and not descriptions:
-                self._has_news.wait(SYNC_INTERVAL - MINIMUM_SYNC_INTERVAL)
+                self._sync_requested.wait(SYNC_INTERVAL - MINIMUM_SYNC_INTERVAL)
 
     def _apply_directive(self, directive: control.ReceiverDirective) -> None:
         context, registry_id = self._context, self._registry.registry_id

@@ -7,11 +7,11 @@ from functools import partial
 
 from pyroaring import BitMap
 
-from wedgeline.client.connection_pool import ConnectionPool, receive_reply
 from wedgeline.protocol import data
 from wedgeline.protocol.control import RepairTask
 from wedgeline.protocol.records import RecordSet, Row, Series, pack_rows, unpack_rows
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
+from wedgeline.rpc.connection_pool import ConnectionPool, receive_reply
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
 
 logger = logging.getLogger(__name__)

@@ -11,18 +11,18 @@ import time
 from collections.abc import Callable, Coroutine
 from functools import partial
 
-from wedgeline.client.records import RecordClient
 from wedgeline.config import ClusterConfig, Role
 from wedgeline.errors import RegistryMismatchError, UnavailableError, WedgelineError
 from wedgeline.observability import start_metrics_server
 from wedgeline.protocol.control import Call
 from wedgeline.protocol.placement import Membership, ReceiverInfo
-from wedgeline.registry.archive import ReadArchive, WriteArchive
 from wedgeline.registry.connections import ClientConnection
 from wedgeline.registry.core import TICK_INTERVAL, CloseConnection, CoordinatorCore, Output, Phase, SendAnswer
 from wedgeline.registry.etcd import EtcdStore
+from wedgeline.registry.packed_parts import ReadPart, WritePart
 from wedgeline.registry.state import Settings
 from wedgeline.registry.store import ReadHead, ReadPage, StoreRequest, StoreResult
+from wedgeline.rpc.record_client import RecordClient
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
 from wedgeline.transport.listener import Listener
 
@@ -32,7 +32,7 @@ STATUS_INTERVAL = 1.0
 STANDBY_SILENCE_TIMEOUT = 5.0
 COMPACTION_INTERVAL = 2.0  # etcd blocks writes while it compacts, for longer the more there is to discard.
 COMPACTION_KEYS_PER_SECOND = 10_000  # It also scans every live key, so with many of them the interval is longer.
-ARCHIVE_TIMEOUT = 10.0
+PART_TIMEOUT = 10.0
 TURN_SECONDS = 0.03  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
 
 
@@ -140,8 +140,8 @@ class Coordinator:
         elif isinstance(output, CloseConnection):
             if connection := self._connections.get(output.connection_id):
                 connection.close()
-        elif isinstance(output, ReadArchive | WriteArchive):
-            self._start_task(self._transfer_archive(output))
+        elif isinstance(output, ReadPart | WritePart):
+            self._start_task(self._transfer_part(output))
         else:
             self._start_task(self._call_store(output))
 
@@ -227,22 +227,26 @@ class Coordinator:
         machine = self._core.machine
         return machine.state.membership if machine else Membership(0, [])
 
-    async def _transfer_archive(self, request: ReadArchive | WriteArchive) -> None:
+    async def _transfer_part(self, request: ReadPart | WritePart) -> None:
         pointer = request.pointer
         outcome: bytes | WedgelineError
         try:
-            if isinstance(request, ReadArchive):
-                outcome = await asyncio.to_thread(
-                    self._records.read_object, pointer, request.primaries, ARCHIVE_TIMEOUT
-                )
+            if isinstance(request, ReadPart):
+                outcome = await asyncio.to_thread(self._records.read_object, pointer, request.primaries, PART_TIMEOUT)
             else:
                 outcome = request.payload
-                arguments = (pointer.collection_id, pointer.object_id, outcome, request.primaries, ARCHIVE_TIMEOUT)
+                arguments = (
+                    pointer.collection_id,
+                    pointer.object_id,
+                    outcome,
+                    request.primaries,
+                    PART_TIMEOUT,
+                )
                 await asyncio.to_thread(self._records.write_object, *arguments)
         except WedgelineError as error:
-            logger.warning("archive request failed", extra={"request": type(request).__name__, "error": str(error)})
+            logger.warning("part request failed", extra={"request": type(request).__name__, "error": str(error)})
             outcome = error
-        self._deliver_event(partial(self._core.finish_archive_request, request, outcome))
+        self._deliver_event(partial(self._core.finish_part_request, request, outcome))
 
     def _collect_metrics(self) -> dict[str, float]:
         core = self._core

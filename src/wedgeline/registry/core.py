@@ -10,7 +10,7 @@ Rules:
 - Service time, on which everything expires, stops while a batch is overdue or this process is stalled.
 
 The driver calls `advance_time` before other events and at least every `TICK_INTERVAL`, and `take_outputs` after them.
-It reports the outcome of each store and archive request exactly once, in any order, with the same request object.
+It reports the outcome of each store and part request exactly once, in any order, with the same request object.
 """
 
 import enum
@@ -27,10 +27,10 @@ from wedgeline.protocol.codec import decode_message, encode_message
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.registry import election, schema
-from wedgeline.registry.archive import ReadArchive, WriteArchive
 from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, Batch, BatchQueue
 from wedgeline.registry.clock import Clock
 from wedgeline.registry.machine import StateMachine
+from wedgeline.registry.packed_parts import ReadPart, WritePart
 from wedgeline.registry.state import Settings, State, StoreStatus
 from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage, StoreRequest, StoreResult, Transaction
 
@@ -67,7 +67,7 @@ class CloseConnection:
     connection_id: int
 
 
-Output = SendAnswer | CloseConnection | StoreRequest | ReadArchive | WriteArchive
+Output = SendAnswer | CloseConnection | StoreRequest | ReadPart | WritePart
 
 
 @dataclass(slots=True)
@@ -99,7 +99,7 @@ class CoordinatorCore:
         self._in_flight: InFlight | None = None
         self._read: ReadHead | ReadPage | None = None
         self._record_types: list[type[schema.Record]] = []  # Still to be loaded.
-        self._archive_requests: list[ReadArchive | WriteArchive] = []
+        self._part_requests: list[ReadPart | WritePart] = []
         self._is_store_reachable = False
         self._is_suspended = False  # Active, but cut off from etcd: clients are sent to look for a successor.
         self._suspension_timeout = MIN_SUSPENSION_TIMEOUT
@@ -141,10 +141,10 @@ class CoordinatorCore:
             if now >= self._next_timer_time and not is_overdue:
                 self._next_timer_time = now + TIMER_INTERVAL
                 self.machine.run_timers()
-            archive = self.machine.state.archive
-            self._archive_requests += archive.requests
-            self._outputs += archive.requests
-            archive.requests = []
+            part_cache = self.machine.state.part_cache
+            self._part_requests += part_cache.requests
+            self._outputs += part_cache.requests
+            part_cache.requests = []
         if self.phase == Phase.STANDBY and self._read is None and now >= self._next_store_time:
             self._start_read(ReadHead())
         elif self.machine and self._in_flight is None:
@@ -318,7 +318,7 @@ class CoordinatorCore:
         was_active = self.phase == Phase.ACTIVE
         self.phase, self._is_suspended = Phase.STANDBY, False
         self.machine = self._in_flight = self._read = self.halt_reason = None
-        self._archive_requests = []
+        self._part_requests = []
         if was_active:
             self._close_connections()
 
@@ -364,14 +364,14 @@ class CoordinatorCore:
         )
         self._close_connections()
 
-    # Archive objects
+    # Packed parts
 
-    def finish_archive_request(self, request: ReadArchive | WriteArchive, outcome: bytes | WedgelineError) -> None:
+    def finish_part_request(self, request: ReadPart | WritePart, outcome: bytes | WedgelineError) -> None:
         """`outcome` is the error, or else the payload that was read or written."""
-        if self.machine is None or not any(request is pending for pending in self._archive_requests):
+        if self.machine is None or not any(request is pending for pending in self._part_requests):
             return
-        self._archive_requests.remove(request)
-        if isinstance(request, ReadArchive):
-            self.machine.finish_archive_read(request.pointer, outcome)
+        self._part_requests.remove(request)
+        if isinstance(request, ReadPart):
+            self.machine.finish_part_read(request.pointer, outcome)
         else:
-            self.machine.finish_archive_write(request.pointer, not isinstance(outcome, WedgelineError))
+            self.machine.finish_part_write(request.pointer, not isinstance(outcome, WedgelineError))

@@ -4,11 +4,11 @@ import itertools
 from typing import Any
 
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frames import FrameSet
-from wedgeline.registry.locations import Inventory
+from wedgeline.registry.frame_sets.frame_set import FrameSet
 from wedgeline.registry.machine import StateMachine
+from wedgeline.registry.replicas.inventory import Inventory
+from wedgeline.registry.runs.run import Run
 from wedgeline.registry.schema import SessionState
-from wedgeline.registry.wedges import Run
 
 
 def check_invariants(machine: StateMachine) -> None:

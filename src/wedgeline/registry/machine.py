@@ -1,7 +1,7 @@
 """The registry's state machine. It does no I/O, reads no clock and draws no random number.
 
-In: stored records (at a takeover), calls, connection events, archive transfers and ticks, each at the time in `Clock`.
-Out: writes and answers in the `BatchQueue`, and archive requests in `state.archive.requests`.
+In: stored records (at a takeover), calls, connection events, part transfers and ticks, each at the time in `Clock`.
+Out: writes and answers in the `BatchQueue`, and part requests in `state.part_cache.requests`.
 
 A handler validates its request before it changes anything, so a refusal leaves no trace. Its changes take effect in
 memory at once. That is safe because no answer leaves before the writes that precede it are confirmed, and because
@@ -22,19 +22,19 @@ from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.placement import Membership
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.registry import schema
-from wedgeline.registry.archive import ArchiveMissError
-from wedgeline.registry.catalog import Catalog
-from wedgeline.registry.frames import FrameSet, parse_rows, sort_unique_rows
-from wedgeline.registry.locations import Receiver
+from wedgeline.registry.frame_sets.frame_set import FrameSet, parse_rows, sort_unique_rows
+from wedgeline.registry.frame_sets.sealing import Sealer
+from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.overview import Overview
+from wedgeline.registry.packed_parts import PartMissError
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
-from wedgeline.registry.queries import RunQueries
-from wedgeline.registry.receivers import Receivers
-from wedgeline.registry.repair import RepairPlanner
-from wedgeline.registry.scheduler import Scheduler
-from wedgeline.registry.sealing import Sealer
-from wedgeline.registry.sessions import Sessions
+from wedgeline.registry.replicas.inventory import Receiver
+from wedgeline.registry.replicas.receivers import Receivers
+from wedgeline.registry.replicas.reconciler import RepairPlanner
+from wedgeline.registry.runs.catalog import Catalog
+from wedgeline.registry.runs.queries import RunQueries
+from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State, StoreStatus
 
 RECONNECT_GRACE = 0.5
@@ -111,7 +111,7 @@ class StateMachine:
             case schema.TombstoneRecord():
                 state.tombstones.add(record.collection_id)
             case schema.FrameSetRecord():
-                state.frame_sets[record.frame_set_id] = FrameSet(record, state.archive)
+                state.frame_sets[record.frame_set_id] = FrameSet(record, state.part_cache)
                 state.change_times[record.frame_set_id] = state.clock.service
             case schema.ExportRecord():
                 state.frame_sets[record.frame_set_id].exported = decode_bitmap(record.frames)
@@ -188,15 +188,15 @@ class StateMachine:
     def refuse_call(self, connection_id: int, call_id: int, error: WedgelineError) -> None:
         self._send_answer(connection_id, call_id, Failure.create(error))
 
-    def finish_archive_read(self, pointer: ObjectPointer, outcome: bytes | WedgelineError) -> None:
+    def finish_part_read(self, pointer: ObjectPointer, outcome: bytes | WedgelineError) -> None:
         if isinstance(outcome, WedgelineError):
-            self.state.archive.record_failure(pointer, str(outcome))
+            self.state.part_cache.record_failure(pointer, str(outcome))
         else:
-            self.state.archive.store_payload(pointer, outcome)
-        self.state.parked.notify_kinds(TopicKind.ARCHIVE, TopicKind.CLAIM)
+            self.state.part_cache.store_payload(pointer, outcome)
+        self.state.parked.notify_kinds(TopicKind.PACKED_PART, TopicKind.CLAIM)
         self._run_notified_calls()
 
-    def finish_archive_write(self, pointer: ObjectPointer, is_stored: bool) -> None:
+    def finish_part_write(self, pointer: ObjectPointer, is_stored: bool) -> None:
         self._packer.finish_write(pointer, is_stored)
 
     def restart_timers(self) -> None:
@@ -252,8 +252,8 @@ class StateMachine:
             if self.held_answer_sizes[call.connection_id] > MAX_HELD_ANSWER_SIZE:
                 raise UnavailableError(f"this connection has over {MAX_HELD_ANSWER_SIZE} bytes of pending answers")
             outcome = self._compute_outcome(call)
-        except ArchiveMissError:
-            outcome = Topic(TopicKind.ARCHIVE)
+        except PartMissError:
+            outcome = Topic(TopicKind.PACKED_PART)
         except WedgelineError as error:
             outcome = Failure.create(error)
         if isinstance(outcome, Topic):

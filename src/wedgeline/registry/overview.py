@@ -7,14 +7,14 @@ from collections.abc import Iterator
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import ClusterStatus, ReceiverStatus, RunStatus
-from wedgeline.registry.locations import Inventory, Receiver
+from wedgeline.registry.frame_sets.sealing import Sealer
+from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.parking import PendingCall
-from wedgeline.registry.queries import RunQueries
-from wedgeline.registry.receivers import Receivers
-from wedgeline.registry.repair import RepairPlanner
+from wedgeline.registry.replicas.inventory import Inventory, Receiver
+from wedgeline.registry.replicas.receivers import Receivers
+from wedgeline.registry.replicas.reconciler import RepairPlanner
+from wedgeline.registry.runs.queries import RunQueries
 from wedgeline.registry.schema import SessionState
-from wedgeline.registry.sealing import Sealer
-from wedgeline.registry.sessions import Sessions
 from wedgeline.registry.state import State, StoreStatus
 
 NEWEST_RUN_COUNT = 5
@@ -86,7 +86,7 @@ class Overview:
     def _compute_free_frame_bytes(self) -> int:
         by_domain: Counter[str] = Counter()
         for receiver in self._state.locations.receivers.values():
-            if receiver.is_up and receiver.is_staying and receiver.health:
+            if receiver.is_up and receiver.counts_as_replica and receiver.health:
                 by_domain[receiver.info.failure_domain] += max(receiver.health.free_bytes, 0)
         # The largest domain can hold only as much as the others together.
         return min(by_domain.total() // 2, by_domain.total() - max(by_domain.values(), default=0))
@@ -132,7 +132,7 @@ class Overview:
                 continue
             if not receiver.is_up:
                 yield f"receiver {name} is down; restart it, or use `wedgeline drain {name} --dead` if it is gone"
-            elif receiver.health and receiver.health.problem and receiver.is_staying:
+            elif receiver.health and receiver.health.problem and receiver.counts_as_replica:
                 yield f"receiver {name}: {receiver.health.problem}"
         is_known = not any(receiver.is_awaited for receiver in self._state.locations.receivers.values())
         if is_known and not status.free_frame_bytes:

@@ -1,6 +1,6 @@
 """Moves the frame tables and wedge records of idle, drained runs out of etcd.
 
-A job stores immutable archive parts on the receivers, one at a time. Then one atomic group writes a summary and
+A job stores immutable packed parts on the receivers, one at a time. Then one atomic group writes a summary and
 deletes the keys that the parts replace. Nothing is ever unpacked: a later change is stored in etcd as usual, on top
 of the summary, and the next job appends further parts.
 """
@@ -13,18 +13,18 @@ import msgspec
 from wedgeline.protocol.control import FailedFrames
 from wedgeline.protocol.records import ObjectPointer, RecordSet, decode_bitmap
 from wedgeline.registry import bitmaps, schema
-from wedgeline.registry.archive import WriteArchive
 from wedgeline.registry.batches import MAX_GROUP_SIZE
-from wedgeline.registry.frames import FrameLog, FrameSet, RowStore
+from wedgeline.registry.frame_sets.frame_set import FrameLog, FrameSet, RowStore
+from wedgeline.registry.packed_parts import WritePart
+from wedgeline.registry.runs.run import PackedWedges, Run
 from wedgeline.registry.state import State
-from wedgeline.registry.wedges import PackedWedges, Run
 
 PART_FRAME_COUNT = 1 << 17
 PART_WEDGE_COUNT = 2000
 MAX_JOB_COUNT = 4
 RETRY_DELAY = 10.0
 
-PartContent = tuple[object, int, int, int]  # The value to store, then the other fields of `ArchivePart`.
+PartContent = tuple[object, int, int, int]  # The value to store, then the other fields of `PackedPart`.
 
 
 @dataclass(slots=True)
@@ -32,7 +32,7 @@ class Job:
     collection: Run | FrameSet
     version: int
     contents: Iterator[PartContent]
-    parts: list[schema.ArchivePart] = field(default_factory=list)  # The last one is being written.
+    parts: list[schema.PackedPart] = field(default_factory=list)  # The last one is being written.
 
 
 def iter_frame_parts(rows: RowStore) -> Iterator[PartContent]:
@@ -96,9 +96,9 @@ class Packer:
         if content := next(job.contents, None):
             payload = schema.encode_stored(content[0])
             pointer = ObjectPointer.create(collection_id, state.allocate_id(), payload)
-            job.parts.append(schema.ArchivePart(pointer, *content[1:]))
-            state.archive.requests.append(
-                WriteArchive(pointer, get_frame_set(job.collection).record.primaries, payload)
+            job.parts.append(schema.PackedPart(pointer, *content[1:]))
+            state.part_cache.requests.append(
+                WritePart(pointer, get_frame_set(job.collection).record.primaries, payload)
             )
             return
         del self._jobs[collection_id], state.change_times[collection_id]
@@ -110,7 +110,7 @@ class Packer:
             self._summarize_frame_set(job.collection, job.parts)
         state.batches.end_group()
 
-    def _summarize_run(self, run: Run, parts: list[schema.ArchivePart]) -> None:
+    def _summarize_run(self, run: Run, parts: list[schema.PackedPart]) -> None:
         summary = schema.RunSummaryRecord(
             run.run_id,
             run.parts + parts,
@@ -122,7 +122,7 @@ class Packer:
         if self._replace_keys(summary, schema.WedgeRecord.format_key(run.run_id)):
             run.parts, run.wedges, run.committed, run.is_packed = summary.parts, {}, [], True
 
-    def _summarize_frame_set(self, frame_set: FrameSet, parts: list[schema.ArchivePart]) -> None:
+    def _summarize_frame_set(self, frame_set: FrameSet, parts: list[schema.PackedPart]) -> None:
         frame_set_id = frame_set.frame_set_id
         summary = schema.FrameSummaryRecord(
             frame_set_id,

@@ -16,7 +16,7 @@ class TopicKind(enum.IntEnum):
     SESSION = 1  # `key` is a frame set id.
     RESULT = 2  # `key` is a run id.
     DRAINED = 3  # `key` is a run id.
-    ARCHIVE = 4
+    PACKED_PART = 4
     CLAIM = 5  # `key` is a processor. The calls of one topic are served first in, first out.
 
 

@@ -1,4 +1,4 @@
-"""What the registry stores in etcd and in archive objects. docs/registry-format.md describes it.
+"""What the registry stores in etcd and in packed parts. docs/registry-format.md describes it.
 
 Every value is one byte of format version, then MessagePack. Fields are positional: add new ones last, with a default.
 """
@@ -97,7 +97,7 @@ class ExportRecord(Record):
     frames: bytes
 
 
-class ArchivePart(msgspec.Struct, frozen=True, array_like=True):
+class PackedPart(msgspec.Struct, frozen=True, array_like=True):
     """An object that holds `entry_count` frame rows or wedge records, numbered from `first` to `last` inclusive."""
 
     pointer: ObjectPointer
@@ -111,7 +111,7 @@ class FrameSummaryRecord(Record):
 
     KIND = "frame-summary"
     frame_set_id: int
-    parts: list[ArchivePart]
+    parts: list[PackedPart]
     required: list[tuple[RecordSet, int]]  # With the byte count of the records.
     saved_bytes: int
     failures: list[FailedFrames]
@@ -161,7 +161,7 @@ class RunSummaryRecord(Record):
 
     KIND = "run-summary"
     run_id: int
-    parts: list[ArchivePart]
+    parts: list[PackedPart]
     required: list[tuple[RecordSet, int]]
     completed_wedges: bytes
     counters: dict[str, int]

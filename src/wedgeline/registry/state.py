@@ -8,14 +8,14 @@ from wedgeline.protocol.control import FailedFrames
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import ID_COUNTER_BITS, Series
 from wedgeline.registry import bitmaps
-from wedgeline.registry.archive import ArchiveCache
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import Clock
-from wedgeline.registry.frames import FrameSet, Rows
-from wedgeline.registry.locations import Locations
+from wedgeline.registry.frame_sets.frame_set import FrameSet, Rows
+from wedgeline.registry.packed_parts import PartCache
 from wedgeline.registry.parking import ParkedCalls, TopicKind
+from wedgeline.registry.replicas.inventory import Locations
+from wedgeline.registry.runs.run import Run
 from wedgeline.registry.schema import Head, MembershipRecord, RunRecord
-from wedgeline.registry.wedges import Run
 
 
 @dataclass(frozen=True)
@@ -48,7 +48,7 @@ class State:
         self.tombstones: set[int] = set()
         self.membership = Membership(0, [])
         self.locations = Locations()
-        self.archive = ArchiveCache(clock)
+        self.part_cache = PartCache(clock)
         self.parked = ParkedCalls()
         self.connection_counts: Counter[str] = Counter()  # By client id.
         self.change_times: dict[int, float] = {}  # Of the runs and frame sets that are not packed, by collection id.
@@ -67,14 +67,14 @@ class State:
 
     def add_run(self, record: RunRecord) -> Run:
         frame_set = self.frame_sets[record.info.frame_set_id]
-        run = self.runs[record.run_id] = self.runs_by_name[record.info.name] = Run(record, frame_set, self.archive)
+        run = self.runs[record.run_id] = self.runs_by_name[record.info.name] = Run(record, frame_set, self.part_cache)
         frame_set.run_ids.append(run.run_id)
         run.idle_start_time = self.clock.service
         for pointer in run.info.attachments.values():
             self.locations.require_object(pointer, self.batches.position)
         if frame_set.saved:
             run.discover_wedges(0, frame_set.saved.max())
-        self.announce_run(run)
+        self.notify_run_waiters(run)
         return run
 
     def remove_run(self, run: Run) -> None:
@@ -88,7 +88,7 @@ class State:
             self._undrained_runs[processor] = runs
         return list(runs.values())
 
-    def announce_run(self, run: Run) -> None:
+    def notify_run_waiters(self, run: Run) -> None:
         """Wake the calls that a change to `run` may let through, and postpone its packing."""
         self._undrained_runs.setdefault(run.info.processor, {})[run.run_id] = run
         self.change_times[run.run_id] = self.clock.service
@@ -98,14 +98,14 @@ class State:
         if run.is_drained:
             self.parked.notify_topic(TopicKind.DRAINED, run.run_id)
 
-    def announce_frame_set(self, frame_set: FrameSet) -> None:
+    def notify_frame_set_waiters(self, frame_set: FrameSet) -> None:
         """Call after a change to the sessions or the frame count of `frame_set`."""
         frame_set.version += 1
         self.change_times[frame_set.frame_set_id] = self.clock.service
         self.parked.notify_topic(TopicKind.FINISH, frame_set.frame_set_id)
         self.parked.notify_topic(TopicKind.SESSION, frame_set.frame_set_id)
         for run_id in frame_set.run_ids:
-            self.announce_run(self.runs[run_id])
+            self.notify_run_waiters(self.runs[run_id])
 
     def apply_rows(self, frame_set: FrameSet, session_id: int, rows: Rows) -> None:
         """Add sorted, unique rows in memory. A frame that was saved before moves to the address in this session."""
@@ -134,7 +134,7 @@ class State:
                 run.idle_start_time = self.clock.service
             if wedge_count := run.discover_wedges(first_frame, last_frame):
                 run.full_rate.add_amount(self.clock.monotonic, wedge_count)
-                self.announce_run(run)
+                self.notify_run_waiters(run)
 
     def list_active_receivers(self) -> list[str]:
         return [receiver.name for receiver in self.membership.receivers if receiver.state == ReceiverState.ACTIVE]

@@ -14,13 +14,13 @@ from pathlib import Path
 import msgspec
 
 from wedgeline.client.lease import Frame, get_frame_numbers, iter_table_frames
-from wedgeline.client.records import RecordClient
-from wedgeline.client.registry_connection import DEFAULT_TIMEOUT
 from wedgeline.client.run import Attachments
 from wedgeline.client.validation import get_byte_view, validate_counters
 from wedgeline.config import Credential
 from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
+from wedgeline.rpc.record_client import RecordClient
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
 from wedgeline.worker.wedge import Processor, Wedge

@@ -12,11 +12,11 @@ from functools import partial
 from pathlib import Path
 
 from wedgeline.client.client import Client
-from wedgeline.client.registry_connection import DEFAULT_TIMEOUT
 from wedgeline.config import load_config
 from wedgeline.errors import ConfigurationError, UnavailableError
 from wedgeline.observability import configure_logging, start_metrics_server
 from wedgeline.protocol import control
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import WorkerSettings
 from wedgeline.worker.slot import Slot, WorkerContext

@@ -14,9 +14,9 @@ from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer, RecordSet, RecordTable, Series, pack_rows
 from wedgeline.protocol.status import ReceiverHealth
-from wedgeline.registry.archive import ReadArchive, WriteArchive
 from wedgeline.registry.core import CloseConnection, CoordinatorCore, SendAnswer
 from wedgeline.registry.invariants import check_invariants, describe_durable_state
+from wedgeline.registry.packed_parts import ReadPart, WritePart
 from wedgeline.registry.schema import HEAD_KEY
 from wedgeline.registry.state import Settings
 from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage
@@ -337,7 +337,7 @@ class Harness:
             self.clients[output.connection_id].receive_answer(control.answer_decoder.decode(output.data[4:]))
         elif isinstance(output, CloseConnection):
             self.clients[output.connection_id].disconnect()
-        elif isinstance(output, ReadArchive | WriteArchive):
+        elif isinstance(output, ReadPart | WritePart):
             if self.archive_requests is None:
                 self.transfer_archive(node, output)
             else:
@@ -349,9 +349,9 @@ class Harness:
 
     def transfer_archive(self, node, request):
         if not self.is_archive_reachable:
-            node.core.finish_archive_request(request, UnavailableError("no receiver answered"))
+            node.core.finish_part_request(request, UnavailableError("no receiver answered"))
             return
-        if isinstance(request, WriteArchive):
+        if isinstance(request, WritePart):
             self.archive_objects[request.pointer] = request.payload
             self.store_object(request.pointer)
-        node.core.finish_archive_request(request, self.archive_objects[request.pointer])
+        node.core.finish_part_request(request, self.archive_objects[request.pointer])

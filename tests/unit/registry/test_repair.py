@@ -7,7 +7,7 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.records import ObjectPointer, Series, decode_bitmap
-from wedgeline.registry import repair
+from wedgeline.registry.replicas import reconciler
 
 
 @pytest.fixture
@@ -197,7 +197,7 @@ def test_repair_is_shared_by_every_target():
     run = admin.create_run()
     series = Series(run.frame_set_id, admin.save_frames(run, range(12 * 4096)))  # Twelve tasks of 4 MB.
     harness.advance_time(1)
-    with mock.patch.object(repair, "SYNC_BYTES", 6_000_000):
+    with mock.patch.object(reconciler, "SYNC_BYTES", 6_000_000):
         admin.call(control.DrainReceiver("receiver-0", is_dead=True))
         harness.wait_until(lambda: count_damage(admin, run) == (0, 0))
     assert [len(receiver.rows.get(series, ())) for receiver in harness.receivers[2:]] == [2 * 4096] * 6

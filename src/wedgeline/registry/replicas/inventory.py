@@ -55,7 +55,7 @@ class Receiver:
         return self.is_up and not self.is_retired
 
     @property
-    def is_staying(self) -> bool:
+    def counts_as_replica(self) -> bool:
         return self.info.state == ReceiverState.ACTIVE and (self.is_up or self.is_in_repair_delay)
 
 
@@ -180,7 +180,7 @@ class Locations:
             return
         holders = [receiver for receiver in self.receivers.values() if series in receiver.inventory]
         readable = [receiver for receiver in holders if receiver.is_readable]
-        staying = [receiver for receiver in holders if receiver.is_staying]
+        staying = [receiver for receiver in holders if receiver.counts_as_replica]
         once, twice = find_copies(series, numbers, readable)
         deficient = numbers - (twice if staying == readable else find_copies(series, numbers, staying)[1])
         if deficient:

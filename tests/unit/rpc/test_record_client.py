@@ -4,10 +4,10 @@ import time
 
 import pytest
 
-from wedgeline.client import records
 from wedgeline.config import Credential, Role
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol.placement import Membership, ReceiverInfo
+from wedgeline.rpc import record_client
 
 ROWS = [(0, 5, 0)]
 
@@ -18,7 +18,7 @@ def create_membership(version, receiver_count, port):
 
 
 def read_records(get_membership, run_exchange, primaries=(), timeout=5):
-    client = records.RecordClient(Credential(Role.ADMIN, bytes(32)), get_membership)
+    client = record_client.RecordClient(Credential(Role.ADMIN, bytes(32)), get_membership)
     client.connections.run_exchange = run_exchange
     try:
         return list(client.iter_records(1, None, ROWS, primaries, timeout=timeout))

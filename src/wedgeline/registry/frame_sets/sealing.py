@@ -13,10 +13,10 @@ from pyroaring import BitMap
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, RecordTable, Series
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frames import parse_rows, select_rows, sort_unique_rows
-from wedgeline.registry.locations import Inventory, Receiver, find_copies
+from wedgeline.registry.frame_sets.frame_set import parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.frame_sets.sessions import ActiveSession, Sessions
+from wedgeline.registry.replicas.inventory import Inventory, Receiver, find_copies
 from wedgeline.registry.schema import SessionState
-from wedgeline.registry.sessions import ActiveSession, Sessions
 from wedgeline.registry.state import State
 
 LAST_DOMAIN_TIMEOUT = 2.0  # How long sealing waits for a last failure domain that seems to be up.

@@ -9,13 +9,13 @@ from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import Series, split_object_id
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frames import parse_rows
-from wedgeline.registry.locations import Inventory, Receiver, find_copies
+from wedgeline.registry.frame_sets.frame_set import parse_rows
+from wedgeline.registry.frame_sets.sealing import Sealer
+from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.parking import PendingCall
-from wedgeline.registry.repair import RepairPlanner
-from wedgeline.registry.scheduler import Scheduler
-from wedgeline.registry.sealing import Sealer
-from wedgeline.registry.sessions import Sessions
+from wedgeline.registry.replicas.inventory import Inventory, Receiver, find_copies
+from wedgeline.registry.replicas.reconciler import RepairPlanner
+from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State
 
 SILENCE_TIMEOUT = 2.0
@@ -206,7 +206,7 @@ class Receivers:
         """Retire each draining receiver that refuses writes and holds no needed copy."""
         self._unreported_draining_records = {}
         receivers = self._locations.receivers.values()
-        staying = [receiver for receiver in receivers if receiver.is_up and receiver.is_staying]
+        staying = [receiver for receiver in receivers if receiver.is_up and receiver.counts_as_replica]
         for receiver in receivers:
             if receiver.info.state != ReceiverState.DRAINING:
                 continue
@@ -225,7 +225,7 @@ class Receivers:
     def _list_growing_series(self, receiver: Receiver) -> list[Series]:
         """Return the series in which a writer may count on a record that is not required yet.
 
-        Those are the frames of active sessions, the attachments of runs that are only reserved, and the archive parts
+        Those are the frames of active sessions, the attachments of runs that are only reserved, and the packed parts
         of collections that are not packed yet.
         """
         state = self._state

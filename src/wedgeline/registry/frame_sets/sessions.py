@@ -17,7 +17,7 @@ from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series, decode_bitmap
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frames import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.frame_sets.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.schema import SessionRecord, SessionState
 from wedgeline.registry.state import State
@@ -82,7 +82,7 @@ class Sessions:
         )
         self.add_session(record)
         state.batches.put_record(record)
-        state.announce_frame_set(frame_set)
+        state.notify_frame_set_waiters(frame_set)
         return self._describe_session(frame_set, record)
 
     def _describe_session(self, frame_set: FrameSet, record: SessionRecord) -> control.SessionOpened:
@@ -175,7 +175,7 @@ class Sessions:
         self._state.batches.put_record(record)
         if record.frame_count:
             self._state.release_wedges(frame_set, record.frame_count - 1, record.frame_count - 1)
-        self._state.announce_frame_set(frame_set)
+        self._state.notify_frame_set_waiters(frame_set)
         return control.Done()
 
     def start_sealing(self, session: ActiveSession) -> None:
@@ -192,7 +192,7 @@ class Sessions:
         del self.active[record.session_id], frame_set.active_sessions[record.session_id]
         self._state.batches.put_record(record)
         self._state.batches.end_group()
-        self._state.announce_frame_set(frame_set)
+        self._state.notify_frame_set_waiters(frame_set)
         # The partition is free now, so frames of earlier sessions in it can be adopted.
         for receiver in self._state.locations.receivers.values():
             if frame_set.frame_set_id in receiver.collection_ids:

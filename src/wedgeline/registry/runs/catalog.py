@@ -7,10 +7,10 @@ from wedgeline.protocol import control, limits
 from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.batches import MAX_GROUP_SIZE
-from wedgeline.registry.frames import FrameSet
+from wedgeline.registry.frame_sets.frame_set import FrameSet
+from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.parking import PendingCall, TopicKind
-from wedgeline.registry.scheduler import Scheduler
-from wedgeline.registry.sessions import Sessions
+from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State
 
 RUN_PAGE_SIZE = 200
@@ -50,7 +50,7 @@ class Catalog:
         self._validate_new_run(request)
         if request.source_run_id is None:
             record = schema.FrameSetRecord(state.allocate_id(), state.list_active_receivers())
-            frame_set = state.frame_sets[record.frame_set_id] = FrameSet(record, state.archive)
+            frame_set = state.frame_sets[record.frame_set_id] = FrameSet(record, state.part_cache)
             state.batches.put_record(record)
         else:
             frame_set = state.get_run(request.source_run_id).frame_set

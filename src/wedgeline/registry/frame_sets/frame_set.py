@@ -1,6 +1,6 @@
 """A frame set: which frames are saved, their sizes and checksums, and the gaps between them.
 
-The bitmaps are always in memory. A row is in `rows` until the frame set is packed, and in an archive part after that.
+The bitmaps are always in memory. A row is in `rows` until the frame set is packed, and in a packed part after that.
 """
 
 import heapq
@@ -16,10 +16,10 @@ from wedgeline.protocol.control import FailedFrames
 from wedgeline.protocol.records import ROW_FIELDS, decode_bitmap, validate_table
 from wedgeline.protocol.status import Gap
 from wedgeline.registry import bitmaps
-from wedgeline.registry.archive import ArchiveCache
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.schema import ArchivePart, FrameLogRecord, FrameSetRecord, SessionRecord, decode_stored
+from wedgeline.registry.packed_parts import PartCache
+from wedgeline.registry.schema import FrameLogRecord, FrameSetRecord, PackedPart, SessionRecord, decode_stored
 
 Rows = NDArray[Any]
 
@@ -149,10 +149,10 @@ def list_gaps(gap_classes: list[GapClass], first_frame: int, limit: int) -> list
 
 
 class FrameSet:
-    def __init__(self, record: FrameSetRecord, archive: ArchiveCache) -> None:
+    def __init__(self, record: FrameSetRecord, part_cache: PartCache) -> None:
         self.record = record
         self.frame_set_id = record.frame_set_id
-        self._archive = archive
+        self.part_cache = part_cache
         self.run_ids: list[int] = []
         self.sessions: dict[int, SessionRecord] = {}
         self.active_sessions: dict[int, SessionRecord] = {}  # Open or sealing. Their partitions are disjoint.
@@ -162,7 +162,7 @@ class FrameSet:
         self.failures: dict[str, BitMap] = {}  # Disjoint, by reason.
         self.rows = RowStore()
         self.log = FrameLog(self.frame_set_id)
-        self.parts: list[ArchivePart] = []
+        self.parts: list[PackedPart] = []
         self.is_packed = False
         self.version = 0  # Rises with each change of the frames, the sessions or the frame count.
         self.frame_rate, self.byte_rate = RateMeter(), RateMeter()
@@ -200,7 +200,7 @@ class FrameSet:
             self.version += 1
 
     def get_rows(self, numbers: BitMap) -> Rows:
-        """Return the rows of the saved frames among `numbers`, in order. May raise `ArchiveMissError`."""
+        """Return the rows of the saved frames among `numbers`, in order. May raise `PartMissError`."""
         numbers = numbers & self.saved
         packed_numbers = numbers - self.rows.numbers
         if not packed_numbers:
@@ -208,7 +208,7 @@ class FrameSet:
         parts = [part for part in self.parts if packed_numbers.range_cardinality(part.first, part.last + 1)]
         selections = [self.rows.get_rows(numbers - packed_numbers)]
         packed_array = bitmaps.convert_to_array(packed_numbers)
-        for payload in self._archive.get_payloads(parts, self.record.primaries):
+        for payload in self.part_cache.get_payloads(parts, self.record.primaries):
             rows = parse_rows(decode_stored(payload, bytes))
             candidates = rows[np.minimum(np.searchsorted(rows["number"], packed_array), len(rows) - 1)]
             selections.append(candidates[candidates["number"] == packed_array])

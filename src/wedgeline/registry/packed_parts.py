@@ -1,4 +1,4 @@
-"""A bounded cache of archive parts, which the receivers store. The coordinator does the reads and writes."""
+"""A bounded cache of packed parts, which the receivers store. The coordinator does the reads and writes."""
 
 from collections import OrderedDict
 from collections.abc import Sequence
@@ -7,20 +7,20 @@ from dataclasses import dataclass
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol.records import ObjectPointer
 from wedgeline.registry.clock import Clock
-from wedgeline.registry.schema import ArchivePart
+from wedgeline.registry.schema import PackedPart
 
 CACHE_SIZE = 128 << 20
 READ_RETRY_DELAY = 1.0
 
 
 @dataclass(frozen=True, slots=True)
-class ReadArchive:
+class ReadPart:
     pointer: ObjectPointer
     primaries: list[str]
 
 
 @dataclass(frozen=True, slots=True)
-class WriteArchive:
+class WritePart:
     """Store `payload` on two receivers."""
 
     pointer: ObjectPointer
@@ -28,20 +28,20 @@ class WriteArchive:
     payload: bytes
 
 
-class ArchiveMissError(Exception):
+class PartMissError(Exception):
     """A part is being read. A handler raises this before it changes anything, and runs again after the read."""
 
 
-class ArchiveCache:
+class PartCache:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._payloads: OrderedDict[ObjectPointer, bytes] = OrderedDict()
         self._byte_count = 0
         self._reading: set[ObjectPointer] = set()
         self._failures: dict[ObjectPointer, tuple[float, str]] = {}  # Retry time and error.
-        self.requests: list[ReadArchive | WriteArchive] = []
+        self.requests: list[ReadPart | WritePart] = []
 
-    def get_payloads(self, parts: Sequence[ArchivePart], primaries: list[str]) -> list[bytes]:
+    def get_payloads(self, parts: Sequence[PackedPart], primaries: list[str]) -> list[bytes]:
         missing_pointers = []
         for part in parts:
             if part.pointer in self._payloads:
@@ -54,9 +54,9 @@ class ArchiveCache:
                 raise UnavailableError(f"cannot read the packed records of this run: {error}")
             if pointer not in self._reading:
                 self._reading.add(pointer)
-                self.requests.append(ReadArchive(pointer, primaries))
+                self.requests.append(ReadPart(pointer, primaries))
         if missing_pointers:
-            raise ArchiveMissError
+            raise PartMissError
         return [self._payloads[part.pointer] for part in parts]
 
     def store_payload(self, pointer: ObjectPointer, payload: bytes) -> None:

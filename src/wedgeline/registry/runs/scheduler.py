@@ -14,11 +14,11 @@ from dataclasses import dataclass
 
 from wedgeline.errors import InvalidRequestError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control, limits
-from wedgeline.registry.archive import ArchiveMissError
+from wedgeline.registry.packed_parts import PartMissError
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.runs.run import COUNTER_LIMIT, Run
 from wedgeline.registry.schema import StoredLease, StoredResult, WedgeRecord
 from wedgeline.registry.state import State
-from wedgeline.registry.wedges import COUNTER_LIMIT, Run
 
 INITIAL_BACKOFF = 0.5
 MAX_BACKOFF = 30.0
@@ -91,7 +91,7 @@ class Scheduler:
             wedge_index = wedge_indexes.pop(run.run_id)
             try:
                 return run, wedge_index, run.get_wedge_table(wedge_index)
-            except (ArchiveMissError, UnavailableError):
+            except (PartMissError, UnavailableError):
                 continue  # The frame table of this run is packed and not in the cache yet.
         return None
 
@@ -181,7 +181,7 @@ class Scheduler:
         run.add_result(wedge, wedge.result)
         self._state.locations.require_object(pointer, self._state.batches.position)
         run.completion_rate.add_amount(self._state.clock.monotonic, 1)
-        self._state.announce_run(run)
+        self._state.notify_run_waiters(run)
         return control.Done()
 
     def _find_lease(self, run_id: int, wedge_index: int, token: int) -> Lease | None:
@@ -234,7 +234,7 @@ class Scheduler:
         self._save_event(lease, kind, failure_reason or "")
         self._state.batches.end_group()
         self._queue_wedge(lease.run, wedge)
-        self._state.announce_run(lease.run)
+        self._state.notify_run_waiters(lease.run)
 
     def _queue_wedge(self, run: Run, wedge: WedgeRecord) -> None:
         last_kind = wedge.events[-1][0]

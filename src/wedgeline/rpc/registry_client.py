@@ -42,7 +42,7 @@ class _PendingCall:
     answer: Future[control.Reply] = field(default_factory=Future)
 
 
-class RegistryConnection:
+class RegistryClient:
     def __init__(
         self,
         coordinators: Sequence[Endpoint],

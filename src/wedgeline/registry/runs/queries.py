@@ -8,12 +8,12 @@ import numpy as np
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.status import FailingWedge, RunStatus, WedgeEvent, WedgeState
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frames import GapClass, list_gaps
-from wedgeline.registry.locations import Inventory
+from wedgeline.registry.frame_sets.frame_set import GapClass, list_gaps
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.replicas.inventory import Inventory
+from wedgeline.registry.runs.run import Run
 from wedgeline.registry.schema import SessionState, WedgeRecord
 from wedgeline.registry.state import State
-from wedgeline.registry.wedges import Run
 
 MAX_PAGE_SIZE = 100_000
 MAX_FAILING_WEDGE_COUNT = 100

@@ -1,7 +1,7 @@
 """One run: its wedges, their leases and their results.
 
 A wedge whose frames are all saved is in exactly one of `ready`, `waiting` (for a retry), `leased` and `completed`.
-Its record is in `wedges` until the run is packed, and in an archive part after that.
+Its record is in `wedges` until the run is packed, and in a packed part after that.
 """
 
 import heapq
@@ -11,10 +11,10 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.registry import bitmaps
-from wedgeline.registry.archive import ArchiveCache
 from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.frames import FrameSet
-from wedgeline.registry.schema import ArchivePart, RunRecord, StoredResult, WedgeRecord, decode_stored
+from wedgeline.registry.frame_sets.frame_set import FrameSet
+from wedgeline.registry.packed_parts import PartCache
+from wedgeline.registry.schema import PackedPart, RunRecord, StoredResult, WedgeRecord, decode_stored
 
 RESULT_PAGE_SIZE = 1000
 MAX_SUMMED_COUNTER_COUNT = 1024
@@ -28,17 +28,17 @@ class Retry(NamedTuple):
 
 
 class PackedWedges(msgspec.Struct, array_like=True):
-    """An archive part of a run, in commit order. Records are encoded singly, so that a read decodes only its own."""
+    """A packed part of a run, in commit order. Records are encoded singly, so that a read decodes only its own."""
 
     wedge_indexes: list[int]
     records: list[msgspec.Raw]
 
 
 class Run:
-    def __init__(self, record: RunRecord, frame_set: FrameSet, archive: ArchiveCache) -> None:
+    def __init__(self, record: RunRecord, frame_set: FrameSet, part_cache: PartCache) -> None:
         self.record, self.info, self.run_id = record, record.info, record.run_id
         self.frame_set = frame_set
-        self._archive = archive
+        self.part_cache = part_cache
         self.full = BitMap()  # Wedges whose frames are all saved.
         self.ready, self.leased, self.completed = BitMap(), BitMap(), BitMap()
         self.waiting: dict[int, Retry] = {}  # With the retry time for a healthy worker.
@@ -47,7 +47,7 @@ class Run:
         self.failing = BitMap()  # Wedges that have failed and have no result.
         self.wedges: dict[int, WedgeRecord] = {}
         self.committed: list[WedgeRecord] = []  # Those in `wedges` that have a result, in commit order.
-        self.parts: list[ArchivePart] = []
+        self.parts: list[PackedPart] = []
         self.is_packed = False
         self.watermark = 0
         self.idle_start_time = 0.0  # Service time at which a lease last ended, or the backlog began.
@@ -126,7 +126,7 @@ class Run:
         self.mean_wedge_seconds = mean + (seconds - mean) / min(len(self.completed), 200)
 
     def get_wedge(self, wedge_index: int) -> WedgeRecord | None:
-        """May raise `ArchiveMissError`, as may `list_committed`."""
+        """May raise `PartMissError`, as may `list_committed`."""
         if wedge_index in self.wedges or wedge_index >= self.wedge_count or wedge_index not in self.completed:
             return self.wedges.get(wedge_index)
         for part in self.parts:
@@ -146,5 +146,5 @@ class Run:
             after -= part.entry_count
         return self.committed[after : after + RESULT_PAGE_SIZE]
 
-    def _read_part(self, part: ArchivePart) -> PackedWedges:
-        return decode_stored(self._archive.get_payloads([part], self.info.primaries)[0], PackedWedges)
+    def _read_part(self, part: PackedPart) -> PackedWedges:
+        return decode_stored(self.part_cache.get_payloads([part], self.info.primaries)[0], PackedWedges)

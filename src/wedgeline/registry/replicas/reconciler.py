@@ -16,7 +16,7 @@ from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.locations import Inventory, Receiver
+from wedgeline.registry.replicas.inventory import Inventory, Receiver
 from wedgeline.registry.state import State
 
 TASK_SIZE = 48_000_000
@@ -113,7 +113,7 @@ class RepairPlanner:
         state, tasks = self._state, self.tasks[target.info.name]
         holders = [receiver for receiver in state.locations.receivers.values() if series in receiver.inventory]
         for holder in holders:
-            if holder.is_staying and holder.info.failure_domain == target.info.failure_domain:
+            if holder.counts_as_replica and holder.info.failure_domain == target.info.failure_domain:
                 numbers -= holder.inventory[series]
         sources = [
             holder

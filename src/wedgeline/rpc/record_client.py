@@ -10,8 +10,6 @@ from typing import TypeVar
 
 from pyroaring import BitMap
 
-from wedgeline.client.connection_pool import ConnectionPool, QueueTimeoutError, receive_reply
-from wedgeline.client.registry_connection import DEFAULT_TIMEOUT
 from wedgeline.config import Credential
 from wedgeline.errors import AuthenticationError, InvalidRequestError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import data
@@ -34,6 +32,8 @@ from wedgeline.protocol.records import (
     pack_rows,
     unpack_rows,
 )
+from wedgeline.rpc.connection_pool import ConnectionPool, QueueTimeoutError, receive_reply
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
 
 PREFETCH_BYTES = 48 << 20

@@ -1,0 +1,1 @@
+"""Frame sets: their sender sessions, saved frames and gaps."""

@@ -1,0 +1,1 @@
+"""Which copies of each record are needed, which exist, and the steps from one to the other."""

@@ -1,0 +1,1 @@
+"""Runs: the wedges of a frame set, their leases and their results."""
