@@ -32,6 +32,7 @@ from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.replicas.inventory import Receiver
 from wedgeline.registry.replicas.receivers import Receivers
 from wedgeline.registry.replicas.reconciler import RepairPlanner
+from wedgeline.registry.run_status import RunReporter
 from wedgeline.registry.runs.catalog import Catalog
 from wedgeline.registry.runs.queries import RunQueries
 from wedgeline.registry.runs.scheduler import Scheduler
@@ -60,8 +61,9 @@ class StateMachine:
         self._shared_position = Position()
         self._shared_outcomes: dict[control.Request, control.Reply | Topic] = {}
         self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
-        catalog, queries = Catalog(state, sessions, scheduler), RunQueries(state)
-        overview = Overview(state, store_status, queries, sessions, self._sealer, self._receivers, self.planner)
+        reporter = RunReporter(state)
+        catalog, queries = Catalog(state, sessions, scheduler), RunQueries(state, reporter)
+        overview = Overview(state, store_status, reporter, sessions, self._sealer, self._receivers, self.planner)
         self._handlers: dict[type, Handler] = {
             control.GetMembership: lambda _call, _request: control.MembershipReply(state.membership),
             control.ReserveRun: catalog.reserve_run,

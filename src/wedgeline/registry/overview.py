@@ -13,7 +13,7 @@ from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.replicas.inventory import Inventory, Receiver
 from wedgeline.registry.replicas.receivers import Receivers
 from wedgeline.registry.replicas.reconciler import RepairPlanner
-from wedgeline.registry.runs.queries import RunQueries
+from wedgeline.registry.run_status import RunReporter
 from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State, StoreStatus
 
@@ -36,13 +36,13 @@ class Overview:
         self,
         state: State,
         store_status: StoreStatus,
-        queries: RunQueries,
+        reporter: RunReporter,
         sessions: Sessions,
         sealer: Sealer,
         receivers: Receivers,
         planner: RepairPlanner,
     ) -> None:
-        self._state, self._store_status, self._queries = state, store_status, queries
+        self._state, self._store_status, self._reporter = state, store_status, reporter
         self._sessions, self._sealer, self._receivers, self._planner = sessions, sealer, receivers, planner
 
     def get_cluster_status(self, _call: PendingCall, _request: control.GetClusterStatus) -> control.Reply:
@@ -64,7 +64,7 @@ class Overview:
             registry_nodes=dict(self._store_status.members),
             etcd_size_bytes=self._store_status.size_bytes,
             receivers=[self._describe_receiver(receiver) for receiver in locations.receivers.values()],
-            worker_count=self._queries.count_workers(None),
+            worker_count=self._reporter.count_workers(None),
             run_count=len(state.runs),
             runs=self._describe_runs(),
             free_frame_bytes=free_bytes,
@@ -116,7 +116,7 @@ class Overview:
         ]
         for candidate_ids in (undrained_ids, damaged_run_ids):
             run_ids.update(heapq.nlargest(MAX_RUN_COUNT - len(run_ids), candidate_ids))
-        statuses = [self._queries.describe_run(runs[run_id], GAP_LIMIT) for run_id in sorted(run_ids)]
+        statuses = [self._reporter.describe_run(runs[run_id], GAP_LIMIT) for run_id in sorted(run_ids)]
         for status in statuses:
             del status.failing_wedges[FAILING_WEDGE_LIMIT:]
         return statuses

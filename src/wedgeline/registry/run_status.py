@@ -1,0 +1,120 @@
+"""The status of one run: counts, rates and the time left."""
+
+import itertools
+import math
+
+from wedgeline.protocol.status import FailingWedge, RunStatus
+from wedgeline.registry.frame_sets.frame_set import GapClass, list_gaps
+from wedgeline.registry.replicas.inventory import Inventory
+from wedgeline.registry.runs.run import Run
+from wedgeline.registry.schema import SessionState
+from wedgeline.registry.state import State
+
+MAX_FAILING_WEDGE_COUNT = 100
+LOST_REASON = "no reachable receiver holds a copy"
+
+
+class RunReporter:
+    def __init__(self, state: State) -> None:
+        self._state = state
+
+    def classify_lost_frames(self, run: Run) -> list[GapClass]:
+        frames = self._state.locations.find_lost_frames(run.info.frame_set_id)
+        return [GapClass.create(LOST_REASON, False, frames)] if frames else []
+
+    def count_workers(self, processor: str | None) -> int:
+        """Count worker ids, because a slot claims its next wedge while it commits the last. None: of all processors."""
+        runs = self._state.runs.values() if processor is None else self._state.list_undrained_runs(processor)
+        holder_ids = {lease.worker_id for run in runs for index in run.leased if (lease := run.wedges[index].lease)}
+        return len(holder_ids.union(claim.worker_id for claim in self._state.parked.list_claims(processor)))
+
+    def _list_failing_wedges(self, run: Run) -> list[FailingWedge]:
+        now = self._state.clock.service
+        return [
+            FailingWedge(
+                index,
+                run.wedges[index].failure_count,
+                run.wedges[index].failure_reason,
+                max(run.waiting[index].retry_time - now, 0.0) if index in run.waiting else 0.0,
+            )
+            for index in itertools.islice(run.failing, MAX_FAILING_WEDGE_COUNT)
+        ]
+
+    def describe_run(self, run: Run, gap_limit: int) -> RunStatus:
+        frame_set, info, locations = run.frame_set, run.info, self._state.locations
+        now = self._state.clock.monotonic
+        series_list = locations.list_series(info.frame_set_id) + locations.list_series(run.run_id)
+        for series in series_list:
+            locations.assess_series(series)
+
+        def count_records(inventory: Inventory, holds_frames: bool) -> int:
+            return sum(len(inventory.get(series, ())) for series in series_list if series.holds_frames == holds_frames)
+
+        gap_classes = frame_set.classify_gaps()
+        wedge_count = run.wedge_count
+        completed_frame_count = len(run.completed) * info.wedge_size
+        if wedge_count and wedge_count - 1 in run.completed:
+            completed_frame_count -= wedge_count * info.wedge_size - frame_set.extent
+        frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
+        wedge_rate = frame_rate / info.wedge_size
+        return RunStatus(
+            name=info.name,
+            processor=info.processor,
+            fingerprint=run.record.fingerprint,
+            priority=run.record.priority,
+            wedge_size=info.wedge_size,
+            creation_time=run.record.creation_time,
+            is_finished=frame_set.record.frame_count is not None,
+            is_drained=run.is_drained,
+            is_complete=run.is_drained and not gap_classes,
+            is_packed=run.is_packed and frame_set.is_packed,
+            finish_reason=frame_set.record.finish_reason,
+            frame_count=frame_set.record.frame_count,
+            expected_frame_count=info.expected_frame_count,
+            saved_frame_count=len(frame_set.saved),
+            saved_bytes=frame_set.saved_bytes,
+            missing_frame_count=sum(len(gap_class.frames) for gap_class in gap_classes),
+            pending_frame_count=sum(len(gap_class.frames) for gap_class in gap_classes if gap_class.is_pending),
+            gap_count=sum(len(gap_class.firsts) for gap_class in gap_classes),
+            gaps=list_gaps(gap_classes, 0, gap_limit),
+            under_replicated_frame_count=count_records(locations.under_replicated, True),
+            lost_frame_count=count_records(locations.lost, True),
+            lost_frames=list_gaps(self.classify_lost_frames(run), 0, gap_limit),
+            under_replicated_object_count=count_records(locations.under_replicated, False),
+            lost_object_count=count_records(locations.lost, False),
+            watermark=run.watermark,
+            wedge_count=wedge_count,
+            completed_wedge_count=len(run.completed),
+            completed_frame_count=completed_frame_count,
+            backlog_wedge_count=run.backlog_wedge_count,
+            leased_wedge_count=len(run.leased),
+            failing_wedge_count=len(run.failing),
+            failing_wedges=self._list_failing_wedges(run),
+            sender_count=sum(record.state == SessionState.OPEN for record in frame_set.active_sessions.values()),
+            worker_count=self.count_workers(info.processor),
+            counters=dict(run.counters),
+            ingest_frames_per_second=frame_rate,
+            ingest_bytes_per_second=frame_set.byte_rate.get_rate(now),
+            completed_wedges_per_second=completion_rate,
+            backlog_wedges_per_second=run.full_rate.get_rate(now) - completion_rate,
+            mean_wedge_seconds=run.mean_wedge_seconds,
+            needed_worker_count=(
+                None if run.mean_wedge_seconds is None else math.ceil(wedge_rate * run.mean_wedge_seconds)
+            ),
+            eta_seconds=estimate_remaining_seconds(run, frame_rate, completion_rate),
+            is_exported=frame_set.saved <= frame_set.exported,
+            uncounted_record_count=sum(len(locations.unsettled.get(series, ())) for series in series_list),
+        )
+
+
+def estimate_remaining_seconds(run: Run, frame_rate: float, completion_rate: float) -> float | None:
+    """The time until the run is drained. Without an expected frame count, the time for the present backlog."""
+    if run.is_drained:
+        return 0.0
+    if not completion_rate:
+        return None
+    future_frame_count = 0
+    if run.frame_set.record.frame_count is None and frame_rate:
+        future_frame_count = max((run.info.expected_frame_count or 0) - run.frame_set.extent, 0)
+    processing_seconds = (run.backlog_wedge_count + future_frame_count / run.info.wedge_size) / completion_rate
+    return max(processing_seconds, future_frame_count / frame_rate if future_frame_count else 0.0)
