@@ -22,6 +22,7 @@ from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.placement import Membership
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.registry import schema
+from wedgeline.registry.exports.deletion import Deleter
 from wedgeline.registry.frame_sets.frame_set import FrameSet, parse_rows, sort_unique_rows
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -62,7 +63,8 @@ class StateMachine:
         self._shared_outcomes: dict[control.Request, control.Reply | Topic] = {}
         self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
         reporter = RunReporter(state)
-        catalog, queries = Catalog(state, sessions, scheduler), RunQueries(state, reporter)
+        catalog, queries = Catalog(state), RunQueries(state, reporter)
+        deleter = Deleter(state, sessions, scheduler)
         overview = Overview(state, store_status, reporter, sessions, self._sealer, self._receivers, self.planner)
         self._handlers: dict[type, Handler] = {
             control.GetMembership: lambda _call, _request: control.MembershipReply(state.membership),
@@ -71,8 +73,8 @@ class StateMachine:
             control.GetRun: catalog.get_run,
             control.ListRuns: catalog.list_runs,
             control.SetPriority: catalog.set_priority,
-            control.RecordExport: catalog.record_export,
-            control.DeleteRun: catalog.delete_run,
+            control.RecordExport: deleter.record_export,
+            control.DeleteRun: deleter.delete_run,
             control.FinishRun: sessions.finish_run,
             control.OpenSession: sessions.open_session,
             control.ReportFrames: sessions.report_frames,

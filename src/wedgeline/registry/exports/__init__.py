@@ -1,0 +1,1 @@
+"""Copies outside the cluster, and the deletions that they permit."""
