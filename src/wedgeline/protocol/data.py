@@ -4,7 +4,7 @@ A connection carries one request at a time, until `OpenWriteStream` turns it int
 A payload follows its message directly: the records in the order of the table, with the sizes that the table gives.
 """
 
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
@@ -19,6 +19,13 @@ class OpenWriteStream(Message, frozen=True):
     is_copy: bool = False
 
 
+class SenderLoad(msgspec.Struct, frozen=True, array_like=True):
+    """How far a sender is behind. A full link or CPU shows here, and not in the latency of a disk."""
+
+    queue_delay: Annotated[float, msgspec.Meta(ge=0)] = 0.0  # Age in seconds of its oldest unacknowledged frame.
+    buffer_occupancy: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0  # At 1, frames are refused or the caller blocks.
+
+
 class WriteBatch(Message, frozen=True):
     """Frames, with a payload. Replies: one `CopyOutcome` for this receiver, and one for `forward_to` if it is set."""
 
@@ -26,6 +33,14 @@ class WriteBatch(Message, frozen=True):
     series: Series
     table: bytes
     forward_to: str | None = None
+    load: SenderLoad | None = None  # None in a forwarded copy.
+
+
+class Heartbeat(Message, frozen=True):
+    """Sent on a write stream twice a second for each open session of the client. It has no reply."""
+
+    session_id: Identifier
+    load: SenderLoad = SenderLoad()
 
 
 class Credit(Message, frozen=True):
@@ -109,4 +124,4 @@ DataReply = Failure | Credit | CopyOutcome | Queued | Records | VerifyProgress |
 
 data_request_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(DataRequest)
 data_reply_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(DataReply)
-write_batch_decoder = msgspec.msgpack.Decoder(WriteBatch)
+write_stream_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(WriteBatch | Heartbeat)

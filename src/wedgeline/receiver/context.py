@@ -14,6 +14,7 @@ from wedgeline.receiver.admission import Admission
 from wedgeline.receiver.arbiter import DiskArbiter
 from wedgeline.receiver.cache import RecentEntries
 from wedgeline.receiver.inventory import InventoryChanges
+from wedgeline.receiver.senders import SenderActivity
 from wedgeline.storage import layout
 from wedgeline.storage.store import EntryLocation, Store
 from wedgeline.transport.buffer_pool import Buffer, BufferPool
@@ -28,6 +29,7 @@ class ReceiverContext:
         self.config, self.name, self.credential = config, config.name, credential
         self.admission = Admission(config.name)
         self.arbiter = DiskArbiter()
+        self.senders = SenderActivity()
         self.inventory = InventoryChanges()
         self.store = create_store(
             config.data_directories,

@@ -3,6 +3,7 @@
 import select
 import socket
 import threading
+import time
 from functools import partial
 
 from wedgeline.errors import ProtocolError, WedgelineError
@@ -78,7 +79,10 @@ class Ingest:
         try:
             self._update_credits()
             while poller.poll():
-                self._receive_batch(stream, connection.receive_message(data.write_batch_decoder, MAX_DATA_HEADER_SIZE))
+                message = connection.receive_message(data.write_stream_decoder, MAX_DATA_HEADER_SIZE)
+                self._context.senders.record_message(message, time.monotonic())
+                if isinstance(message, data.WriteBatch):
+                    self._receive_batch(stream, message)
         finally:
             self._streams.discard(stream)
             stream.mark_closed()

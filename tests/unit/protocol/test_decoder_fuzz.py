@@ -33,7 +33,7 @@ def list_targets():
     series, table, pointer = Series(1, 1 << 32), pack_rows([(1, 2, 3)]), ObjectPointer.create(1, 2, b"abc")
     request = msgspec.Raw(msgspec.msgpack.encode(control.Ping()))
     messages = [
-        (data.write_batch_decoder, data.WriteBatch(1, series, table, "receiver")),
+        (data.write_stream_decoder, data.WriteBatch(1, series, table, "receiver")),
         (data.data_request_decoder, data.WriteObject(pointer)),
         (data.data_request_decoder, data.DescribeRecords(RecordSet.create(series, BitMap([1, 5])))),
         (data.data_reply_decoder, data.VerifyProgress(1, [RecordSet.create(series, BitMap([1]))], [], True)),
