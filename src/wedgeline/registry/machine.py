@@ -23,6 +23,7 @@ from wedgeline.protocol.placement import Membership
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.registry import schema
 from wedgeline.registry.exports.deletion import Deleter
+from wedgeline.registry.frame_sets.finishing import Finisher
 from wedgeline.registry.frame_sets.frame_set import FrameSet, parse_rows, sort_unique_rows
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -56,6 +57,7 @@ class StateMachine:
         self._sealer = Sealer(state, sessions)
         self._receivers = Receivers(state, sessions, self._sealer, self.planner, scheduler)
         self._packer = Packer(state)
+        self._finisher = Finisher(state, sessions)
         self._epochs: dict[int, schema.EpochRecord] = {}
         self._client_ids: dict[int, str] = {}  # By connection id.
         self._grace_deadlines: dict[str, float] = {}  # Of disconnected clients.
@@ -75,7 +77,7 @@ class StateMachine:
             control.SetPriority: catalog.set_priority,
             control.RecordExport: deleter.record_export,
             control.DeleteRun: deleter.delete_run,
-            control.FinishRun: sessions.finish_run,
+            control.FinishRun: self._finisher.finish_run,
             control.OpenSession: sessions.open_session,
             control.ReportFrames: sessions.report_frames,
             control.ClaimWedge: scheduler.claim_wedge,

@@ -1,4 +1,4 @@
-"""Sender sessions: opening them, their reports, the start of sealing, and the finish of a run.
+"""Sender sessions: opening them, their reports, and the start of sealing.
 
     OPEN ──final report──▶ ENDED
       └──disconnect, silence, finish or reopen──▶ SEALING ──sealing.py──▶ SEALED
@@ -148,35 +148,6 @@ class Sessions:
         size = sum(len(failure.frames) + len(failure.reason.encode()) for failure in normalized)
         limits.validate_range("the size of the failures in a report", size, 0, MAX_REPORT_FAILURE_SIZE)
         return normalized
-
-    def finish_run(self, _: PendingCall, request: control.FinishRun) -> control.Reply | Topic:
-        run = self._state.get_run(request.run_id)
-        frame_set, record = run.frame_set, run.frame_set.record
-        if record.frame_count is not None:
-            if request.frame_count not in (None, record.frame_count):
-                raise InvalidRequestError(
-                    f"frame_count is {request.frame_count}, but run {run.info.name} was finished with "
-                    f"{record.frame_count} frames"
-                )
-            return control.Done()
-        if request.frame_count is not None:
-            limits.validate_range("frame_count", request.frame_count, 0, limits.MAX_FRAME_COUNT)
-            if frame_set.saved and frame_set.saved.max() >= request.frame_count:
-                raise InvalidRequestError(
-                    f"frame_count is {request.frame_count}, but frame {frame_set.saved.max()} of run {run.info.name} "
-                    f"is saved; pass at least {frame_set.saved.max() + 1}"
-                )
-        if frame_set.active_sessions:
-            for session_id in frame_set.active_sessions:
-                self.start_sealing(self.active[session_id])
-            return Topic(TopicKind.FINISH, frame_set.frame_set_id)
-        record.frame_count = frame_set.extent if request.frame_count is None else request.frame_count
-        record.finish_reason = request.reason
-        self._state.batches.put_record(record)
-        if record.frame_count:
-            self._state.release_wedges(frame_set, record.frame_count - 1, record.frame_count - 1)
-        self._state.notify_frame_set_waiters(frame_set)
-        return control.Done()
 
     def start_sealing(self, session: ActiveSession) -> None:
         if session.record.state == SessionState.OPEN:
