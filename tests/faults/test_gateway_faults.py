@@ -1,5 +1,6 @@
 """The gateway while the cluster fails."""
 
+import os
 import signal
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import pytest
 import wedgeline
 from tests.support import wait_until
 from tests.support.gateway import Detector, assert_images, create_series, list_gaps, manage_gateways
+from wedgeline.gateway.service import SPARE_WRITER_THREAD_COUNT
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
@@ -54,6 +56,40 @@ def test_series_that_start_during_a_registry_outage_are_buffered(cluster, start_
         for series in series_list:
             assert_images(runs[str(series.series_id)], series, range(series.frame_count))
     gateway.stop()
+
+
+def test_backlog_of_series_is_saved_with_bounded_threads_and_descriptors(cluster, start_gateway, detector):
+    gateway = start_gateway(cluster, "--reorder-timeout", "0.05s")
+    signal_nodes(cluster, "coordinator", signal.SIGSTOP)
+    series_list = [create_series(3, series_id=series_id) for series_id in range(150)]
+    for series in series_list:
+        detector.send_series(series)
+    gateway.wait_for_events("stalled")
+    assert len(os.listdir(f"/proc/{gateway.process.pid}/task")) < 100
+    signal_nodes(cluster, "coordinator", signal.SIGCONT)
+
+    def is_backlog_saved():
+        assert len(os.listdir(f"/proc/{gateway.process.pid}/fd")) < 400
+        return len(gateway.list_events("run_finished")) == len(series_list)
+
+    wait_until(is_backlog_saved, timeout=180)
+    with wedgeline.connect(cluster.config_path) as client:
+        runs = gateway.wait_for_finished_runs(client, len(series_list))
+        for series in series_list:
+            assert_images(runs[str(series.series_id)], series, range(3))
+
+
+def test_idle_series_do_not_keep_a_new_one_from_being_saved(shared_cluster, client, start_gateway, detector):
+    gateway = start_gateway(shared_cluster, "--reorder-timeout", "0.05s")
+    series_list = [create_series(2, series_id=series_id) for series_id in range(SPARE_WRITER_THREAD_COUNT + 5)]
+    for series in series_list:
+        detector.send_images(series, [0])
+    gateway.wait_for_events("run_created", len(series_list))
+    for series in series_list:
+        detector.send_messages(series.encode_image(1), series.encode_end())
+    runs = gateway.wait_for_finished_runs(client, len(series_list))
+    for series in series_list:
+        assert_images(runs[str(series.series_id)], series, range(2))
 
 
 @pytest.mark.parametrize("role", ["receiver", "coordinator"])
@@ -106,7 +142,7 @@ def test_sigterm_during_an_outage_lists_the_unsaved_frames(cluster, start_gatewa
     gateway.stop(expected_status=1)
     signal_nodes(cluster, "coordinator", signal.SIGCONT)
     assert gateway.list_events("unsaved")[0]["image_ids"] == "0-11"
-    assert "error: 12 frames of 1 series were not saved" in gateway.log_path.read_text()
+    assert "\nerror: 12 frames of 1 series were not saved" in gateway.log_path.read_text()
 
 
 def open_write_stream(client, receiver):

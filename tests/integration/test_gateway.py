@@ -6,6 +6,7 @@ import socket
 import time
 import urllib.request
 
+import cbor2
 import numpy as np
 import pytest
 import zmq
@@ -192,6 +193,42 @@ def test_reused_series_ids_get_separate_runs_across_a_restart(start_gateway, det
     for name, series in zip(["1", "1.2", "1.3"], series_list, strict=True):
         assert_images(runs[name], series, range(5))
     assert runs["1.3"].metadata["start_message"] == "missing"
+
+
+@pytest.mark.parametrize(("images_per_date", "expected_counts"), [(1, [20]), (10, [10, 10])])
+def test_restart_takes_series_date_as_evidence_only_if_it_is_constant(
+    start_gateway, detector, client, images_per_date, expected_counts
+):
+    gateway, series = start_gateway(), create_series(20)
+    dates = [cbor2.CBORTag(0, f"2026-02-10T15:49:{index // images_per_date:02d}Z") for index in range(20)]
+    images = [series.encode_image(index, series_date=date) for index, date in enumerate(dates)]
+    detector.send_messages(series.encode_start(), *images[:10])
+    wait_for_saved_frames(gateway, client, 10)
+    gateway.kill()
+    gateway = start_gateway(prefix=gateway.prefix)
+    detector.send_messages(*images[10:], series.encode_end())
+    runs = gateway.wait_for_finished_runs(client, 1)
+    assert [run.get_status().saved_frame_count for run in runs.values()] == expected_counts
+
+
+def test_attachments_are_read_for_each_series(start_gateway, detector, client, tmp_path):
+    path = tmp_path / "detector.geom"
+    path.write_bytes(b"clen = 0.1")
+    gateway = start_gateway("--attach", f"geometry={path}", "--reorder-timeout", "0.05s")
+    for series_id, content in enumerate([b"clen = 0.2", None, b"clen = 0.3"], 1):
+        path.write_bytes(content) if content else path.unlink()
+        detector.send_series(series := create_series(3, series_id=series_id))
+        run = gateway.wait_for_finished_runs(client, series_id)[str(series_id)]
+        assert_images(run, series, range(3))
+        assert run.attachments.get("geometry") == content
+    (event,) = gateway.list_events("missing_attachment")
+    assert str(path) in event["error"]
+
+
+def test_legacy_stream_format_names_the_setting_to_change(start_gateway, detector):
+    gateway = start_gateway()
+    detector.socket.send_multipart([b'{"frame": 0, "htype": "dimage-1.0", "series": 1}', bytes(range(256))])
+    assert "set its stream `format` to `cbor`" in gateway.wait_for_events("rejected_message")[0]["error"]
 
 
 def test_restart_after_sigkill_resumes_the_open_run(start_gateway, detector, client):

@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 from pathlib import Path
 
+from wedgeline.client.attachment_file import read_attachment_file
 from wedgeline.errors import InvalidRequestError
-from wedgeline.protocol.limits import MAX_OBJECT_SIZE
 
 
 def parse_assignments(option: str, expected: str, assignments: Sequence[str]) -> dict[str, str]:
@@ -19,13 +19,10 @@ def parse_assignments(option: str, expected: str, assignments: Sequence[str]) ->
     return values
 
 
+def parse_attachment_paths(assignments: Sequence[str]) -> dict[str, Path]:
+    paths = parse_assignments("--attach", "NAME=FILE", assignments)
+    return {name: Path(path).expanduser() for name, path in paths.items()}
+
+
 def read_attachments(assignments: Sequence[str]) -> dict[str, bytes]:
-    """Read the files of `--attach`. One that is too large is cut to a byte over the limit, and refused later."""
-    attachments = {}
-    for name, path in parse_assignments("--attach", "NAME=FILE", assignments).items():
-        try:
-            with Path(path).expanduser().open("rb") as file:
-                attachments[name] = file.read(MAX_OBJECT_SIZE + 1)
-        except OSError as error:
-            raise InvalidRequestError(f"cannot read attachment {name!r} from {path!r}: {error.strerror}") from None
-    return attachments
+    return {name: read_attachment_file(name, path) for name, path in parse_attachment_paths(assignments).items()}

@@ -1,14 +1,13 @@
 """`wedgeline cluster`: configure and check a cluster of several hosts."""
 
 import shlex
-import sys
 from pathlib import Path
 from typing import Annotated
 
 from cyclopts import App, Parameter
 
 from wedgeline.cli.common import EXIT_FAILURE, ClusterFile, JsonFlag, print_json
-from wedgeline.cli.terminal import print_table
+from wedgeline.cli.terminal import print_diagnostic, print_table
 from wedgeline.cluster import deployment, preflight
 from wedgeline.cluster.etcd_binary import install_etcd
 from wedgeline.cluster.layout import CONFIG_FILE
@@ -47,7 +46,7 @@ def initialize_cluster(
     """
     config = deployment.initialize_cluster(directory, registry, receiver, base_port, listen_host)
     for finding in preflight.check_layout(config):
-        print(f"warning: {finding.detail}", file=sys.stderr)
+        print_diagnostic(f"warning: {finding.detail}")
     config_path = directory.absolute() / CONFIG_FILE
     print(f"Wrote {config_path}. Copy its directory to each of these hosts, keeping the file modes, and run:")
     print(f"  export {CLUSTER_VARIABLE}={shlex.quote(str(config_path))}")

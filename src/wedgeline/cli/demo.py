@@ -2,14 +2,13 @@
 
 import os
 import shutil
-import sys
 import tempfile
 from pathlib import Path
 
 from wedgeline.cli.common import EXIT_FAILURE, JsonFlag
 from wedgeline.cli.qualify import report_history
 from wedgeline.cli.qualify_view import observe_runner
-from wedgeline.cli.terminal import escape_text
+from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.qualification.demo import fit_scenario, get_usable_bytes, read_available_memory, select_directory
 from wedgeline.qualification.runner import record_local_history
 from wedgeline.units import format_size
@@ -27,10 +26,9 @@ def run_demo(*, directory: Path | None = None, json: JsonFlag = False) -> int:
     parent = select_directory([directory] if directory else [Path(tempfile.gettempdir()), Path("/var/tmp"), Path.cwd()])
     scenario = fit_scenario(len(os.sched_getaffinity(0)), read_available_memory(), get_usable_bytes(parent))
     load = scenario.load
-    print(
+    print_diagnostic(
         f"Streaming {load.frame_count} frames of {format_size(load.frame_size)} into "
-        f"{scenario.cluster.receiver_count} receivers under {escape_text(str(parent))}. This takes about a minute.",
-        file=sys.stderr,
+        f"{scenario.cluster.receiver_count} receivers under {escape_text(str(parent))}. This takes about a minute."
     )
     output_directory = Path(tempfile.mkdtemp(prefix="wedgeline-demo-", dir=parent))
     exit_status = 0
@@ -40,7 +38,7 @@ def run_demo(*, directory: Path | None = None, json: JsonFlag = False) -> int:
         exit_status = report_history(output_directory, clock_uncertainty=0, is_json=json)
     finally:
         if exit_status == EXIT_FAILURE:
-            print(f"The history and the logs are in {escape_text(str(output_directory))}", file=sys.stderr)
+            print_diagnostic(f"The history and the logs are in {escape_text(str(output_directory))}")
         else:
             shutil.rmtree(output_directory)
     return exit_status

@@ -4,7 +4,7 @@ import logging
 import signal
 from collections.abc import Sequence
 
-from wedgeline.cli.assignments import read_attachments
+from wedgeline.cli.assignments import parse_attachment_paths
 from wedgeline.cli.common import EXIT_GAPS, LOOPBACK_HOST, ClusterFile, Duration, MetricsHost, MetricsPort, Size
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, Client
 from wedgeline.config import Role, load_config
@@ -47,7 +47,7 @@ def run_gateway(
     wedge_size
         Frames in a wedge.
     attach
-        NAME=FILE: an attachment for every run, read once at the start. Repeatable.
+        NAME=FILE: an attachment for every run, read when its series starts. Repeatable.
     buffer
         Memory for messages that are not yet acknowledged. Images that do not fit become gaps.
     reorder_timeout
@@ -64,7 +64,7 @@ def run_gateway(
         processor=processor,
         name_template=name,
         wedge_size=wedge_size,
-        attachments=read_attachments(attach),
+        attachment_paths=parse_attachment_paths(attach),
         buffer_bytes=buffer,
         reorder_timeout=reorder_timeout,
         silence_timeout=silence_timeout,

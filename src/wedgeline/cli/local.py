@@ -3,14 +3,13 @@
 import contextlib
 import shlex
 import signal
-import sys
 from pathlib import Path
 
 import msgspec
 from cyclopts import App
 
 from wedgeline.cli.common import JsonFlag, print_json
-from wedgeline.cli.terminal import print_table
+from wedgeline.cli.terminal import print_diagnostic, print_table
 from wedgeline.cluster.layout import CONFIG_FILE
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.config import CLUSTER_VARIABLE
@@ -44,7 +43,7 @@ def start_cluster(
         receiver_count = DEFAULT_RECEIVER_COUNT if receivers is None else receivers
         cluster = LocalCluster.create(directory, receiver_count, workers or 0)
     if len(cluster.config.receivers) < 2:
-        print("warning: no frame can be saved with fewer than two receivers; raise --receivers", file=sys.stderr)
+        print_diagnostic("warning: no frame can be saved with fewer than two receivers; raise --receivers")
     message = f"The cluster is ready: export {CLUSTER_VARIABLE}={shlex.quote(str(cluster.config_path))}"
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)
@@ -75,7 +74,7 @@ def show_nodes(directory: Path, /, *, json: JsonFlag = False) -> None:
 def start_node(directory: Path, name: str, /) -> None:
     """Restart the node NAME on whatever its data directory holds."""
     if reason := LocalCluster(directory).start_node(name):
-        print(f"{name} is running but does not serve yet: {reason}", file=sys.stderr)
+        print_diagnostic(f"{name} is running but does not serve yet: {reason}")
 
 
 @app.command(name="down")

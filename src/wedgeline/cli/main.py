@@ -1,5 +1,6 @@
 """The entry point. A command's module is imported only when that command runs, so that a worker starts fast."""
 
+import logging
 import os
 import sys
 from typing import NoReturn
@@ -7,7 +8,7 @@ from typing import NoReturn
 from cyclopts import App, CycloptsError, Parameter
 
 from wedgeline.cli.common import EXIT_FAILURE, EXIT_USAGE
-from wedgeline.cli.terminal import escape_text
+from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.errors import InvalidRequestError, PreconditionError, WedgelineError
 
 # Each target is a function that returns an exit status or None, or an App with subcommands.
@@ -46,7 +47,8 @@ def create_app() -> App:
 
 
 def _exit_with_error(message: object, exit_status: int) -> NoReturn:
-    print("error:", escape_text(" ".join(str(message).split())), file=sys.stderr)
+    logging.disable()  # Background threads are still running, and the error is the last line.
+    print_diagnostic("error: " + escape_text(" ".join(str(message).split())))
     sys.exit(exit_status)
 
 

@@ -2,7 +2,6 @@
 
 import math
 import signal
-import sys
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Annotated
 
@@ -22,7 +21,7 @@ from wedgeline.cli.common import (
 )
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
-from wedgeline.cli.terminal import escape_text
+from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, connect
 from wedgeline.client.sender import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 from wedgeline.errors import InvalidRequestError, UnsavedFramesError
@@ -140,7 +139,7 @@ def simulate_detector(
     else:
         _print_summary(run, summary, is_finished, has_rate=rate is not None)
     if problem:
-        print(f"error: {escape_text(problem)}; repeat the command to send them", file=sys.stderr)
+        print_diagnostic(f"error: {escape_text(problem)}; repeat the command to send them")
     return EXIT_GAPS if problem else 0
 
 

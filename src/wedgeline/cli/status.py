@@ -10,7 +10,7 @@ from rich.live import Live
 
 from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, JsonFlag, Timeout, print_json
 from wedgeline.cli.status_view import render_status, render_text
-from wedgeline.cli.terminal import escape_text, format_time, print_table
+from wedgeline.cli.terminal import escape_text, format_time, print_diagnostic, print_table
 from wedgeline.client.client import Client
 from wedgeline.config import load_config
 from wedgeline.dashboard import summary
@@ -76,7 +76,7 @@ def _watch_status(client: Client, run_name: str | None, json: bool, timeout: flo
     if json or not sys.stdout.isatty():
         for report, warning in _iter_reports(client, run_name, not json, timeout):
             if warning:
-                print(escape_text(warning), file=sys.stderr)
+                print_diagnostic(escape_text(warning))
             elif report:
                 _print_report(report, run_name is not None, json)
         return report

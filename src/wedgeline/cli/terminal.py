@@ -1,6 +1,7 @@
 """Text for a terminal. Names and reasons come from users, so they carry neither markup nor escape codes."""
 
 import datetime
+import sys
 from collections.abc import Iterable, Sequence
 
 
@@ -9,6 +10,11 @@ def escape_text(text: str) -> str:
     if text.isprintable():
         return text
     return "".join(character if character.isprintable() else repr(character)[1:-1] for character in text)
+
+
+def print_diagnostic(line: str) -> None:
+    """Write `line` to stderr in one call. `print` makes several, between which another thread can log."""
+    sys.stderr.write(line + "\n")
 
 
 def format_time(unix_time: float, timespec: str = "seconds") -> str:

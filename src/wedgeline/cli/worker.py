@@ -11,7 +11,7 @@ from typing import Annotated, Literal
 from cyclopts import Parameter
 
 from wedgeline.cli.common import DEFAULT_TIMEOUT, LOOPBACK_HOST, ClusterFile, Duration, MetricsHost, MetricsPort
-from wedgeline.cli.terminal import escape_text
+from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.client.client import DEFAULT_LEASE_DURATION, connect
 from wedgeline.errors import InvalidRequestError, WedgelineError
 from wedgeline.synthetic.integration import SYNTHETIC_PROCESSOR
@@ -131,7 +131,7 @@ def _print_trial(settings: WorkerSettings, cluster_file: Path | None, target: st
         sys.stdout.buffer.write(outcome.result)
     sys.stdout.flush()
     size, duration = format_size(len(outcome.result)), format_duration(time.monotonic() - start_time)
-    print(f"{target}: {size} in {duration}, counters {outcome.counters}; nothing was committed", file=sys.stderr)
+    print_diagnostic(f"{target}: {size} in {duration}, counters {outcome.counters}; nothing was committed")
 
 
 def _escape_lines(text: str) -> str:

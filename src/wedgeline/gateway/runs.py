@@ -9,17 +9,18 @@ import contextlib
 import itertools
 import logging
 import secrets
+from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any
 
-from pyroaring import AbstractBitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.client.sender import Sender
-from wedgeline.errors import ProtocolError, RunExistsError, WedgelineError
+from wedgeline.errors import ProtocolError, RunExistsError, UnavailableError, WedgelineError
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image
-from wedgeline.gateway.series import Image, Series
+from wedgeline.gateway.series import DetectorSeries, Image
 from wedgeline.gateway.settings import GatewaySettings, format_run_name
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
@@ -28,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 SOURCE = "stream-v2"
 NO_TIMEOUT = 1e9  # A detector never resends, so a buffered frame waits out any outage.
+EVIDENCE_TIMEOUT = 2.0
 
 
 @dataclass(slots=True)
@@ -46,12 +48,15 @@ class RunPart:
 class SeriesRuns:
     """Used by one thread. Every method blocks for as long as the registry is down."""
 
-    def __init__(self, client: Client, settings: GatewaySettings, series: Series) -> None:
+    def __init__(
+        self, client: Client, settings: GatewaySettings, series: DetectorSeries, attachments: Future[dict[str, bytes]]
+    ) -> None:
         self._client, self._settings, self._series = client, settings, series
+        self._attachments = attachments
         self.parts: list[RunPart] = []
 
-    def find_earlier_runs(self, image: Image | None) -> None:
-        """Adopt the newest chain of runs with the ids of this series, unless `image` shows that the ids were reused."""
+    def find_earlier_runs(self, images: list[Image]) -> None:
+        """Adopt the newest chain of runs with the ids of this series, unless `images` show that the ids were reused."""
         identity = {"source": SOURCE, **self._series.key._asdict()}
         originals: dict[int, Run] = {}  # A run that reprocesses another inherits its metadata and frame set.
         for run in self._client.list_runs(NO_TIMEOUT):
@@ -63,7 +68,7 @@ class SeriesRuns:
             return  # A part was deleted.
         self.parts = [RunPart(run, run.metadata["first_image_id"]) for run in runs]
         self.refresh_frame_counts()
-        if image is not None and not all(_is_same_series(part, image) for part in self.parts):
+        if images and not all(_is_same_series(part, images) for part in self.parts):
             self.parts = []
 
     def refresh_frame_counts(self) -> bool:
@@ -107,12 +112,16 @@ class SeriesRuns:
         if self.parts:
             first_run, first_image_id = self.parts[0].run, self.parts[-1].image_ids.stop
             base_name = f"{first_run.name.encode()[:112].decode(errors='ignore')}-part{len(self.parts) + 1}"
-            processor, wedge_size, attachments = first_run.processor, first_run.wedge_size, dict(first_run.attachments)
+            processor, wedge_size, attachments = first_run.processor, first_run.wedge_size, _read_attachments(first_run)
             metadata = first_run.metadata | {"continues": self.parts[-1].run.name}
         else:
             series, settings, first_image_id = self._series, self._settings, 0
             base_name = format_run_name(settings.name_template, series.key, series.start, series.arrival_time)
-            processor, wedge_size, attachments = settings.processor, settings.wedge_size, dict(settings.attachments)
+            processor, wedge_size, attachments = (
+                settings.processor,
+                settings.wedge_size,
+                dict(self._attachments.result()),
+            )
             metadata = _describe_series(series) | {"endpoints": list(settings.endpoints)}
             if series.start_payload is not None:
                 attachments[START_ATTACHMENT] = series.start_payload
@@ -123,7 +132,10 @@ class SeriesRuns:
         for attempt in itertools.count(1):
             name = base_name if attempt == 1 else f"{base_name}.{attempt}"
             with contextlib.suppress(RunExistsError):
-                run = self._client.create_run(name, processor, wedge_size, metadata, attachments, expected_count, None)
+                # A timeout would lead to a new reservation, under which the start message would be stored again.
+                run = self._client.create_run(
+                    name, processor, wedge_size, metadata, attachments, expected_count, timeout=NO_TIMEOUT
+                )
                 break
         logger.info("created a run", extra={"event": "run_created", "run": run.name, **metadata})
         self.parts.append(RunPart(run, first_image_id))
@@ -155,7 +167,7 @@ def finish_run(run: Run, reason: str) -> None:
     )
 
 
-def _describe_series(series: Series) -> dict[str, Any]:
+def _describe_series(series: DetectorSeries) -> dict[str, Any]:
     return {
         "source": SOURCE,
         **series.key._asdict(),
@@ -165,6 +177,20 @@ def _describe_series(series: Series) -> dict[str, Any]:
     }
 
 
+def _read_attachments(run: Run) -> dict[str, Payload]:
+    """Omit an attachment that is lost, since it would block the frames of the continuation for ever."""
+    attachments: dict[str, Payload] = {}
+    for name in run.attachments:
+        try:
+            attachments[name] = run.attachments[name]
+        except UnavailableError as error:
+            if not run.get_status(0, NO_TIMEOUT).lost_object_count:
+                raise
+            fields = {"event": "missing_attachment", "run": run.name, "error": f"attachment {name}: {error}"}
+            logger.error("the continuation of the run lacks an attachment that has no reachable copy", extra=fields)
+    return attachments
+
+
 def _get_series_date(payload: Payload) -> object:
     try:
         return parse_image(payload).fields.get("series_date")
@@ -172,14 +198,34 @@ def _get_series_date(payload: Payload) -> object:
         return None
 
 
-def _is_same_series(part: RunPart, image: Image) -> bool:
-    image_id, payload = image
-    if image_id in part.image_ids and (saved_payload := part.run.read_frame(image_id - part.first_image_id)):
-        return saved_payload == bytes(payload)
-    gaps = part.run.get_status(100, NO_TIMEOUT).gaps
-    frame_number = 0
-    for gap in gaps:
-        if gap.first_frame == frame_number:
-            frame_number = gap.last_frame + 1
-    saved_payload = part.run.read_frame(frame_number) if frame_number < MAX_FRAME_COUNT else None
-    return saved_payload is None or _get_series_date(saved_payload) == _get_series_date(payload)
+def _read_frame_if_reachable(run: Run, frame_number: int) -> bytes | None:
+    """A lost frame is no evidence, and must not block the images that are still buffered."""
+    with contextlib.suppress(UnavailableError):
+        return run.read_frame(frame_number, EVIDENCE_TIMEOUT)
+    run.get_status(0, NO_TIMEOUT)  # If the registry was the cause, this waits for it.
+    with contextlib.suppress(UnavailableError):
+        return run.read_frame(frame_number, EVIDENCE_TIMEOUT)
+    return None
+
+
+def _is_same_series(part: RunPart, images: list[Image]) -> bool:
+    """`images` have the series ids of `part`. Return False only on evidence that the detector has reused those ids.
+
+    A saved frame with the same number and other bytes is evidence. So is another `series_date`, unless that field
+    varies within one series, as it does with some detector software.
+    """
+    status = part.run.get_status(None, NO_TIMEOUT)
+    readable_frames = BitMap(range(status.saved_frame_count + status.missing_frame_count))
+    for gap in (*status.gaps, *status.lost_frames):
+        readable_frames.remove_range(gap.first_frame, gap.last_frame + 1)
+    for image_id, payload in images:
+        is_saved = image_id in part.image_ids and image_id - part.first_image_id in readable_frames
+        if is_saved and (saved_payload := _read_frame_if_reachable(part.run, image_id - part.first_image_id)):
+            return saved_payload == bytes(payload)
+    sample_numbers = {readable_frames.min(), readable_frames.max()} if readable_frames else ()
+    saved_payloads = filter(None, (_read_frame_if_reachable(part.run, number) for number in sample_numbers))
+    saved_dates = [_get_series_date(payload) for payload in saved_payloads]
+    new_dates = [_get_series_date(payload) for _, payload in images]
+    if not saved_dates or saved_dates[0] != saved_dates[-1] or new_dates[0] != new_dates[-1]:
+        return True
+    return saved_dates[0] == new_dates[0]

@@ -24,7 +24,8 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_FRAME_SIZE, MAX_OBJEC
 from wedgeline.protocol.records import Payload
 from wedgeline.units import format_duration
 
-MAX_SERIES_COUNT = 512  # Series that are open or not yet saved. Each has a thread.
+MAX_OPEN_SERIES_COUNT = 512
+MAX_UNSAVED_SERIES_COUNT = 16_384  # An outage of 54 minutes at five series a second.
 END_REASON = "the detector sent the end message"
 NEW_START_REASON = "another series started before the end message"
 STOP_REASON = "the gateway was stopped"
@@ -33,7 +34,7 @@ Image = tuple[int, Payload]
 
 
 @dataclass(eq=False, slots=True)
-class Series:
+class DetectorSeries:
     """Once `is_ready`, a writer thread takes from `images` and reads the other fields. Only the tracker sets them."""
 
     key: SeriesKey
@@ -57,13 +58,15 @@ class Series:
 class SeriesTracker:
     """Calls `on_ready` once for each series. The `add_*` methods raise `ProtocolError` for a message that is lost."""
 
-    def __init__(self, settings: GatewaySettings, budget: BufferBudget, on_ready: Callable[[Series], None]) -> None:
+    def __init__(
+        self, settings: GatewaySettings, budget: BufferBudget, on_ready: Callable[[DetectorSeries], None]
+    ) -> None:
         self._settings, self._budget, self._on_ready = settings, budget, on_ready
-        self._open: dict[SeriesKey, list[Series]] = {}
+        self._open: dict[SeriesKey, list[DetectorSeries]] = {}
         self.series_count = 0  # The caller decrements it when a series is saved.
         self.received_frame_count = self.received_bytes = self.dropped_frame_count = self.orphan_frame_count = 0
 
-    def list_open_series(self) -> list[Series]:
+    def list_open_series(self) -> list[DetectorSeries]:
         return [series for candidates in self._open.values() for series in candidates]
 
     def add_image(self, endpoint: str, key: SeriesKey, image_id: int, payload: Payload, now: float) -> None:
@@ -143,7 +146,7 @@ class SeriesTracker:
         for series in self.list_open_series():
             self._close_series(series, series.ending_reason or STOP_REASON)
 
-    def _find_other_series(self, endpoint: str, key: SeriesKey, image_id: int | None, now: float) -> Series:
+    def _find_other_series(self, endpoint: str, key: SeriesKey, image_id: int | None, now: float) -> DetectorSeries:
         """Return a series that this endpoint joins, or a new one."""
         for series in self._open.get(key, ()):
             if endpoint in series.endpoints:
@@ -156,22 +159,24 @@ class SeriesTracker:
         series.endpoints.add(endpoint)
         return series
 
-    def _create_series(self, key: SeriesKey, now: float) -> Series:
-        if self.series_count >= MAX_SERIES_COUNT:
-            raise ProtocolError(f"{MAX_SERIES_COUNT} series are open or not yet saved, which is the limit")
+    def _create_series(self, key: SeriesKey, now: float) -> DetectorSeries:
+        if sum(map(len, self._open.values())) >= MAX_OPEN_SERIES_COUNT:
+            raise ProtocolError(f"{MAX_OPEN_SERIES_COUNT} series are open, which is the limit")
+        if self.series_count >= MAX_UNSAVED_SERIES_COUNT:
+            raise ProtocolError(f"{MAX_UNSAVED_SERIES_COUNT} series are not saved yet, which is the limit")
         self.series_count += 1
-        series = Series(key, now, now, is_independent=key in self._open)
+        series = DetectorSeries(key, now, now, is_independent=key in self._open)
         self._open.setdefault(key, []).append(series)
         return series
 
-    def _mark_ready(self, series: Series) -> None:
+    def _mark_ready(self, series: DetectorSeries) -> None:
         if not series.is_ready:
             series.is_ready = True
             if series.start is None:
                 self.orphan_frame_count += len(series.received_ids)
             self._on_ready(series)
 
-    def _close_series(self, series: Series, reason: str) -> None:
+    def _close_series(self, series: DetectorSeries, reason: str) -> None:
         self._open[series.key].remove(series)
         if not self._open[series.key]:
             del self._open[series.key]
@@ -179,7 +184,7 @@ class SeriesTracker:
         series.close_reason = reason
 
 
-def _is_start_of_series(series: Series, endpoint: str, start: StartMessage) -> bool:
+def _is_start_of_series(series: DetectorSeries, endpoint: str, start: StartMessage) -> bool:
     """Tell whether `start` is the one that `series` waits for, or its copy from another endpoint."""
     if series.start is None:
         return not series.is_ready and endpoint not in series.ended_endpoints

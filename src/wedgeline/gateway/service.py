@@ -1,18 +1,21 @@
-"""The gateway. One thread reads every endpoint and never waits for the cluster; each series has a writer thread."""
+"""The gateway. One thread reads every endpoint and never waits for the cluster; a pool of threads saves the series."""
 
 import logging
+import re
 import time
 
 from wedgeline.client.client import Client
 from wedgeline.errors import ProtocolError, UnavailableError
 from wedgeline.formats.stream_v2 import ImageMessage, SeriesKey, StartMessage, parse_message
 from wedgeline.gateway.abandoned import AbandonedRunFinisher
+from wedgeline.gateway.attachments import AttachmentReader
 from wedgeline.gateway.buffer import BufferBudget
 from wedgeline.gateway.layout import ImageLayout, create_layout
-from wedgeline.gateway.series import Series, SeriesTracker
+from wedgeline.gateway.series import DetectorSeries, SeriesTracker
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.source import Source, SourceGroup
 from wedgeline.gateway.writer import SeriesWriter
+from wedgeline.gateway.writer_pool import WriterPool
 from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
 
 logger = logging.getLogger(__name__)
@@ -23,6 +26,9 @@ STALL_REPORT_INTERVAL = 2.0
 DRAIN_TIMEOUT = 1.0  # After `stop`, how long the gateway still reads messages that keep arriving.
 BATCH_MESSAGE_COUNT = 256
 BATCH_BYTES = 8 << 20
+SPARE_WRITER_THREAD_COUNT = 23  # In addition to one for each endpoint. A series is open for a second after its end.
+LEGACY_MESSAGE = re.compile(rb'\s*\{.{0,4096}?"htype"', re.DOTALL)
+LEGACY_FORMAT_ERROR = "the detector sends the legacy stream format (Stream V1); set its stream `format` to `cbor`"
 
 
 class Gateway:
@@ -32,11 +38,15 @@ class Gateway:
         self._client, self._settings = client, settings
         self._budget = BufferBudget(settings.buffer_bytes, len(settings.endpoints))
         self._tracker = SeriesTracker(settings, self._budget, self._start_writer)
+        self._attachment_reader = AttachmentReader(settings.attachment_paths)
         self._sources = SourceGroup(list(settings.endpoints), self._budget.queue_length)
         self._layouts: dict[str, ImageLayout | None] = {}  # By endpoint, as is the next.
         self._layout_keys: dict[str, SeriesKey] = {}
-        self._writers: list[SeriesWriter] = []
-        self._finisher = AbandonedRunFinisher(client, settings, lambda: [writer.series.key for writer in self._writers])
+        self._legacy_endpoints: set[str] = set()
+        self._pool = WriterPool(len(settings.endpoints) + SPARE_WRITER_THREAD_COUNT)
+        self._finisher = AbandonedRunFinisher(
+            client, settings, lambda: [writer.series.key for writer in self._pool.list_writers()]
+        )
         self._saved_frame_count = self._oversized_run_count = 0  # Of writers that have ended.
         self._rejected_message_count = self._reported_rejection_count = self._reported_drop_count = 0
         self._last_rejection: dict[str, object] = {}
@@ -60,7 +70,7 @@ class Gateway:
         self._stop_time = self._stop_time or time.monotonic()
 
     def get_metrics(self) -> dict[str, float]:
-        tracker, writers = self._tracker, self._writers
+        tracker, writers = self._tracker, self._pool.list_writers()
         metrics = {
             "received_frames_total": tracker.received_frame_count,
             "received_bytes_total": tracker.received_bytes,
@@ -108,7 +118,15 @@ class Gateway:
                 self._last_rejection = {"endpoint": endpoint, "error": str(error), "size": len(payload)}
 
     def _handle_message(self, endpoint: str, payload: Payload, now: float) -> None:
-        message = parse_message(payload)
+        try:
+            message = parse_message(payload)
+        except ProtocolError:
+            # Only some parts of a legacy message are JSON. The others hold pixels.
+            if endpoint in self._legacy_endpoints or LEGACY_MESSAGE.match(payload):
+                self._legacy_endpoints.add(endpoint)
+                raise ProtocolError(LEGACY_FORMAT_ERROR) from None
+            raise
+        self._legacy_endpoints.discard(endpoint)
         if isinstance(message, ImageMessage):
             if self._layout_keys.get(endpoint) != message.series:  # Compiling costs as much as many parses.
                 self._layout_keys[endpoint], self._layouts[endpoint] = message.series, create_layout(payload, message)
@@ -120,28 +138,25 @@ class Gateway:
         else:
             self._tracker.add_end(endpoint, message.series, now)
 
-    def _start_writer(self, series: Series) -> None:
-        predecessors = [
-            writer for writer in self._writers if writer.series.key == series.key and writer.series.close_reason
-        ]
-        writer = SeriesWriter(self._client, self._settings, self._budget, series, [] if series.start else predecessors)
-        self._writers = [*self._writers, writer]
-        writer.start()
+    def _start_writer(self, series: DetectorSeries) -> None:
+        candidates = [] if series.start else self._pool.list_writers()
+        predecessors = [other for other in candidates if other.series.key == series.key and other.series.close_reason]
+        attachments = self._attachment_reader.start_read()
+        self._pool.add_writer(
+            SeriesWriter(self._client, self._settings, self._budget, series, attachments, predecessors)
+        )
 
     def _wake_writers(self) -> None:
-        for writer in self._writers:
+        for writer in self._pool.running:
             if writer.series.images or writer.series.close_reason:
                 writer.notify_and_wait()
 
     def _remove_ended_writers(self) -> None:
-        for writer in self._writers:
-            if not writer.is_alive():
-                self._writers = [other for other in self._writers if other is not writer]
-                self._saved_frame_count += len(writer.saved_ids)
-                self._oversized_run_count += writer.is_too_large
-                self._tracker.series_count -= 1
-                if not writer.is_saved:
-                    raise RuntimeError(f"the writer of {writer.series.key} failed; its traceback is above")
+        for writer in self._pool.collect_saved_writers():
+            self._saved_frame_count += len(writer.saved_ids)
+            self._oversized_run_count += writer.is_too_large
+            self._tracker.series_count -= 1
+        self._pool.start_writers()
 
     def _report_problems(self, now: float) -> None:
         if now < self._next_report_time:
@@ -162,7 +177,7 @@ class Gateway:
 
     def _report_stalled_writers(self) -> None:
         """Log each distinct problem of the writers that had work at the last call and have saved nothing since."""
-        progress = {writer: len(writer.saved_ids) for writer in self._writers if writer.is_waiting()}
+        progress = {writer: len(writer.saved_ids) for writer in self._pool.running if writer.is_waiting()}
         stalled = {w.describe_problem(): w for w, count in progress.items() if self._progress.get(w) == count}
         self._progress = progress
         for problem, writer in stalled.items():
@@ -172,21 +187,22 @@ class Gateway:
     def _wait_for_writers(self) -> None:
         deadline = time.monotonic() + self._settings.shutdown_timeout
         self._wake_writers()
-        while self._writers and (now := time.monotonic()) < deadline:
-            self._writers[0].join(POLL_INTERVAL)
+        self._remove_ended_writers()
+        while self._pool.running and (now := time.monotonic()) < deadline:
+            next(iter(self._pool.running.values())).join(POLL_INTERVAL)
             self._remove_ended_writers()
             self._report_problems(now)
         self._next_report_time = 0
         self._report_problems(time.monotonic())
         unsaved_count = 0
-        for writer in self._writers:
+        for writer in (writers := self._pool.list_writers()):
             unsaved_ids = writer.series.received_ids - writer.saved_ids
             unsaved_count += len(unsaved_ids)
             fields = {"event": "unsaved", "image_ids": format_ranges(iter_ranges(unsaved_ids), 1000)}
             logger.error("the series is not completely saved", extra=fields | writer.get_log_fields())
-        if self._writers:
+        if writers:
             raise UnavailableError(
-                f"{unsaved_count} frames of {len(self._writers)} series were not saved within the shutdown timeout: "
-                f"{self._writers[0].describe_problem()}; close their runs with `wedgeline run finish`"
+                f"{unsaved_count} frames of {len(writers)} series were not saved within the shutdown timeout: "
+                f"{writers[0].describe_problem()}; close their runs with `wedgeline run finish`"
             )
         logger.info("the gateway stopped", extra={"event": "stopped", **self.get_metrics()})

@@ -5,6 +5,7 @@ import string
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
+from pathlib import Path
 
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE
 from wedgeline.errors import InvalidRequestError
@@ -28,7 +29,7 @@ class GatewaySettings:
     processor: str
     name_template: str = DEFAULT_NAME_TEMPLATE
     wedge_size: int = DEFAULT_WEDGE_SIZE
-    attachments: Mapping[str, bytes] = field(default_factory=dict)
+    attachment_paths: Mapping[str, Path] = field(default_factory=dict)
     buffer_bytes: int = DEFAULT_BUFFER_BYTES
     reorder_timeout: float = DEFAULT_REORDER_TIMEOUT
     silence_timeout: float = DEFAULT_SILENCE_TIMEOUT
@@ -43,11 +44,10 @@ class GatewaySettings:
         validate_range("the size of the buffer", self.buffer_bytes, 1 << 20, 1 << 50)
         validate_range("reorder_timeout", self.reorder_timeout, 0.01, 3600)
         validate_range("silence_timeout", self.silence_timeout, 0.01, 1e9)
-        validate_range("the number of attachments", len(self.attachments), 0, limits.MAX_ATTACHMENT_COUNT - 1)
-        for name, payload in self.attachments.items():
+        validate_range("the number of attachments", len(self.attachment_paths), 0, limits.MAX_ATTACHMENT_COUNT - 1)
+        for name in self.attachment_paths:
             validate_name("attachment name", name)
-            validate_range(f"the size of attachment {name}", len(payload), 0, limits.MAX_OBJECT_SIZE)
-        if START_ATTACHMENT in self.attachments:
+        if START_ATTACHMENT in self.attachment_paths:
             raise InvalidRequestError(f"the attachment name {START_ATTACHMENT} is reserved; choose another")
         _validate_template(self.name_template)
 

@@ -1,11 +1,11 @@
-"""The thread that saves one series. A frame that fails is sent again, to another run if necessary."""
+"""Saves one series. A frame that fails is sent again, to another run if necessary."""
 
 import contextlib
 import logging
 import threading
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from functools import partial
 
@@ -22,7 +22,7 @@ from wedgeline.errors import (
 )
 from wedgeline.gateway.buffer import BufferBudget
 from wedgeline.gateway.runs import SeriesRuns
-from wedgeline.gateway.series import Image, Series
+from wedgeline.gateway.series import DetectorSeries, Image
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.units import format_size
@@ -37,7 +37,7 @@ ASSUMED_BYTES_PER_PIXEL = 0.25  # After compression. Used until the first image 
 OVERFLOW_REASON = f"the gateway's buffer was full, or the image was larger than {MAX_FRAME_SIZE >> 20} MiB"
 
 
-class SeriesWriter(threading.Thread):
+class SeriesWriter:
     """`predecessors` are the writers of closed series with the same key, whose runs this one may continue."""
 
     def __init__(
@@ -45,16 +45,18 @@ class SeriesWriter(threading.Thread):
         client: Client,
         settings: GatewaySettings,
         budget: BufferBudget,
-        series: Series,
+        series: DetectorSeries,
+        attachments: Future[dict[str, bytes]],
         predecessors: Sequence["SeriesWriter"],
     ) -> None:
-        super().__init__(name="wedgeline-series", daemon=True)
         self.series = series
         self._has_work, self._is_idle = threading.Event(), threading.Event()
-        self.is_saved = self.is_too_large = False
+        self.is_saved = False
+        self.has_crashed = False
+        self.is_too_large = False
         self.saved_ids = BitMap()
         self._client, self._budget, self._predecessors = client, budget, list(predecessors)
-        self._runs = SeriesRuns(client, settings, series)
+        self._runs = SeriesRuns(client, settings, series, attachments)
         self._needs_arming = series.start is not None
         self._needs_lookup = series.start is None and not series.is_independent
         self._failures: deque[tuple[Image, BaseException]] = deque()
@@ -83,25 +85,37 @@ class SeriesWriter(threading.Thread):
         has_unsaved_images = len(self.saved_ids) + len(series.dropped_ids) < len(series.received_ids)
         return has_unsaved_images or self._needs_arming or series.close_reason is not None
 
+    def is_runnable(self) -> bool:
+        """Tell whether `save_series` has work that it may do now. Only while it is not running."""
+        self._predecessors = [writer for writer in self._predecessors if not (writer.is_saved or writer.has_crashed)]
+        has_unreported_drops = len(self.series.dropped_ids) > len(self._reported_drops)
+        return not self._predecessors and (self.is_waiting() or has_unreported_drops)
+
     def describe_problem(self) -> str:
         """Say why frames wait. Thread-safe."""
         for part in self._runs.parts:
             if (sender := part.sender) and (problem := sender.get_status().problem):
                 return problem
-        return str(self._error or f"waiting for the cluster ({self._client.registry.describe_problems()})")
+        return str(
+            self._error
+            or f"waiting for the cluster ({self._client.registry.describe_problems()}); see `wedgeline status`"
+        )
 
-    def run(self) -> None:
-        while self._predecessors:
-            self._predecessors.pop().join()
+    def save_series(self, is_thread_needed: Callable[[], bool]) -> None:
+        """Return when the series is saved, or with no sender open when it is idle and `is_thread_needed`."""
+        self.has_crashed = True
         while not self.is_saved:
             try:
-                self._save_series()
+                self._save_available_images(is_thread_needed)
+                if not self.is_runnable():
+                    break
             except WedgelineError as error:
                 self._recover_from_error(error)
-        if self.series.start_payload is not None:
+        if self.is_saved and self.series.start_payload is not None:
             self._budget.release(len(self.series.start_payload))
+        self.has_crashed = False
 
-    def _save_series(self) -> None:
+    def _save_available_images(self, is_thread_needed: Callable[[], bool]) -> None:
         series, runs = self.series, self._runs
         if self._needs_lookup:
             self._find_earlier_runs()
@@ -119,6 +133,11 @@ class SeriesWriter(threading.Thread):
                 break
             self._is_idle.set()
             if not self._has_work.wait(IDLE_INTERVAL):
+                if is_thread_needed():
+                    self._is_idle.clear()
+                    runs.close_senders()
+                    self._raise_failure()
+                    return
                 runs.close_senders(only_finished_runs=True)  # An open sender keeps a finished run from draining.
             self._has_work.clear()
         runs.close_senders()
@@ -131,7 +150,7 @@ class SeriesWriter(threading.Thread):
 
     def _find_earlier_runs(self) -> None:
         images = self.series.images
-        self._runs.find_earlier_runs(images[0] if images else None)
+        self._runs.find_earlier_runs([images[0], images[-1]] if images else [])
         self._needs_lookup = False
         if self.series.received_ids:
             if self._runs.parts:

@@ -9,7 +9,7 @@ from wedgeline.errors import ProtocolError
 from wedgeline.formats.stream_v2 import SeriesKey, parse_image, parse_message, parse_start
 from wedgeline.gateway.buffer import MESSAGE_OVERHEAD, BufferBudget
 from wedgeline.gateway.layout import create_layout
-from wedgeline.gateway.series import END_REASON, MAX_SERIES_COUNT, SeriesTracker
+from wedgeline.gateway.series import END_REASON, MAX_OPEN_SERIES_COUNT, SeriesTracker
 from wedgeline.gateway.settings import GatewaySettings, format_run_name
 from wedgeline.protocol.limits import validate_name
 
@@ -87,10 +87,19 @@ def test_empty_messages_are_bounded_in_count():
 
 def test_series_count_is_bounded():
     tracker, _, _ = create_tracker()
-    for series_id in range(MAX_SERIES_COUNT):
+    for series_id in range(MAX_OPEN_SERIES_COUNT):
         tracker.add_image("a", SeriesKey("id", series_id), 0, b"image", 0)
     with pytest.raises(ProtocolError, match="which is the limit"):
         tracker.add_image("a", KEY, 0, b"image", 0)
+
+
+def test_closed_series_do_not_count_against_the_limit_on_open_series():
+    tracker, ready_series, _ = create_tracker()
+    for series_id in range(4 * MAX_OPEN_SERIES_COUNT):
+        tracker.add_image("a", SeriesKey("id", series_id), 0, b"image", series_id)
+        tracker.add_end("a", SeriesKey("id", series_id), series_id)
+        tracker.expire_timers(series_id + 1)
+    assert sum(len(series.images) for series in ready_series) == 4 * MAX_OPEN_SERIES_COUNT
 
 
 STARTS = [parse_start(create_series(3, series_id=index, series_unique_id="id").encode_start()) for index in range(2)]
