@@ -93,4 +93,4 @@ its slowest acknowledgment took 96 ms.
 - Two or three disks that are all rolled back look consistent. Only the coordinator's rollback detector catches that.
 - One rolled-back disk together with a membership change whose commitment no surviving log shows can need three members
   in the first election, two of which could outvote the newest log. The rollback detector is the defence there too.
-- The flags were checked against the sources of etcd 3.5.29 and 3.6.9, but neither version was run.
+- Other versions of etcd: see [etcd-versions.md](etcd-versions.md).

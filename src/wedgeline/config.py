@@ -99,6 +99,7 @@ class ReceiverConfig(NodeConfig, frozen=True, kw_only=True):
 
 class EtcdConfig(_Section, frozen=True, kw_only=True):
     binary: Path | None = None
+    quota: ByteCount = ByteCount(8 << 30)  # Limit on the size of each member's database.
     tls_directory: Path | None = None  # Holds ca.pem, member.pem and member.key. Absent from the worker's file.
 
 

@@ -15,7 +15,7 @@ import wedgeline
 from tests.support import WEDGELINE_COMMAND, is_running, run_cli, wait_until
 from tests.support.etcd import EtcdMembers
 from wedgeline.cluster import probes
-from wedgeline.cluster.etcd_binary import ensure_etcd_binary
+from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import EtcdMember, build_etcd_command, get_etcd_directory, get_peer_url, start_etcd
 from wedgeline.cluster.local import LocalCluster
@@ -292,3 +292,23 @@ def test_recover_clears_the_halt_after_every_disk_was_rolled_back(cluster, tmp_p
         client.create_run("next", processor="p").open_sender() as sender,
     ):
         sender.send_frame(0, b"frame").result(60)
+
+
+def test_five_nodes_survive_one_lost_host_and_the_restart_of_another(create_cluster):
+    cluster = create_cluster(receiver_count=2, registry_node_count=5)
+    members = EtcdMembers(cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        client.create_run("before", "processor")
+        lost_index = int(client.get_status().coordinator[-1])
+        restarted_index = (lost_index + 1) % 5
+        for index in (lost_index, restarted_index):
+            members.kill(index)
+            cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
+        members.wipe(lost_index)
+        client.create_run("during", "processor", timeout=120)
+
+        members.start(restarted_index)
+        wait_until(lambda: members.get_reports()[restarted_index].is_voter)
+        members.kill((lost_index + 2) % 5)  # The quorum now needs the restarted member.
+        client.create_run("after", "processor", timeout=120)
+        assert [run.name for run in client.list_runs()] == ["before", "during", "after"]

@@ -9,7 +9,7 @@ from cyclopts import App, Parameter
 from wedgeline.cli.common import EXIT_FAILURE, ClusterFile, JsonFlag, print_json
 from wedgeline.cli.terminal import print_diagnostic, print_table
 from wedgeline.cluster import deployment, preflight
-from wedgeline.cluster.etcd_binary import install_etcd
+from wedgeline.cluster.etcd_installation import install_etcd
 from wedgeline.cluster.layout import CONFIG_FILE
 from wedgeline.config import CLUSTER_VARIABLE, load_config, resolve_config_path
 from wedgeline.errors import ConfigurationError
@@ -36,7 +36,7 @@ def initialize_cluster(
     directory
         Where to write. Existing credentials are never overwritten.
     registry
-        HOST:DIR of each of the three registry nodes.
+        HOST:DIR of each of the three or five registry nodes.
     receiver
         HOST:DIR of each receiver, or HOST:DIR,DIR for several drives.
     base_port
@@ -91,7 +91,7 @@ def issue_certificate(*, cluster: ClusterFile = None) -> None:
 
 @app.command(name="install-etcd")
 def download_etcd() -> None:
-    """Download conda-forge's etcd into the user's cache, unless it is there, and print its path."""
+    """Download a supported etcd into the user's cache, unless it is there, and print its path."""
     print(install_etcd())
 
 

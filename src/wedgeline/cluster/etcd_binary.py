@@ -1,61 +1,77 @@
-"""Finds the etcd executable, and installs it from conda-forge if there is none."""
+"""An etcd executable, and the rules for which versions may run on which data."""
 
-import asyncio
-import logging
-import shutil
-import sys
-import tempfile
+import re
+import subprocess
 from pathlib import Path
+from typing import NamedTuple
 
-from wedgeline.cluster.files import get_cache_directory, lock_file, write_file
-from wedgeline.config import ClusterConfig
 from wedgeline.errors import ConfigurationError
 
-logger = logging.getLogger(__name__)
+# The oldest patch release of each minor version that etcd recommends for production. Older ones can lose or corrupt
+# acknowledged writes. etcd 3.8 no longer writes the snapshot files from which `etcd_log` reads the voters.
+MINIMUM_PATCH_VERSIONS = {(3, 4): 22, (3, 5): 6, (3, 6): 0, (3, 7): 0}
+INSTALLATION_HINT = "set etcd.binary to the path that `wedgeline cluster install-etcd` prints"
+VERSION_TIMEOUT = 30.0
 
-ETCD_REQUIREMENT = "etcd >=3.4.16,<3.7"
-
-
-def find_etcd_binary(config: ClusterConfig) -> Path | None:
-    """Return the configured executable, or the one on PATH, beside the interpreter or in the user's cache."""
-    if config.etcd.binary is not None:
-        if shutil.which(config.etcd.binary) is None:
-            raise ConfigurationError(f"etcd.binary {config.etcd.binary} is not an executable file")
-        return config.etcd.binary
-    # A service manager's PATH does not include the virtual environment.
-    candidates = (Path("etcd"), Path(sys.executable).with_name("etcd"), get_cache_directory() / "etcd")
-    path = next(filter(None, map(shutil.which, candidates)), None)
-    return Path(path).absolute() if path else None
+Version = tuple[int, ...]
 
 
-def ensure_etcd_binary(config: ClusterConfig) -> Path:
-    return find_etcd_binary(config) or install_etcd()
+def parse_version(text: str) -> Version:
+    """Return the major, minor and patch numbers."""
+    return tuple(map(int, re.findall(r"\d+", text)[:3]))
 
 
-def install_etcd() -> Path:
-    """Put conda-forge's etcd in the user's cache, unless it is there. Safe to call from several processes."""
-    binary = get_cache_directory() / "etcd"
-    with lock_file(binary.with_suffix(".lock")):
-        if not binary.exists():
-            logger.warning("installing etcd from conda-forge into %s", binary.parent)
-            with tempfile.TemporaryDirectory(dir=binary.parent) as directory:
-                write_file(binary, asyncio.run(_download_etcd(Path(directory))), 0o755)
-    return binary
+def format_version(version: Version) -> str:
+    return ".".join(map(str, version))
 
 
-async def _download_etcd(directory: Path) -> bytes:
-    import rattler
+class EtcdBinary(NamedTuple):
+    path: Path
+    version: Version
 
+    def __str__(self) -> str:
+        return f"etcd {format_version(self.version)} ({self.path})"
+
+    def check_supported(self) -> None:
+        minimum_patch = MINIMUM_PATCH_VERSIONS.get((self.version[0], self.version[1]))
+        if minimum_patch is None:
+            oldest, *_, newest = map(format_version, MINIMUM_PATCH_VERSIONS)
+            raise ConfigurationError(f"{self} is not supported, expected {oldest} to {newest}; {INSTALLATION_HINT}")
+        if self.version[2] < minimum_patch:
+            raise ConfigurationError(
+                f"{self} can lose acknowledged writes, and etcd advises against it; install "
+                f"{format_version((*self.version[:2], minimum_patch))} or later, or {INSTALLATION_HINT}"
+            )
+
+    def check_compatible(self, cluster_version: Version, source: str) -> None:
+        """etcd opens data of its own minor version or of the previous one. `source` has `cluster_version`."""
+        major, minor = cluster_version[:2]
+        if self.version[:2] < (major, minor):
+            raise ConfigurationError(
+                f"{self} would be a downgrade, which etcd does not support: {source} has version {major}.{minor}; "
+                f"put etcd {major}.{minor} on PATH or set etcd.binary to it"
+            )
+        if self.version[:2] > (major, minor + 1):
+            raise ConfigurationError(
+                f"{self} would skip a minor version, which etcd does not support: {source} has version "
+                f"{major}.{minor}; first run etcd {major}.{minor + 1} on every registry node"
+            )
+
+
+def inspect_etcd_binary(path: Path) -> EtcdBinary:
+    """Raise `ConfigurationError` unless `path` runs and reports a supported version."""
     try:
-        gateway = rattler.Gateway(cache_dir=directory / "index")
-        records = await rattler.solve(
-            ["conda-forge"], [ETCD_REQUIREMENT], gateway, virtual_packages=rattler.VirtualPackage.detect()
+        result = subprocess.run(
+            [path, "--version"], capture_output=True, text=True, errors="replace", timeout=VERSION_TIMEOUT
         )
-        # The executable needs no library of the environment.
-        records = [record for record in records if record.name.normalized == "etcd"]
-        await rattler.install(records, directory / "prefix", cache_dir=directory / "packages", show_progress=False)
-    except Exception as error:  # The exceptions of rattler have no common base class.
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise ConfigurationError(f"cannot run {path}: {error}; {INSTALLATION_HINT}") from None
+    match = re.search(r"etcd Version: (\d+\.\d+\.\d+)", result.stdout)
+    if match is None or result.returncode:
         raise ConfigurationError(
-            f"cannot install etcd from conda-forge ({error}); put etcd 3.4 to 3.6 on PATH or set etcd.binary"
-        ) from None
-    return (directory / "prefix/bin/etcd").read_bytes()
+            f"`{path} --version` exited with status {result.returncode} and the output "
+            f"{(result.stdout + result.stderr).strip()!r:.300}, expected a version of etcd; {INSTALLATION_HINT}"
+        )
+    binary = EtcdBinary(path, parse_version(match[1]))
+    binary.check_supported()
+    return binary

@@ -3,11 +3,12 @@
 A WAL file is a sequence of frames: a little-endian 64-bit word, a `Record` and padding. The low 56 bits of the word are
 the record's size; if the top bit is set, the next-lower byte's low 3 bits are the padding's size. Each record carries
 the CRC-32C of all record data so far, and each file starts with a record that repeats the previous file's last CRC.
-A snapshot file holds its own CRC-32C, and the membership as JSON.
+A snapshot file holds its own CRC-32C, and the membership and the cluster version as JSON.
 """
 
 import json
 import os
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,12 +17,18 @@ import google_crc32c
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from google.protobuf.message import DecodeError
 
+from wedgeline.cluster.etcd_binary import Version, parse_version
 from wedgeline.cluster.launch_policy import LogSummary
 
 _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = range(1, 6)
 _CONFIGURATION_ENTRY = 1
 _ADD_VOTER, _REMOVE_MEMBER, _UPDATE_MEMBER, _ADD_LEARNER = range(4)
 _WORD_SIZE = 8
+# The start of an entry that sets the cluster version. Up to etcd 3.5 it is a `Request` with the fields id, method, path
+# and value. From 3.6 on it is an `InternalRaftRequest` with a header (field 100) and the version (field 1300).
+_VERSION_ENTRY = re.compile(
+    rb"(?:\x08.{1,10}\x12\x03PUT\x1a\x0a/0/version\x22|\xa2\x06.\x08.{1,10}\xa2\x51.\x0a).(\d+\.\d+\.\d+)", re.DOTALL
+)
 
 
 def _define_message(name: str, **fields: type) -> Any:
@@ -85,20 +92,20 @@ def _iter_frames(etcd_directory: Path) -> Iterator[_Frame]:
                 yield _Frame(record, path, file.seek(word >> 56 & 7, os.SEEK_CUR))
 
 
-def _read_snapshot_members(path: Path) -> dict[int, _Member] | None:
-    """Return None if the file is missing or corrupt."""
+def _read_snapshot(path: Path) -> tuple[dict[int, _Member], Version] | None:
+    """Return the members and the cluster version, or None if the file is missing or corrupt."""
     try:
         snapshot_file = _SnapshotFile.FromString(path.read_bytes())
     except (FileNotFoundError, DecodeError):
         return None
     if not snapshot_file.data or snapshot_file.crc != google_crc32c.value(snapshot_file.data):
         return None
-    store = json.loads(_Snapshot.FromString(snapshot_file.data).data)
+    cluster = json.loads(_Snapshot.FromString(snapshot_file.data).data)["Root"]["Children"]["0"]["Children"]
     members = {}
-    for member_id, node in store["Root"]["Children"]["0"]["Children"]["members"]["Children"].items():
+    for member_id, node in cluster["members"]["Children"].items():
         attributes = json.loads(node["Children"]["raftAttributes"]["Value"])
         members[int(member_id, 16)] = _Member(attributes["peerURLs"][0], not attributes.get("isLearner"))
-    return members
+    return members, parse_version(cluster["version"]["Value"]) if "version" in cluster else ()
 
 
 def _apply_change(members: dict[int, _Member], change: Any) -> None:
@@ -131,6 +138,7 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     first_index, last_position = 1, (0, 0)  # The WAL holds every entry from the one to the other.
     snapshots: list[tuple[int, int]] = []
     changes: list[tuple[int, Any]] = []
+    versions: dict[int, Version] = {}  # By the index of the entry that sets it.
     for record, _, _ in _iter_frames(etcd_directory):
         if record.type == _ENTRY_RECORD:
             entry = _Entry.FromString(record.data)
@@ -139,8 +147,11 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
             last_position = (entry.term, entry.index)
             while changes and changes[-1][0] >= entry.index:  # An entry replaces those at and after its index.
                 changes.pop()
+            versions.pop(entry.index, None)
             if entry.type == _CONFIGURATION_ENTRY:
                 changes.append((entry.index, _ConfigurationChange.FromString(entry.data)))
+            elif match := _VERSION_ENTRY.match(entry.data):
+                versions[entry.index] = parse_version(match[1].decode())
         elif record.type == _STATE_RECORD:
             commit_index = _HardState.FromString(record.data).commit
         elif record.type == _METADATA_RECORD:
@@ -156,8 +167,9 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     snapshot_index = 0
     for term, index in sorted(snapshots, reverse=True):
         path = etcd_directory / f"member/snap/{term:016x}-{index:016x}.snap"
-        if index <= commit_index and (snapshot_members := _read_snapshot_members(path)):
-            members, snapshot_index = snapshot_members, index
+        if index <= commit_index and (snapshot := _read_snapshot(path)):
+            members, versions[index] = snapshot
+            snapshot_index = index
             last_position = max(last_position, (term, index))
             break
     if first_index > snapshot_index + 1 or commit_index > last_position[1]:
@@ -169,7 +181,8 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
             if index <= commit_index:
                 configurations.clear()
             configurations.append(_get_voters(members))
-    return LogSummary(member_id, last_position, [voters for voters in configurations if voters])
+    cluster_version = versions.get(max((index for index in versions if index <= commit_index), default=0), ())
+    return LogSummary(member_id, last_position, [voters for voters in configurations if voters], cluster_version)
 
 
 def commit_whole_log(etcd_directory: Path, summary: LogSummary, term_increase: int) -> None:

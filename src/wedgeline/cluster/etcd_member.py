@@ -3,15 +3,19 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import socket
 import subprocess
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import grpc
+import msgspec
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
+from wedgeline.cluster.etcd_binary import EtcdBinary
+from wedgeline.cluster.hosts import listen_on
 from wedgeline.cluster.parent_death import add_parent_death_signal
 from wedgeline.config import ClusterConfig, RegistryNodeConfig, format_address
 from wedgeline.errors import UnavailableError
@@ -20,14 +24,13 @@ from wedgeline.registry.etcd import load_tls_credentials
 READ_TIMEOUT = 1.0
 CHANGE_TIMEOUT = 3.0
 
-# Each flag exists in etcd 3.4, 3.5 and 3.6.
+# Each flag exists in etcd 3.4 to 3.7.
 _FIXED_FLAGS = {
     "heartbeat-interval": 50,
     "election-timeout": 500,
     "pre-vote": "true",
     "max-txn-ops": 4096,
     "max-request-bytes": 8 << 20,
-    "quota-backend-bytes": 8 << 30,
     "snapshot-count": 5000,  # Bounds the entries that etcd keeps in memory.
     "max-snapshots": 2,
     "max-wals": 2,
@@ -36,8 +39,6 @@ _FIXED_FLAGS = {
     "strict-reconfig-check": "false",
     "client-cert-auth": "true",
     "peer-client-cert-auth": "true",
-    # A host with several interfaces connects from an address that the certificate does not name.
-    "experimental-peer-skip-client-san-verification": "true",
     "enable-grpc-gateway": "false",
     "logger": "zap",
     "log-outputs": "stderr",
@@ -53,14 +54,31 @@ def get_etcd_directory(node: RegistryNodeConfig) -> Path:
     return node.data_directory / "etcd"
 
 
+def create_private_node(node: RegistryNodeConfig, directory_name: str) -> RegistryNodeConfig:
+    """Return `node` with ports that no other node knows, and with an empty subdirectory as its data directory."""
+    with listen_on(node.bind_host, 0) as client_socket, listen_on(node.bind_host, 0) as peer_socket:
+        private_node = msgspec.structs.replace(
+            node,
+            data_directory=node.data_directory / directory_name,
+            etcd_client_port=client_socket.getsockname()[1],
+            etcd_peer_port=peer_socket.getsockname()[1],
+        )
+    shutil.rmtree(private_node.data_directory, ignore_errors=True)
+    return private_node
+
+
 @contextlib.contextmanager
-def start_etcd(command: list[str]) -> Iterator["subprocess.Popen[bytes]"]:
+def start_etcd(command: list[str], output_file: IO[bytes] | None = None) -> Iterator["subprocess.Popen[bytes]"]:
     """Run etcd until the block or this process ends. It is killed, which is as safe as stopping it, and faster."""
     # etcd reads flags from ETCD_* variables, and would send peer traffic through HTTPS_PROXY.
     environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
     # The subprocess support of uvloop would run the fork handlers of gRPC; `Popen` uses vfork, which does not.
     with subprocess.Popen(
-        add_parent_death_signal(command), env=environment | {"NO_PROXY": "*"}, process_group=0
+        add_parent_death_signal(command),
+        env=environment | {"NO_PROXY": "*"},
+        stdout=output_file,
+        stderr=output_file,
+        process_group=0,
     ) as process:
         try:
             yield process
@@ -69,13 +87,16 @@ def start_etcd(command: list[str]) -> Iterator["subprocess.Popen[bytes]"]:
 
 
 def build_etcd_command(
-    binary: Path, config: ClusterConfig, node: RegistryNodeConfig, names: Mapping[str, str], is_new: bool = False
+    binary: EtcdBinary, config: ClusterConfig, node: RegistryNodeConfig, names: Mapping[str, str], is_new: bool = False
 ) -> list[str]:
     """`names` gives the name of each member by peer URL. etcd ignores it, and `is_new`, if its directory has a log."""
     tls_directory = config.etcd.tls_directory
     assert tls_directory is not None  # `load_tls_credentials` has checked.
     bind_address = str(socket.getaddrinfo(node.bind_host, None)[0][4][0])  # etcd binds to addresses only.
     flags = _FIXED_FLAGS | {
+        # A host with several interfaces connects from an address that the certificate does not name.
+        f"{'experimental-' if binary.version < (3, 6) else ''}peer-skip-client-san-verification": "true",
+        "quota-backend-bytes": config.etcd.quota,
         "name": node.name,
         "data-dir": get_etcd_directory(node),
         "listen-client-urls": f"https://{format_address(bind_address, node.etcd_client_port)}",
@@ -89,7 +110,7 @@ def build_etcd_command(
         flags[f"{prefix}trusted-ca-file"] = tls_directory / "ca.pem"
         flags[f"{prefix}cert-file"] = tls_directory / "member.pem"
         flags[f"{prefix}key-file"] = tls_directory / "member.key"
-    return [str(binary), *(f"--{name}={value}" for name, value in flags.items())]
+    return [str(binary.path), *(f"--{name}={value}" for name, value in flags.items())]
 
 
 class EtcdMember:

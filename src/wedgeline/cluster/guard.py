@@ -3,6 +3,9 @@
 If a quorum runs without this member, the guard removes the member, deletes its log, adds it as a learner and promotes
 it once it has caught up. Otherwise `launch_policy` decides. The guard stores nothing: each attempt starts from what
 etcd and the other guards report, so the guard can be killed at any step.
+
+It changes neither the log nor the membership before the executable has passed a trial launch, and has a version that
+fits the data. Otherwise it ends with a `ConfigurationError`.
 """
 
 import asyncio
@@ -18,6 +21,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
+from wedgeline.cluster.etcd_binary import EtcdBinary, inspect_etcd_binary, parse_version
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import (
     EtcdMember,
@@ -27,6 +31,7 @@ from wedgeline.cluster.etcd_member import (
     get_peer_url,
     start_etcd,
 )
+from wedgeline.cluster.etcd_trial import run_etcd_trial
 from wedgeline.cluster.guard_messages import (
     GetGuardReport,
     GuardEndpoint,
@@ -61,7 +66,7 @@ _MAX_REQUEST_SIZE = 1024
 class LaunchGuard:
     """The constructor binds `guard_port`, which also keeps a second guard away from the data directory."""
 
-    def __init__(self, config: ClusterConfig, node_name: str, binary: Path, bootstrap_marker: Path) -> None:
+    def __init__(self, config: ClusterConfig, node_name: str, binary: EtcdBinary, bootstrap_marker: Path) -> None:
         self._config, self._binary, self._bootstrap_marker = config, binary, bootstrap_marker
         self._node = config.get_registry_node(node_name)
         self._credential = config.load_credential()
@@ -73,6 +78,7 @@ class LaunchGuard:
         self._is_rebuilding = self._has_served = self._needs_operator = False
         self._wait_reason: str | None = None
         self._failure_count = 0
+        self._binary_change_time: int | None = None  # Of the executable that passed the trial for the next launch.
         self._launch_lock = asyncio.Lock()  # Held by whatever may start etcd or change its directory.
         self._rebuild_requested = asyncio.Event()
         self._node.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -126,7 +132,9 @@ class LaunchGuard:
 
     async def _wait_for_launch(self) -> list[str]:
         interval = MIN_POLL_INTERVAL
+        self._binary_change_time = None
         while True:
+            await self._check_binary()
             try:
                 if command := await self._prepare_launch():
                     return command
@@ -134,6 +142,16 @@ class LaunchGuard:
                 self._set_wait_reason(str(error))
             await asyncio.sleep(interval)
             interval = min(interval * 1.05, MAX_POLL_INTERVAL)
+
+    async def _check_binary(self) -> None:
+        """A package upgrade can replace the executable while the guard runs or waits."""
+        with contextlib.suppress(OSError):  # `inspect_etcd_binary` reports a missing file.
+            if self._binary.path.stat().st_ctime_ns == self._binary_change_time:
+                return
+        self._binary = await asyncio.to_thread(inspect_etcd_binary, self._binary.path)
+        if get_etcd_directory(self._node).exists() or self._failure_count:
+            await run_etcd_trial(self._binary, self._config, self._node)
+        self._binary_change_time = self._binary.path.stat().st_ctime_ns
 
     async def _prepare_launch(self) -> list[str] | None:
         """Return the command line of etcd, or None if it may not start yet."""
@@ -150,6 +168,10 @@ class LaunchGuard:
         if decision.action in (Action.WAIT_FOR_ELECTION, Action.WAIT_FOR_OPERATOR):
             self._set_wait_reason(decision.reason, decision.action == Action.WAIT_FOR_OPERATOR)
             return None
+        versions = {url: state.log.cluster_version if state.log else () for url, state in states.items()}
+        newest_url = max(versions, key=versions.__getitem__)
+        if versions[newest_url]:
+            self._binary.check_compatible(versions[newest_url], f"the log of {self._names[newest_url]}")
         logger.info("starting etcd", extra={"action": decision.action.name, "reason": decision.reason})
         if decision.action == Action.START_EMPTY:
             self._delete_log()
@@ -159,6 +181,7 @@ class LaunchGuard:
     async def _rejoin_as_learner(self, peer: EtcdMember, members: list[Any], present_names: set[str]) -> list[str]:
         own_url = get_peer_url(self._node)
         self._set_wait_reason(None)
+        await self._check_quorum_version(members)
         for member in members:
             name = self._names.get(member.peerURLs[0], member.name)
             # etcd admits one learner at a time, so one whose guard has died would block every other node.
@@ -168,6 +191,16 @@ class LaunchGuard:
         members = await peer.add_learner(own_url)
         logger.info("starting etcd", extra={"action": "REJOIN_AS_LEARNER", "reason": "a quorum runs without it"})
         return self._build_command(member.peerURLs[0] for member in members)
+
+    async def _check_quorum_version(self, members: list[Any]) -> None:
+        """Once this member is removed, etcd raises the cluster version to the oldest version among the others."""
+        peer_urls = {member.peerURLs[0] for member in members if not member.isLearner}
+        calls = [peer.get_status() for peer in self._peers if get_peer_url(peer.node) in peer_urls]
+        statuses = await asyncio.gather(*calls, return_exceptions=True)
+        versions = [parse_version(status.version) for status in statuses if not isinstance(status, BaseException)]
+        if not versions:
+            raise UnavailableError("no member of the quorum has reported its version")
+        self._binary.check_compatible(min(versions), "the running quorum")
 
     async def _become_voter(self) -> None:
         await run_until_first_ends(self._wait_until_voter(), self._promote_when_current())

@@ -23,6 +23,7 @@ class LogSummary(msgspec.Struct, frozen=True):
     position: tuple[int, int]  # Term and index of the last entry. Raft compares logs in this order.
     # Member ids by peer URL: the committed voters, then the voters after each change that may have been committed.
     configurations: list[dict[str, int]]
+    cluster_version: tuple[int, ...] = ()  # The version of etcd that the data is committed to. Empty in a new log.
 
 
 class MemberState(msgspec.Struct, frozen=True):

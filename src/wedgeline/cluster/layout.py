@@ -34,8 +34,11 @@ def create_cluster_files(directory: Path, registry_nodes: list[Table], receivers
     for name in (CONFIG_FILE, ADMIN_CREDENTIAL_FILE, WORKER_CREDENTIAL_FILE, TLS_DIRECTORY):
         if (directory / name).exists():
             raise ConfigurationError(f"{directory / name} exists and is never overwritten; use another directory")
-    common = {"credential_file": ADMIN_CREDENTIAL_FILE, "etcd": {"tls_directory": TLS_DIRECTORY}}
-    text = format_config(common | settings | {"registry": registry_nodes, "receiver": receivers})
+    common = {
+        "credential_file": ADMIN_CREDENTIAL_FILE,
+        "etcd": {"tls_directory": TLS_DIRECTORY} | settings.get("etcd", {}),
+    }
+    text = format_config(settings | common | {"registry": registry_nodes, "receiver": receivers})
     config = validate_config_text(directory, text)
     create_credentials(directory / ADMIN_CREDENTIAL_FILE, directory / WORKER_CREDENTIAL_FILE)
     create_certificates(directory / TLS_DIRECTORY, [node.host for node in config.registry_nodes])

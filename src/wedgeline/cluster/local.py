@@ -14,7 +14,7 @@ from typing import Any, Literal, NamedTuple, Self
 import msgspec
 
 from wedgeline.cluster import local_files, probes
-from wedgeline.cluster.etcd_binary import ensure_etcd_binary
+from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.files import lock_file
 from wedgeline.cluster.guard_messages import GuardReport
 from wedgeline.cluster.layout import CONFIG_FILE, WORKER_CONFIG_FILE
@@ -73,10 +73,13 @@ class LocalCluster:
         worker_count: int = 0,
         receiver_settings: Mapping[str, Any] | None = None,
         cluster_settings: Mapping[str, Any] | None = None,
+        registry_node_count: int = 3,
     ) -> Self:
         """Write a new cluster's files. The settings are keys of the cluster file."""
         settings = local_files.LocalSettings(worker_count, dict(receiver_settings or {}))
-        local_files.create_local_files(Path(directory), receiver_count, settings, dict(cluster_settings or {}))
+        local_files.create_local_files(
+            Path(directory), receiver_count, settings, dict(cluster_settings or {}), registry_node_count
+        )
         return cls(directory)
 
     @property

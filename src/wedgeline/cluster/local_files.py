@@ -21,7 +21,6 @@ from wedgeline.cluster.layout import (
 from wedgeline.errors import ConfigurationError, InvalidRequestError
 
 HOST = "127.0.0.1"
-REGISTRY_NODE_COUNT = 3
 MAX_RECEIVER_COUNT = 256
 MAX_WORKER_COUNT = 2000
 SETTINGS_FILE = "local.json"
@@ -46,7 +45,9 @@ def check_node_counts(receiver_count: int, worker_count: int) -> None:
             raise InvalidRequestError(f"the {kind} count is {count}, expected 0 to {limit}")
 
 
-def create_local_files(directory: Path, receiver_count: int, settings: LocalSettings, cluster_settings: Table) -> None:
+def create_local_files(
+    directory: Path, receiver_count: int, settings: LocalSettings, cluster_settings: Table, registry_node_count: int
+) -> None:
     check_node_counts(receiver_count, settings.worker_count)
     defaults = {"buffer_pool": f"{_fit_buffer_pool(receiver_count) // _MIB}MiB", "result_reserve": "256MiB"}
     settings = LocalSettings(settings.worker_count, defaults | settings.receiver_settings)
@@ -54,7 +55,7 @@ def create_local_files(directory: Path, receiver_count: int, settings: LocalSett
         registry_nodes = [
             {"name": f"registry-{index}", "host": HOST, "data_directory": f"etcd-{index}"}
             | assign_ports(REGISTRY_PORT_KEYS, ports)
-            for index in range(REGISTRY_NODE_COUNT)
+            for index in range(registry_node_count)
         ]
         receivers = [_describe_receiver(f"receiver-{index}", settings, ports) for index in range(receiver_count)]
     create_cluster_files(directory, registry_nodes, receivers, cluster_settings)

@@ -2,10 +2,8 @@
 
 import importlib.metadata
 import os
-import re
 import shutil
 import socket
-import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,7 +12,10 @@ from typing import Literal
 import msgspec
 
 from wedgeline.cluster import probes
-from wedgeline.cluster.etcd_binary import find_etcd_binary
+from wedgeline.cluster.etcd_binary import inspect_etcd_binary
+from wedgeline.cluster.etcd_installation import find_etcd_binary
+from wedgeline.cluster.etcd_log import read_log_summary
+from wedgeline.cluster.etcd_member import get_etcd_directory
 from wedgeline.cluster.hosts import is_local_host, listen_on
 from wedgeline.config import ClusterConfig, Credential, NodeConfig, ReceiverConfig, RegistryNodeConfig, Role
 from wedgeline.errors import AuthenticationError, ConfigurationError
@@ -23,7 +24,6 @@ from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
 from wedgeline.units import format_size
 
 MIN_REGISTRY_FREE_BYTES = 1 << 30
-SUPPORTED_ETCD_VERSIONS = ("3.4.", "3.5.", "3.6.")
 
 Level = Literal["ok", "warning", "error"]
 
@@ -87,7 +87,7 @@ def _check_guard(config: ClusterConfig, node: RegistryNodeConfig, credential: Cr
         if _is_stopped_local_node(node, error):
             ports = [node.guard_port, node.etcd_client_port, node.etcd_peer_port]
             yield from _check_stopped_node(subject, node, ports, [node.data_directory])
-            yield _check_etcd_binary(config, subject)
+            yield _check_etcd_binary(config, node, subject)
         return
     yield from _check_version(subject, report.version)
     if report.free_bytes < MIN_REGISTRY_FREE_BYTES:
@@ -104,14 +104,17 @@ def _check_guard(config: ClusterConfig, node: RegistryNodeConfig, credential: Cr
     yield Finding(subject, "ok", f"{role}, etcd {report.etcd_version}, {format_size(report.free_bytes)} free")
 
 
-def _check_etcd_binary(config: ClusterConfig, subject: str) -> Finding:
-    binary = find_etcd_binary(config)
-    if binary is None:
-        return Finding(subject, "warning", "this host has no etcd; the first start downloads it from conda-forge")
-    match = re.search(r"\d+\.\d+\.\d+", subprocess.run([binary, "--version"], capture_output=True, text=True).stdout)
-    if match is None or not match[0].startswith(SUPPORTED_ETCD_VERSIONS):
-        return Finding(subject, "error", f"{binary} is not etcd 3.4, 3.5 or 3.6; set etcd.binary")
-    return Finding(subject, "ok", f"{binary} is etcd {match[0]}")
+def _check_etcd_binary(config: ClusterConfig, node: RegistryNodeConfig, subject: str) -> Finding:
+    try:
+        path = find_etcd_binary(config)
+        if path is None:
+            return Finding(subject, "warning", "this host has no etcd; the first start downloads it")
+        binary = inspect_etcd_binary(path)
+        if (log := read_log_summary(get_etcd_directory(node))) and log.cluster_version:
+            binary.check_compatible(log.cluster_version, f"the log of {node.name}")
+    except (ConfigurationError, OSError) as error:
+        return Finding(subject, "error", str(error))
+    return Finding(subject, "ok", f"this host has {binary}")
 
 
 def _check_receivers(config: ClusterConfig, credential: Credential) -> Iterator[Finding]:

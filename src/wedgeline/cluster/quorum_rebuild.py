@@ -4,18 +4,21 @@ The work is done on a copy and on private ports. No coordinator can reach the ne
 and an interruption leaves the original log as it was.
 """
 
-import contextlib
 import shutil
-import socket
 import time
-from pathlib import Path
 
 import msgspec
 
+from wedgeline.cluster.etcd_binary import EtcdBinary
 from wedgeline.cluster.etcd_log import commit_whole_log, read_log_summary
-from wedgeline.cluster.etcd_member import build_etcd_command, get_etcd_directory, get_peer_url, start_etcd
+from wedgeline.cluster.etcd_member import (
+    build_etcd_command,
+    create_private_node,
+    get_etcd_directory,
+    get_peer_url,
+    start_etcd,
+)
 from wedgeline.cluster.files import sync_tree
-from wedgeline.cluster.hosts import listen_on
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import UnavailableError
 from wedgeline.registry.recovery import raise_epoch
@@ -32,19 +35,15 @@ async def raise_epoch_past(config: ClusterConfig, seen_epoch: int) -> int:
     return epoch if epoch == seen_epoch + EPOCH_MARGIN else await raise_epoch(config, epoch + EPOCH_MARGIN)
 
 
-async def rebuild_quorum(binary: Path, config: ClusterConfig, node: RegistryNodeConfig, seen_epoch: int) -> int:
+async def rebuild_quorum(binary: EtcdBinary, config: ClusterConfig, node: RegistryNodeConfig, seen_epoch: int) -> int:
     """Return the new epoch. The node's etcd must not be running. Its old directory is kept beside the new one."""
     directory = get_etcd_directory(node)
     summary = read_log_summary(directory)
     if summary is None:
         raise UnavailableError(f"{directory} holds no readable log; recover from another registry node")
-    with contextlib.ExitStack() as stack:
-        sockets: list[socket.socket] = [stack.enter_context(listen_on(node.bind_host, 0)) for _ in range(2)]
-        client_port, peer_port = (tcp_socket.getsockname()[1] for tcp_socket in sockets)
-    copy = msgspec.structs.replace(
-        node, data_directory=node.data_directory / "recovery", etcd_client_port=client_port, etcd_peer_port=peer_port
-    )
-    shutil.rmtree(copy.data_directory, ignore_errors=True)
+    if summary.cluster_version:
+        binary.check_compatible(summary.cluster_version, f"the log of {node.name}")
+    copy = create_private_node(node, "recovery")
     shutil.copytree(directory, get_etcd_directory(copy))
     commit_whole_log(get_etcd_directory(copy), summary, TERM_MARGIN)
     command = build_etcd_command(binary, config, copy, {get_peer_url(copy): node.name})

@@ -10,7 +10,7 @@ from typing import Any, Literal
 
 import uvloop
 
-from wedgeline.cluster.etcd_binary import ensure_etcd_binary
+from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.hosts import find_local_node_name
 from wedgeline.cluster.layout import BOOTSTRAP_MARKER
 from wedgeline.cluster.tasks import run_until_first_ends
