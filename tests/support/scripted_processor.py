@@ -3,9 +3,11 @@
 `WorkerPool` copies this file under a unique name into the working directory of its workers.
 """
 
+import asyncio
 import ctypes
 import multiprocessing
 import os
+import shlex
 import signal
 import subprocess
 import time
@@ -75,7 +77,48 @@ def hold_gil(wedge, seconds):
 def wait_until_fixed(wedge, _):
     """Start a program that ignores SIGTERM, record both pids, and wait for the file `fixed`."""
     program = subprocess.Popen(["sh", "-c", "trap '' TERM; exec sleep 600"])
-    Path(f"pids-{os.getpid()}").write_text(f"{os.getpid()} {program.pid}")
-    Path(f"pids-{os.getpid()}").rename("pids")
+    _record_pids(os.getpid(), program.pid)
     while not Path("fixed").exists():
         time.sleep(0.02)
+
+
+def _record_pids(*pids):
+    Path(f"pids-{os.getpid()}").write_text(" ".join(map(str, pids)))
+    Path(f"pids-{os.getpid()}").rename("pids")
+
+
+received_signals = []
+
+
+def truncate_at_signal(wedge, name):
+    """The flag outlives the attempt, and the handler does not."""
+    previous_handler = signal.signal(signal.Signals[name], lambda number, _: received_signals.append(number))
+    _record_pids(os.getpid())
+    while not received_signals and not Path("fixed").exists():
+        time.sleep(0.02)
+    signal.signal(signal.Signals[name], previous_handler)
+    return b"partial" if received_signals else None
+
+
+def truncate_in_event_loop(wedge, _):
+    async def wait_for_signal():
+        event = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, event.set)
+        _record_pids(os.getpid())
+        await event.wait()
+
+    asyncio.run(wait_for_signal())
+    return b"partial"
+
+
+def truncate_in_native_handler(wedge, _):
+    libc = ctypes.CDLL(None)
+    libc.signal(signal.SIGTERM, libc.umask)  # The handler's effect is a umask equal to the signal number.
+    _record_pids(os.getpid())
+    while f"Umask:\t{signal.SIGTERM:04o}" not in Path("/proc/self/status").read_text():
+        time.sleep(0.02)
+    return b"partial"
+
+
+def run_program(wedge, command):
+    return subprocess.check_output(shlex.split(command))

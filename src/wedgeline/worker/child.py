@@ -23,6 +23,7 @@ from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
+from wedgeline.worker.interruption import SignalMonitor
 from wedgeline.worker.wedge import Processor, Wedge
 
 MAX_TRACEBACK_LENGTH = 16_000
@@ -107,6 +108,7 @@ class JobRunner:
 
 
 def serve_jobs(connection: Connection) -> None:
+    monitor = SignalMonitor()
     setup = connection.receive_message(messages.setup_decoder)
     try:
         processor, fingerprint = load_processor(setup)
@@ -117,16 +119,23 @@ def serve_jobs(connection: Connection) -> None:
     runner = JobRunner(processor, setup.credential)
     connection.send_message(messages.Ready(fingerprint))
     while True:
-        _answer_job(connection, runner, connection.receive_message(messages.job_decoder))
+        _answer_job(connection, runner, monitor, connection.receive_message(messages.job_decoder))
 
 
-def _answer_job(connection: Connection, runner: JobRunner, job: messages.Job) -> None:
+def _answer_job(connection: Connection, runner: JobRunner, monitor: SignalMonitor, job: messages.Job) -> None:
+    reply: messages.Completed | messages.Failed
     try:
         reply, result = runner.run_job(job)
     except BaseException as error:
-        connection.send_message(describe_failure(error))
+        reply = describe_failure(error)
+    received_signal, is_interruptible = monitor.classify_attempt()
+    if received_signal:
+        reason = f"the processor received {received_signal.name}, so its result may be partial and is discarded"
+        connection.send_message(messages.Failed(reason, needs_restart=True))
+    elif isinstance(reply, messages.Failed):
+        connection.send_message(reply)
     else:
-        connection.send_message(reply, [result])
+        connection.send_message(msgspec.structs.replace(reply, is_interruptible=is_interruptible), [result])
 
 
 def run_child(socket_descriptor: int) -> None:
@@ -135,10 +144,6 @@ def run_child(socket_descriptor: int) -> None:
     sys.stdout = sys.stderr  # Line-buffered, so that a kill loses no output.
     del sys.argv[1:]
     faulthandler.enable()
-    # Slurm and systemd send SIGTERM to every process of a job, and the supervisor decides whether the wedge finishes.
-    # Unlike SIG_IGN, a handler is not inherited by an external program.
-    signal.signal(signal.SIGTERM, lambda *_: None)
-    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     os.register_at_fork(after_in_child=connection.close)  # An open copy would hide a crash from the supervisor.
     try:
         serve_jobs(connection)

@@ -45,11 +45,13 @@ class Ready(msgspec.Struct, frozen=True, tag=True):
 class Completed(msgspec.Struct, frozen=True, tag=True):
     result_size: int
     counters: dict[str, int]
+    is_interruptible: bool = False  # See interruption.py.
 
 
 class Failed(msgspec.Struct, frozen=True, tag=True):
     reason: str
     traceback: str = ""
+    needs_restart: bool = False  # The child must get no further job.
 
 
 setup_decoder = msgspec.msgpack.Decoder(Setup)

@@ -34,6 +34,7 @@ EXIT_TIMEOUT = 1.0
 class Output:
     result: bytes
     counters: dict[str, int]
+    is_interruptible: bool = False
 
 
 def _fork_child(socket_descriptor: int, pipe_descriptor: int) -> int:
@@ -140,13 +141,15 @@ class ChildProcess:
     def receive_output(self) -> Output | messages.Failed:
         reply = self._receive_reply()
         assert not isinstance(reply, messages.Ready)
+        if isinstance(reply, messages.Failed) and reply.needs_restart:
+            self.close()
         return reply
 
     def _receive_reply(self) -> messages.Ready | Output | messages.Failed:
         try:
             reply = self._connection.receive_message(messages.reply_decoder)
             if isinstance(reply, messages.Completed):
-                return Output(self._connection.receive_bytes(reply.result_size), reply.counters)
+                return Output(self._connection.receive_bytes(reply.result_size), reply.counters, reply.is_interruptible)
             return reply
         except (OSError, ProtocolError):
             return messages.Failed(self._describe_exit())

@@ -10,6 +10,8 @@ from wedgeline.worker.messages import ProcessorSettings
 DEFAULT_ATTEMPT_TIMEOUT = 300.0
 DEFAULT_SHUTDOWN_TIMEOUT = 20.0  # Slurm's default interval between SIGTERM and SIGKILL is 30 s.
 DEFAULT_IDLE_TIMEOUT = 15.0  # Longer than a lease, so that the wedge of a paused worker is not left behind.
+# Seconds from an interruptible result to its commit, in which a signal to the whole job must reach the supervisor.
+COMMIT_DELAY = 5.0
 MAX_SLOT_COUNT = 1024
 MAX_PROCESSOR_NAME_LENGTH = 256
 MAX_WORKER_NAME_LENGTH = 200

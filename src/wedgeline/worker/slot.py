@@ -1,7 +1,7 @@
 """One child process and the loop that claims wedges for it.
 
-A slot claims only when its child is free, and commits in the background. It therefore holds at most two leases: one
-whose result is being committed and one that is being processed.
+A slot claims only when its child is free, and commits in the background. It stops claiming while an earlier commit is
+unanswered, so it holds at most two leases, plus those of interruptible results that wait for `COMMIT_DELAY`.
 """
 
 import logging
@@ -19,7 +19,7 @@ from wedgeline.protocol import control
 from wedgeline.worker import messages
 from wedgeline.worker.attempt import Attempt
 from wedgeline.worker.process import ChildProcess, Output
-from wedgeline.worker.settings import MAX_BACKOFF, WorkerSettings, compute_backoff
+from wedgeline.worker.settings import COMMIT_DELAY, MAX_BACKOFF, WorkerSettings, compute_backoff
 
 SHORT_CLAIM_TIMEOUT = 0.25  # Used when the reason for having no work is needed soon.
 CLAIM_TIMEOUT = 10.0
@@ -53,7 +53,7 @@ class Slot:
         self._worker_id = f"{self._settings.name}/{index}"
         self._child = child
         self._attempt: Attempt | None = None
-        self._committing_attempt: Attempt | None = None
+        self._commit_times: dict[Attempt, float] = {}  # Replaced on each change, because the supervisor reads it.
         self._failed_wedges: set[tuple[int, int]] = set()  # (run_id, wedge_index), since the last result.
         self._request_key: str | None = None
         self.refusal: control.NoWork | None = None  # The answer to the latest claim, unless that was a grant.
@@ -68,7 +68,7 @@ class Slot:
             self._child.close()
 
     def count_leases(self) -> int:
-        attempts = {self._attempt, self._committing_attempt}
+        attempts = {self._attempt, *self._commit_times}
         return sum(attempt is not None and not attempt.has_ended.is_set() for attempt in attempts)
 
     def cancel_claim(self) -> None:
@@ -146,8 +146,11 @@ class Slot:
         )
         timeout = self._settings.compute_attempt_timeout(lease.grant.failure_count)
         deadline = time.monotonic() + timeout
+        # The result of a program is always interruptible, so it would be discarded after a stop signal.
+        is_program = isinstance(self._settings.processor, messages.CommandProcessor)
+        cancellation = self._context.stopping if is_program else self._context.aborting
         if self._child.wait_for_reply(
-            lambda: bool(attempt.fencing_error) or self._context.aborting.is_set() or time.monotonic() > deadline
+            lambda: bool(attempt.fencing_error) or cancellation.is_set() or time.monotonic() > deadline
         ):
             return self._child.receive_output()
         self._child.close()
@@ -158,15 +161,22 @@ class Slot:
         attempt.report_failure(failure.reason, failure.traceback)
 
     def _start_commit(self, attempt: Attempt, output: Output) -> None:
-        if self._committing_attempt:
-            self._committing_attempt.has_ended.wait()
-        self._committing_attempt = attempt
+        now = time.monotonic()
+        for earlier_attempt, commit_time in self._commit_times.items():
+            if commit_time <= now:
+                earlier_attempt.has_ended.wait()
+        delay = COMMIT_DELAY if output.is_interruptible else 0.0
+        pending = {other: due_time for other, due_time in self._commit_times.items() if not other.has_ended.is_set()}
+        self._commit_times = pending | {attempt: time.monotonic() + delay}
         self._failed_wedges.clear()
-        threading.Thread(target=self._commit_output, args=(attempt, output), name="commit", daemon=True).start()
+        threading.Thread(target=self._commit_output, args=(attempt, output, delay), name="commit", daemon=True).start()
 
-    def _commit_output(self, attempt: Attempt, output: Output) -> None:
+    def _commit_output(self, attempt: Attempt, output: Output, delay: float) -> None:
         try:
-            attempt.commit_output(output)
+            if delay and self._context.stopping.wait(delay):
+                attempt.release_lease()
+            else:
+                attempt.commit_output(output)
         except WedgelineError as error:
             self._report_failure(attempt, messages.Failed(f"the result was not committed: {error}"))
         finally:
