@@ -24,6 +24,7 @@ from wedgeline.protocol.status import ClusterStatus, Gap, ReceiverHealth, RunSta
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
 Key = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 WaitSeconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
+StripeSize = Annotated[int, msgspec.Meta(ge=1, le=1024)]  # Of a frame set. None until a report has fixed it.
 
 
 class Done(Message, frozen=True):
@@ -177,6 +178,7 @@ class SessionOpened(Message, frozen=True):
     frame_count: int | None  # Set if the run is finished: frame numbers must be below it.
     saved_frames: bytes  # Roaring bitmap of the whole run. `GetFrameTable` has the checksums.
     lost_frames: bytes  # Roaring bitmap. Sending one of these again, with the same bytes, restores it.
+    stripe_size: StripeSize | None = None
 
 
 class FailedFrames(msgspec.Struct, frozen=True, array_like=True):
@@ -189,12 +191,16 @@ class ReportFrames(Message, frozen=True):
 
     `table` holds at most 65,536 acknowledged frames. A sender has one report in flight, and sends at least one
     a second. After `is_final` the session has ended, and repeating that report answers `Done`.
+
+    The first `stripe_size` that is reported for a frame set without saved frames is fixed for good.
     """
 
     session_id: Identifier
     table: bytes = b""
     failures: list[FailedFrames] = []
     is_final: bool = False
+    stripe_size: StripeSize | None = None
+    needs_adoption: bool = False  # With `is_final`: receivers may hold frames that the sender has reported as failed.
 
 
 class GetFrameTable(Message, frozen=True):
@@ -207,6 +213,7 @@ class GetFrameTable(Message, frozen=True):
 
 class FrameTable(Message, frozen=True):
     table: bytes
+    stripe_size: StripeSize | None = None
 
 
 # Leases
@@ -238,6 +245,7 @@ class Grant(Message, frozen=True):
     token: int
     failure_count: int  # Earlier attempts on this wedge that failed, expired or lost their worker.
     table: bytes  # The frames of the wedge, in order.
+    stripe_size: StripeSize | None = None
 
 
 class NoWork(Message, frozen=True):
