@@ -181,4 +181,4 @@ def create_ready_wedges(client, processor):
     run = client.create_run(processor, processor, wedge_size=1)
     session = client.registry.call_any(control.OpenSession(processor, run.info.run_id, wedgeline.Partition()))
     table = pack_rows([(0, 1, 0), (1, 1, 0)])
-    client.registry.call(control.ReportFrames(session.session_id, table, is_final=True), control.Done)
+    client.registry.call(control.ReportFrames(session.session_id, table, is_final=True), control.ReportReceipt)

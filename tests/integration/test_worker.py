@@ -62,7 +62,12 @@ def test_bad_results_and_exits_are_failures_with_a_reason(pool):
 
 def test_worker_with_another_fingerprint_gets_nothing_and_says_why(pool):
     run = pool.create_run(3)
-    pool.client.claim_wedge(pool.processor, fingerprint=f"{pool.processor} (version 1.0)").release()
+    held_lease = pool.client.claim_wedge(pool.processor, None, 600, fingerprint=f"{pool.processor} (version 1.0)")
+    first_worker = pool.start_worker(PROCESSOR_VERSION="1.0")
+    wait_until(lambda: run.get_status().completed_wedge_count == 2)
+    first_worker.terminate()
+    first_worker.wait()
+    held_lease.release()
 
     worker = pool.start_worker(PROCESSOR_VERSION="2.0")
     (event,) = worker.wait_for_events("no_work")

@@ -12,6 +12,7 @@ from tests.simulation.scheduler import Future, Process
 from wedgeline.client.failover import FailoverPolicy, FailoverSettings
 from wedgeline.errors import PartitionHeldError, RunNotFoundError, SessionSealedError, UnavailableError
 from wedgeline.protocol import control, data
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Placement, ReceiverState
 from wedgeline.protocol.records import Series, decode_bitmap, pack_rows, unpack_rows
 
@@ -32,7 +33,8 @@ class Sender(Process):
         super().__init__(world, f"sender-{len(world.senders)}")
         world.senders.append(self)
         self.run, self.partition, self.rows = run, partition, rows
-        self.sent_count = 0
+        self.sent_count = self.frame_extent = 0
+        self._receipt_position = Position()
         self._registry = RegistryClient(self)
         self._policy = FailoverPolicy(FailoverSettings(is_forwarding=self.scheduler.draw_chance(0.85)))
         self._timeout = self.random.choice([1.0, 4.0, 30.0])
@@ -53,6 +55,7 @@ class Sender(Process):
         yield 0.05
         for row in self.rows:
             self.sent_count += 1
+            self.frame_extent = max(self.frame_extent, row[0] + 1)
             if len(self._submissions) + len(self._suspended_rows) >= BUFFER_FRAME_COUNT:
                 self._fail_frame(row, "sender: frame refused by a full buffer")
             else:
@@ -209,13 +212,24 @@ class Sender(Process):
         failures = [control.FailedFrames(failed_frames.serialize(), "failed")] if failed_frames else []
         failed_frames = failed_frames.copy()
         try:
-            yield from self._registry.call(control.ReportFrames(session_id, pack_rows(rows), failures, is_ending))
+            report = control.ReportFrames(
+                session_id,
+                pack_rows(rows),
+                failures,
+                is_ending,
+                receipt_position=self._receipt_position,
+                frame_extent=self.frame_extent,
+            )
+            receipt = yield from self._registry.call(report)
         except SessionSealedError:
             self._mark_sealed(session_id)
             return False
         except UnavailableError:
             return False
         self.history.record_report(self.run, rows, failed_frames)
+        self._receipt_position = receipt.position
+        if receipt.is_report_awaited:
+            self._wake_session()
         for row in rows:
             del self._unreported_rows[row[0]]
         self._failed_frames -= failed_frames

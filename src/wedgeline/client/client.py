@@ -105,7 +105,7 @@ class Client:
     ) -> Lease | None:
         """Wait for a wedge of a run that names `processor`. Return None if there is none within `timeout`.
 
-        The first grant of a run pins `fingerprint` (default: `processor`), and other fingerprints get nothing from it.
+        The first result of a run pins `fingerprint` (default: `processor`), and other fingerprints get nothing from it.
         A caller that supplies a unique `request_key` can end the wait from another thread with `cancel_claim`.
         """
         deadline = math.inf if timeout is None else time.monotonic() + timeout

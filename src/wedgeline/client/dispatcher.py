@@ -238,6 +238,9 @@ class FrameDispatcher:
     def has_unresolved_frames(self) -> bool:
         return bool(self.buffer.pending or self.buffer.suspended or self.buffer.repeated)
 
+    def get_frame_extent(self) -> int:
+        return self.buffer.frame_extent
+
     def update_membership(self, membership: Membership) -> None:
         self.replicator.update_membership(membership)
 

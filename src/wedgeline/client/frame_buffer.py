@@ -53,6 +53,7 @@ class FrameBuffer:
         self.repeated: dict[int, RepeatedFrames] = {}  # By page index, oldest first.
         self._filling: dict[tuple[int, int], tuple[FrameBatch, float]] = {}  # By stripe, with the creation time.
         self.has_filling_batch = Wakeup()
+        self.frame_extent = 0  # One more than the highest frame number that was ever buffered.
         self.byte_count = self.frame_count = self.repeated_frame_count = 0
 
     def has_space(self, size: int) -> bool:
@@ -68,6 +69,7 @@ class FrameBuffer:
 
     def add_frame(self, number: int, payload: Payload, future: FrameFuture) -> None:
         stripe = stripe_size, stripe_index = get_stripe(number, len(payload))
+        self.frame_extent = max(self.frame_extent, number + 1)
         was_idle = not self.pending
         entry = self._filling.get(stripe)
         batch = entry[0] if entry else FrameBatch(stripe_index)
@@ -96,6 +98,7 @@ class FrameBuffer:
         batch.duplicates.append(duplicate)
 
     def add_suspended_frame(self, number: int, payload: Payload, future: FrameFuture, now: float) -> None:
+        self.frame_extent = max(self.frame_extent, number + 1)
         batch = FrameBatch(get_stripe(number, len(payload))[1])
         batch.add_frame(number, payload, future)
         # No call follows, so no interrupt can separate these changes.

@@ -2,12 +2,12 @@
 
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from wedgeline.client.validation import get_byte_view, validate_counters
+from wedgeline.client.validation import encode_hit_frames, get_byte_view, validate_counters
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
@@ -79,13 +79,21 @@ class Lease:
         self._registry.call(request, control.Done, timeout)
 
     def commit(
-        self, result: Payload, counters: Mapping[str, int] | None = None, timeout: float = DEFAULT_TIMEOUT
+        self,
+        result: Payload,
+        counters: Mapping[str, int] | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+        hit_frames: Iterable[int] | None = None,
     ) -> None:
-        """Store `result` on two receivers, then ask the registry to accept it. Safe to repeat with the same bytes."""
+        """Store `result` on two receivers, then ask the registry to accept it. Safe to repeat with the same bytes.
+
+        `hit_frames` names the frames that are hits, and so marks the others as not being hits. None marks no frame.
+        """
         deadline = time.monotonic() + timeout
         view = get_byte_view("result", result)
         validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
         valid_counters = validate_counters(counters or {})
+        encoded_hit_frames = encode_hit_frames(hit_frames, self.frame_numbers)
         pointer = ObjectPointer.create(self.grant.run_id, self.token, view)
         with self._commit_lock:
             # The token is the address of the result, and one address must never get two contents.
@@ -99,7 +107,7 @@ class Lease:
                 except RunNotFoundError as error:
                     raise StaleTokenError(f"token {self.token} is stale: {error}") from None
                 self._is_stored = True
-        request = control.CommitResult(self.wedge_index, pointer, valid_counters)
+        request = control.CommitResult(self.wedge_index, pointer, valid_counters, encoded_hit_frames)
         self._call_with_token(request, round(max(deadline - time.monotonic(), RETRY_DELAY), 2))
 
     def _call_with_token(self, request: control.Request, timeout: float) -> None:

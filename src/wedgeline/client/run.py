@@ -16,7 +16,7 @@ from wedgeline.errors import IncompleteRunError, InvalidRequestError, Unavailabl
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.limits import validate_name, validate_range
 from wedgeline.protocol.placement import Partition
-from wedgeline.protocol.records import Payload, format_ranges
+from wedgeline.protocol.records import Payload, decode_bitmap, format_ranges
 from wedgeline.protocol.status import Gap, RunStatus
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
@@ -32,6 +32,8 @@ class Result(msgspec.Struct, frozen=True):
     payload: bytes
     cursor: int  # Commit order within the run, from 1.
     counters: dict[str, int]
+    hit_frames: list[int] | None = None  # Sorted. None if the processor marked no frames.
+    excluded_frames: list[int] = []  # Sorted. The frames of the wedge that the processor did not get.
 
 
 def create_run(
@@ -181,7 +183,18 @@ class Run:
         payloads = self._records.iter_objects([entry.pointer for entry in entries], self.info.primaries, timeout)
         for entry, payload in zip(entries, payloads, strict=True):
             token = entry.pointer.object_id
-            yield Result(entry.wedge_index, token, entry.worker_id, payload, entry.cursor, entry.counters)
+            hit_frames = None if entry.hit_frames is None else list(decode_bitmap(entry.hit_frames))
+            excluded_frames = list(decode_bitmap(entry.excluded_frames)) if entry.excluded_frames else []
+            yield Result(
+                entry.wedge_index,
+                token,
+                entry.worker_id,
+                payload,
+                entry.cursor,
+                entry.counters,
+                hit_frames,
+                excluded_frames,
+            )
 
     def read_frame(self, frame_number: int, timeout: float = DEFAULT_TIMEOUT) -> bytes | None:
         """Return None if the frame is not saved. A saved frame without a readable copy is an `UnavailableError`."""

@@ -14,6 +14,7 @@ from wedgeline.client.wakeup import Wakeup
 from wedgeline.errors import SessionSealedError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT, MAX_TEXT_LENGTH
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Membership, Partition
 from wedgeline.protocol.records import Row, decode_bitmap, pack_rows, unpack_rows
 from wedgeline.rpc.registry_client import RegistryClient
@@ -32,6 +33,7 @@ class SessionOwner(Protocol):
 
     def suspend_frames(self) -> None: ...
     def has_unresolved_frames(self) -> bool: ...
+    def get_frame_extent(self) -> int: ...
     def resume_frames(self, session_id: int, missing_frames: BitMap) -> None: ...
     def check_repeated_frames(self) -> None: ...
     def fail_frames(self, error: WedgelineError) -> None: ...
@@ -61,6 +63,7 @@ class SenderSession:
         self._failures: defaultdict[str, BitMap] = defaultdict(BitMap)
         self._pages: dict[int, dict[int, Row]] = {}
         self._change_count = self._reported_change_count = 0
+        self._receipt_position = Position()
         self._is_ending = self._is_stopped = self._is_reopened = False
         self._has_changes, self._is_urgent, self._has_ended = Wakeup(), Wakeup(), threading.Event()
         self.fatal_error: WedgelineError | None = None
@@ -223,15 +226,24 @@ class SenderSession:
             failures = {reason: numbers.copy() for reason, numbers in self._failures.items()}
             is_whole = len(rows) == len(self._unreported)
             change_count = self._change_count
+            frame_extent = self._owner.get_frame_extent()
         failed_frames = [control.FailedFrames(numbers.serialize(), reason) for reason, numbers in failures.items()]
-        request = control.ReportFrames(session_id, pack_rows(rows), failed_frames, is_final)
+        request = control.ReportFrames(
+            session_id,
+            pack_rows(rows),
+            failed_frames,
+            is_final,
+            receipt_position=self._receipt_position,
+            frame_extent=frame_extent,
+        )
         try:
-            self._registry.call(request, control.Done, self._timeout)
+            receipt = self._registry.call(request, control.ReportReceipt, self._timeout)
         except SessionSealedError:
             with self._lock:
                 self.mark_sealed(session_id)
             return
         with self._lock:
+            self._receipt_position = receipt.position
             for row in rows:
                 del self._unreported[row[0]]
             for reason, numbers in failures.items():
@@ -242,6 +254,6 @@ class SenderSession:
                 self._reported_change_count = change_count
             if is_final:
                 self.session_id = None
-            if self._is_ending or not is_whole:
+            if self._is_ending or not is_whole or receipt.is_report_awaited:
                 self.wake()
             self._lock.notify_all()

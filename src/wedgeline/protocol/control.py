@@ -187,10 +187,10 @@ class FailedFrames(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ReportFrames(Message, frozen=True):
-    """Reply: `Done`, or `SessionSealedError`. An empty report keeps the session alive.
+    """Reply: `ReportReceipt`, or `SessionSealedError`. An empty report keeps the session alive.
 
     `table` holds at most 65,536 acknowledged frames. A sender has one report in flight, and sends at least one
-    a second. After `is_final` the session has ended, and repeating that report answers `Done`.
+    a second. After `is_final` the session has ended, and that report may be repeated.
 
     The first `stripe_size` that is reported for a frame set without saved frames is fixed for good.
     """
@@ -201,6 +201,13 @@ class ReportFrames(Message, frozen=True):
     is_final: bool = False
     stripe_size: StripeSize | None = None
     needs_adoption: bool = False  # With `is_final`: receivers may hold frames that the sender has reported as failed.
+    receipt_position: Position = Position()  # From the latest `ReportReceipt` received before this report was built.
+    frame_extent: Count = 0  # One more than the highest frame number that the sender has accepted, buffered or not.
+
+
+class ReportReceipt(Message, frozen=True):
+    position: Position
+    is_report_awaited: bool = False  # A call waits for the next report, so the sender should not delay it.
 
 
 class GetFrameTable(Message, frozen=True):
@@ -280,6 +287,7 @@ class CommitResult(Message, frozen=True):
     wedge_index: Count
     result: ObjectPointer
     counters: dict[str, int] = {}
+    hit_frames: bytes | None = None  # Roaring bitmap of frames of the grant. None if the processor marks no frames.
 
 
 # Readers
@@ -316,6 +324,8 @@ class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
     worker_id: str
     pointer: ObjectPointer
     counters: dict[str, int]
+    hit_frames: bytes | None = None  # As committed.
+    excluded_frames: bytes | None = None  # Roaring bitmap. None if the wedge has no excluded frame.
 
 
 class GetResult(Message, frozen=True):
@@ -476,6 +486,7 @@ Reply = (
     | RunReservation
     | RunList
     | SessionOpened
+    | ReportReceipt
     | FrameTable
     | Grant
     | NoWork

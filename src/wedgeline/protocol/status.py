@@ -33,7 +33,7 @@ class WedgeState(enum.IntEnum):
 
 
 class WedgeEvent(msgspec.Struct, frozen=True):
-    kind: str  # granted, committed, released, failed, expired or disconnected.
+    kind: str  # granted, committed, released, failed, expired, disconnected or revoked.
     event_time: float
     token: int
     worker_id: str
@@ -43,7 +43,7 @@ class WedgeEvent(msgspec.Struct, frozen=True):
 class RunStatus(msgspec.Struct, kw_only=True):
     name: str
     processor: str
-    fingerprint: str | None  # Pinned by the first grant.
+    fingerprint: str | None  # Pinned by the first accepted result.
     priority: int
     wedge_size: int
     creation_time: float
@@ -85,6 +85,14 @@ class RunStatus(msgspec.Struct, kw_only=True):
     eta_seconds: float | None
     is_exported: bool  # Every saved frame has a verified export.
     uncounted_record_count: int = 0  # Too new to be in the counts of copies; all records, just after a takeover.
+    is_paused: bool = False
+    is_finish_pending: bool = False  # `finish` was called, and takes effect when the sender of each partition closes.
+    excluded_frame_count: int = 0
+    excluded_frames: list[Gap] = []  # The first `gap_limit` ranges. An excluded frame that is missing is also a gap.
+    blocking_frame_count: int = 0  # Frames in gaps that are neither pending nor excluded. Each blocks its wedge.
+    skipped_wedge_count: int = 0  # Wedges whose frames are all excluded. They get no result.
+    lost_result_count: int = 0
+    lost_result_wedges: list[int] = []  # The first `gap_limit` wedges whose accepted result has no reachable copy.
 
 
 class ReceiverHealth(msgspec.Struct, frozen=True, kw_only=True):

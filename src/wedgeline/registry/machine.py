@@ -143,6 +143,7 @@ class StateMachine:
             pointers = [wedge.result.pointer for wedge in run.committed if wedge.result]
             sizes = {pointer.object_id: pointer.size for pointer in pointers}
             state.locations.require_new_objects(run.run_id, sizes, state.batches.position)
+            self.scheduler.clear_pin_without_result(run)
         if not state.membership.version:
             state.locations.receivers.update({info.name: Receiver(info) for info in state.settings.receivers})
             state.save_membership()
@@ -185,7 +186,8 @@ class StateMachine:
 
     def receive_request(self, connection_id: int, call_id: int, request: control.Request) -> None:
         deadline = self.state.clock.monotonic + getattr(request, "wait_seconds", math.inf)
-        call = PendingCall(connection_id, call_id, self._client_ids[connection_id], request, deadline)
+        client_id = self._client_ids[connection_id]
+        call = PendingCall(connection_id, call_id, client_id, request, deadline, self.state.batches.position)
         if isinstance(request, control.ClaimWedge | control.CancelClaim):
             self._withdraw_claim(call.client_id, request.request_key)
         self._run_handler(call)

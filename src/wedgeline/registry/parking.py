@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from wedgeline.protocol.control import ClaimWedge, Request
+from wedgeline.protocol.messages import Position
 
 
 class TopicKind(enum.IntEnum):
@@ -17,7 +18,8 @@ class TopicKind(enum.IntEnum):
     RESULT = 2  # `key` is a run id.
     DRAINED = 3  # `key` is a run id.
     PACKED_PART = 4
-    CLAIM = 5  # `key` is a processor. The calls of one topic are served first in, first out.
+    REPORT = 5  # `key` is a frame set id.
+    CLAIM = 6  # `key` is a processor. The calls of one topic are served first in, first out.
 
 
 class Topic(NamedTuple):
@@ -34,6 +36,7 @@ class PendingCall:
     client_id: str
     request: Request
     deadline: float  # Monotonic. Infinite for a request without `wait_seconds`.
+    position: Position  # Of the batch that was open at its arrival.
     topic: Topic | None = None
 
 

@@ -83,12 +83,21 @@ class TombstoneRecord(Record):
     collection_id: int
 
 
+class PendingFinish(msgspec.Struct, frozen=True, array_like=True):
+    """A finish that waits for the senders of partitions to close."""
+
+    frame_count: int | None = None
+    stopped_early: bool = False
+    client_ids: tuple[str, ...] = ()  # The clients that have requested it and have had a session.
+
+
 class FrameSetRecord(Record):
     KIND = "frame-set"
     frame_set_id: int
     primaries: list[str]
     frame_count: int | None = None
     finish_reason: str | None = None
+    pending_finish: PendingFinish | None = None
 
 
 class ExportRecord(Record):
@@ -154,6 +163,7 @@ class RunRecord(Record):
     creation_time: float
     priority: int = 1
     fingerprint: str | None = None
+    is_paused: bool = False
 
 
 class RunSummaryRecord(Record):
@@ -174,6 +184,7 @@ class StoredLease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     request_key: str
     worker_id: str
     duration: float
+    fingerprint: str | None = None  # Stored only if the run was not pinned at the grant.
 
 
 class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -181,6 +192,7 @@ class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     worker_id: str
     pointer: ObjectPointer
     counters: dict[str, int]
+    hit_frames: bytes | None = None  # Roaring bitmap.
 
 
 class WedgeRecord(Record):

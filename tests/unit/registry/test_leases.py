@@ -1,9 +1,12 @@
 from collections import Counter
 
+import msgspec
 import pytest
+from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, StaleTokenError
 from wedgeline.protocol import control
+from wedgeline.protocol.records import decode_bitmap
 from wedgeline.protocol.status import WedgeState
 
 
@@ -183,12 +186,48 @@ def test_worker_that_fails_everything_does_not_delay_a_healthy_one(harness, work
     assert harness.now - start_time < 1
 
 
-def test_first_grant_pins_the_fingerprint(harness, worker):
-    worker.claim_wedge(fingerprint="v1")
+def test_first_result_pins_the_fingerprint_and_revokes_the_leases_of_others(harness, admin, run, worker):
+    other_grant = worker.claim_wedge(fingerprint="v2")
+    grant = worker.claim_wedge(fingerprint="v1")
+    assert admin.get_status(run).fingerprint is None
     harness.restart_coordinator()
+    worker.commit_result(grant)
+    harness.restart_coordinator()
+    with pytest.raises(StaleTokenError, match="another fingerprint"):
+        worker.commit_result(other_grant)
     refusal = worker.claim_wedge(fingerprint="v2")
     assert "'v1'" in refusal.reason
     assert refusal.unfinished_wedge_count == 0
+    retry = worker.claim_wedge(fingerprint="v1")
+    assert (retry.wedge_index, retry.failure_count) == (other_grant.wedge_index, 0)
+
+
+def test_stored_pin_without_a_result_is_cleared_at_a_takeover(harness, admin, run, worker):
+    node = harness.active_node
+    state = node.core.machine.state
+    state.runs[run.run_id].record.fingerprint = "mistyped"
+    state.batches.put_record(state.runs[run.run_id].record)
+    old_grant = worker.claim_wedge(fingerprint="mistyped")
+    harness.nodes.remove(node)
+    harness.start_node(node.name)
+    worker.commit_result(worker.claim_wedge(fingerprint="v1"))
+    with pytest.raises(StaleTokenError):
+        worker.commit_result(old_grant)
+
+
+def test_hit_frames_are_stored_with_the_result_and_must_be_in_the_wedge(harness, admin, run, worker):
+    def commit_hits(grant, numbers):
+        worker.call(msgspec.structs.replace(worker.format_commit(grant), hit_frames=BitMap(numbers).serialize()))
+
+    grants = [worker.claim_wedge() for _ in range(3)]
+    with pytest.raises(InvalidRequestError, match="hit frame 10 "):
+        commit_hits(grants[0], [3, 10])
+    commit_hits(grants[0], [3, 9])
+    commit_hits(grants[1], [])
+    worker.commit_result(grants[2])
+    harness.restart_coordinator()
+    results = admin.call(control.ListResults(run.run_id, 0)).results
+    assert [result.hit_frames and list(decode_bitmap(result.hit_frames)) for result in results] == [[3, 9], [], None]
 
 
 def test_backlog_of_old_runs_does_not_dilute_the_live_run(admin):

@@ -122,7 +122,8 @@ def test_store_outage_ends_no_lease_or_session_and_causes_no_takeover(harness, a
     harness.advance_time(0.05)
     assert harness.create_client().get_status(run).lost_frame_count == 0
     harness.advance_time(0.8)
-    assert worker.commit_result(grant) == admin.report_frames(session_id) == control.Done()
+    assert worker.commit_result(grant) == control.Done()
+    assert isinstance(admin.report_frames(session_id), control.ReportReceipt)
     assert get_epoch(harness) == 1
 
 

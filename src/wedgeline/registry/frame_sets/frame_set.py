@@ -6,6 +6,7 @@ The bitmaps are always in memory. A row is in `rows` until the frame set is pack
 import heapq
 import itertools
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from wedgeline.protocol.control import FailedFrames
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import ROW_FIELDS, decode_bitmap, validate_table
 from wedgeline.protocol.status import Gap
 from wedgeline.registry import bitmaps
@@ -148,6 +150,15 @@ def list_gaps(gap_classes: list[GapClass], first_frame: int, limit: int) -> list
     return list(itertools.islice(heapq.merge(*streams, key=lambda gap: gap.first_frame), limit))
 
 
+@dataclass(slots=True)
+class ReportProgress:
+    """What the reports of one session have shown in this epoch."""
+
+    position: Position = field(default_factory=Position)  # Frames acknowledged before its confirmation are saved.
+    frame_extent: int = 0  # One more than the highest frame number that the sender has accepted.
+    report_time: float | None = None  # Service time.
+
+
 class FrameSet:
     def __init__(self, record: FrameSetRecord, part_cache: PartCache) -> None:
         self.record = record
@@ -156,6 +167,8 @@ class FrameSet:
         self.run_ids: list[int] = []
         self.sessions: dict[int, SessionRecord] = {}
         self.active_sessions: dict[int, SessionRecord] = {}  # Open or sealing. Their partitions are disjoint.
+        self.report_progress: dict[int, ReportProgress] = {}  # By session id.
+        self.awaited_report_position = Position()
         self.saved = BitMap()
         self.saved_bytes = 0
         self.exported = BitMap()

@@ -18,6 +18,7 @@ from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.frame_sets.report_barrier import record_report
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.schema import SessionRecord, SessionState
 from wedgeline.registry.state import State
@@ -97,7 +98,7 @@ class Sessions:
     def report_frames(self, _: PendingCall, request: control.ReportFrames) -> control.Reply:
         record = self.records.get(request.session_id)
         if record and record.state == SessionState.ENDED and request.is_final:
-            return control.Done()
+            return control.ReportReceipt(self._state.batches.position)
         if record is None or record.state != SessionState.OPEN:
             raise SessionSealedError(f"sender session {request.session_id} has ended; open a new one")
         session = self.active[request.session_id]
@@ -116,7 +117,7 @@ class Sessions:
         ):
             record.disk_loss_domains = []
             self._state.batches.put_record(record)
-        return control.Done()
+        return record_report(self._state, session.frame_set, request)
 
     def _select_new_rows(self, session: ActiveSession, reported_rows: Rows) -> Rows:
         """Validate a report, and return its rows that this session has not saved yet, sorted."""

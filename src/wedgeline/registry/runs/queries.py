@@ -17,7 +17,9 @@ MAX_MAP_WEDGE_COUNT = 16 << 20
 
 def describe_results(wedges: list[WedgeRecord]) -> list[control.AcceptedResult]:
     return [
-        control.AcceptedResult(wedge.wedge_index, result.cursor, result.worker_id, result.pointer, result.counters)
+        control.AcceptedResult(
+            wedge.wedge_index, result.cursor, result.worker_id, result.pointer, result.counters, result.hit_frames
+        )
         for wedge in wedges
         if (result := wedge.result)
     ]

@@ -74,9 +74,12 @@ class Run:
         self.ready |= wedges
         return len(wedges)
 
-    def get_wedge_table(self, wedge_index: int) -> bytes:
+    def get_wedge_frames(self, wedge_index: int) -> BitMap:
         first_frame = wedge_index * self.info.wedge_size
-        return self.frame_set.get_rows(bitmaps.create_range(first_frame, first_frame + self.info.wedge_size)).tobytes()
+        return bitmaps.create_range(first_frame, first_frame + self.info.wedge_size) & self.frame_set.saved
+
+    def get_wedge_table(self, wedge_index: int) -> bytes:
+        return self.frame_set.get_rows(self.get_wedge_frames(wedge_index)).tobytes()
 
     def find_next_wedge(self, now: float, is_suspect: bool, allows_repeated_failure: bool) -> int | None:
         """The oldest ready wedge, or one whose backoff is over.

@@ -3,6 +3,7 @@
 Rules:
 - A token is valid only while it is the open lease of its wedge. Checking it and accepting a result are one step.
 - Grants, revocations and commits are persisted. Renewals are not.
+- The first accepted result pins the fingerprint of a run. The leases of other fingerprints are revoked before it.
 - Each unfinished run gets grants in proportion to its priority. All finished runs together compete as one.
 - After a wedge has failed again, wedges that failed more than once yield to all others for as long as that attempt
   took. Wedges that hang therefore take at most half of a lone worker's time while other work waits.
@@ -12,8 +13,13 @@ Rules:
 
 from dataclasses import dataclass
 
+import msgspec
+from pyroaring import BitMap
+
 from wedgeline.errors import InvalidRequestError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control, limits
+from wedgeline.protocol.records import decode_bitmap
+from wedgeline.registry import bitmaps
 from wedgeline.registry.packed_parts import PartMissError
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.run import COUNTER_LIMIT, Run
@@ -49,6 +55,13 @@ def select_weighted(weights: dict[int, int], credits: dict[int, int]) -> int:
     selected_key = max(weights, key=credits.__getitem__)
     credits[selected_key] -= sum(weights.values())
     return selected_key
+
+
+def normalize_hit_frames(lease: Lease, data: bytes) -> bytes:
+    hit_frames = decode_bitmap(data)
+    if other_frames := hit_frames - lease.run.get_wedge_frames(lease.wedge.wedge_index):
+        raise InvalidRequestError(f"hit frame {other_frames.min()} is not a frame of wedge {lease.wedge.wedge_index}")
+    return bitmaps.serialize_bitmap(hit_frames)
 
 
 class Scheduler:
@@ -111,12 +124,12 @@ class Scheduler:
     def _grant_wedge(
         self, client_id: str, request: control.ClaimWedge, run: Run, wedge_index: int, table: bytes
     ) -> control.Grant:
-        if run.record.fingerprint is None:
-            run.record.fingerprint = request.fingerprint
-            self._state.batches.put_record(run.record)
+        fingerprint = request.fingerprint if run.record.fingerprint is None else None
         wedge = run.wedges.setdefault(wedge_index, WedgeRecord(run.run_id, wedge_index))
         token = self._state.allocate_id()
-        wedge.lease = StoredLease(token, client_id, request.request_key, request.worker_id, request.lease_duration)
+        wedge.lease = StoredLease(
+            token, client_id, request.request_key, request.worker_id, request.lease_duration, fingerprint
+        )
         lease = self._open_lease(run, wedge, wedge.lease)
         self._save_event(lease, "granted")
         return self._describe_grant(lease, table)
@@ -142,7 +155,7 @@ class Scheduler:
 
     def cancel_claim(self, call: PendingCall, request: control.CancelClaim) -> control.Reply:
         if lease := self._leases_by_client.get(call.client_id, {}).get(request.request_key):
-            self._revoke_lease(lease, "released", None)
+            self._end_attempt(lease, "released", None)
         return control.Done()
 
     def renew_lease(self, _: PendingCall, request: control.RenewLease) -> control.Reply:
@@ -154,7 +167,7 @@ class Scheduler:
 
     def release_lease(self, _: PendingCall, request: control.ReleaseLease) -> control.Reply:
         if lease := self._find_lease(request.run_id, request.wedge_index, request.token):
-            self._revoke_lease(lease, "released" if request.error is None else "failed", request.error)
+            self._end_attempt(lease, "released" if request.error is None else "failed", request.error)
         return control.Done()
 
     def commit_result(self, _: PendingCall, request: control.CommitResult) -> control.Reply:
@@ -173,9 +186,14 @@ class Scheduler:
             limits.validate_name("counter name", name)
             limits.validate_range(f"counter {name}", value, -COUNTER_LIMIT, COUNTER_LIMIT)
         run, wedge = lease.run, lease.wedge
+        hit_frames = None if request.hit_frames is None else normalize_hit_frames(lease, request.hit_frames)
+        if run.record.fingerprint is None:
+            self._pin_fingerprint(run, lease.terms.fingerprint)
         self._close_lease(lease)
         self._suspect_worker_ids.pop(lease.terms.worker_id, None)
-        wedge.result = StoredResult(len(run.completed) + 1, lease.terms.worker_id, pointer, request.counters)
+        wedge.result = StoredResult(
+            len(run.completed) + 1, lease.terms.worker_id, pointer, request.counters, hit_frames
+        )
         wedge.failure_reason = ""
         self._save_event(lease, "committed")
         run.add_result(wedge, wedge.result)
@@ -183,6 +201,33 @@ class Scheduler:
         run.completion_rate.add_amount(self._state.clock.monotonic, 1)
         self._state.notify_run_waiters(run)
         return control.Done()
+
+    def _pin_fingerprint(self, run: Run, fingerprint: str | None) -> None:
+        for lease in self.list_leases(run, run.leased):
+            if lease.terms.fingerprint != fingerprint:
+                self.revoke_lease(lease, "a worker with another fingerprint committed the first result of the run")
+        run.record.fingerprint = fingerprint
+        self._state.batches.put_record(run.record)
+
+    def clear_pin_without_result(self, run: Run) -> None:
+        """Version 0.1.0 pinned a run at its first grant."""
+        if run.completed or run.record.fingerprint is None:
+            return
+        for lease in self.list_leases(run, run.leased):
+            lease.terms = lease.wedge.lease = msgspec.structs.replace(lease.terms, fingerprint=run.record.fingerprint)
+            self._state.batches.put_record(lease.wedge)
+            self._state.batches.end_group()
+        run.record.fingerprint = None
+        self._state.batches.put_record(run.record)
+        self._state.batches.end_group()
+
+    def list_leases(self, run: Run, wedge_indexes: BitMap) -> list[Lease]:
+        return [self.leases[terms.token] for index in wedge_indexes & run.leased if (terms := run.wedges[index].lease)]
+
+    def revoke_lease(self, lease: Lease, reason: str) -> None:
+        """End `lease` without counting a failure."""
+        self._close_lease(lease)
+        self._requeue_wedge(lease, "revoked", reason)
 
     def _find_lease(self, run_id: int, wedge_index: int, token: int) -> Lease | None:
         lease = self.leases.get(token)
@@ -196,8 +241,10 @@ class Scheduler:
         wedge = run.get_wedge(wedge_index)
         if wedge and wedge.result and wedge.result.pointer.object_id == token:
             return wedge.result
-        kinds = [kind for kind, _, event_token, *_ in (wedge.events if wedge else ()) if event_token == token]
-        cause = f"its lease ended ({kinds[-1]})" if kinds and kinds[-1] != "granted" else "it has no open lease"
+        cause = "it has no open lease"
+        for kind, _, event_token, _, detail in wedge.events if wedge else ():
+            if event_token == token and kind != "granted":
+                cause = f"its lease ended ({kind}: {detail})" if kind == "revoked" else f"its lease ended ({kind})"
         raise StaleTokenError(f"token {token} of wedge {wedge_index} in run {run.info.name} is stale: {cause}")
 
     def _open_lease(self, run: Run, wedge: WedgeRecord, terms: StoredLease) -> Lease:
@@ -216,7 +263,7 @@ class Scheduler:
         lease.run.idle_start_time = self._state.clock.service
         lease.wedge.lease = None
 
-    def _revoke_lease(self, lease: Lease, kind: str, failure_reason: str | None) -> None:
+    def _end_attempt(self, lease: Lease, kind: str, failure_reason: str | None) -> None:
         wedge, worker_id = lease.wedge, lease.terms.worker_id
         self._close_lease(lease)
         if failure_reason is not None:
@@ -231,9 +278,12 @@ class Scheduler:
             self._suspect_worker_ids[worker_id] = None
             if len(self._suspect_worker_ids) > MAX_SUSPECT_COUNT:
                 del self._suspect_worker_ids[next(iter(self._suspect_worker_ids))]
-        self._save_event(lease, kind, failure_reason or "")
+        self._requeue_wedge(lease, kind, failure_reason or "")
+
+    def _requeue_wedge(self, lease: Lease, kind: str, detail: str) -> None:
+        self._save_event(lease, kind, detail)
         self._state.batches.end_group()
-        self._queue_wedge(lease.run, wedge)
+        self._queue_wedge(lease.run, lease.wedge)
         self._state.notify_run_waiters(lease.run)
 
     def _queue_wedge(self, run: Run, wedge: WedgeRecord) -> None:
@@ -241,7 +291,7 @@ class Scheduler:
         now = self._state.clock.service
         if not wedge.failure_count:
             run.ready.add(wedge.wedge_index)
-        elif last_kind == "released" or (wedge.failure_count == 1 and last_kind != "failed"):
+        elif last_kind in ("released", "revoked") or (wedge.failure_count == 1 and last_kind != "failed"):
             run.schedule_retry(wedge, 0.0, 0.0)  # One lost worker says nothing about the wedge.
         else:
             healthy_time = now + compute_backoff(max(wedge.healthy_failure_count, 1))
@@ -272,7 +322,7 @@ class Scheduler:
     def expire_leases(self) -> None:
         now = self._state.clock.service
         for lease in [lease for lease in self.leases.values() if lease.deadline <= now]:
-            self._revoke_lease(lease, "expired", f"the lease was not renewed for {lease.terms.duration:g} s")
+            self._end_attempt(lease, "expired", f"the lease was not renewed for {lease.terms.duration:g} s")
 
     def restart_timers(self) -> None:
         for lease in self.leases.values():
@@ -280,7 +330,7 @@ class Scheduler:
 
     def revoke_client_leases(self, client_id: str) -> None:
         for lease in list(self._leases_by_client.get(client_id, {}).values()):
-            self._revoke_lease(lease, "disconnected", "the worker disconnected")
+            self._end_attempt(lease, "disconnected", "the worker disconnected")
 
     def forget_run(self, run: Run) -> None:
         for lease in [lease for lease in self.leases.values() if lease.run is run]:
