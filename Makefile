@@ -3,7 +3,7 @@ BIN := .venv/bin
 # Each test process runs a cluster of about ten processes.
 TEST_PROCESSES ?= $(shell n=$$(( $$(nproc) / 4 )); echo $$(( n < 2 ? 2 : n )))
 
-.PHONY: demo install test lint benchmark lock
+.PHONY: demo install test mutations lint benchmark lock
 
 demo: install
 	$(BIN)/wedgeline demo
@@ -23,6 +23,9 @@ install: .venv/installed
 
 test: .venv/installed-dev
 	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal
+
+mutations: .venv/installed-dev
+	$(BIN)/python -m tests.mutations --jobs $(TEST_PROCESSES)
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check
