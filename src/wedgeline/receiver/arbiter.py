@@ -1,116 +1,97 @@
-"""Gives ingest the disk first, and the other operations whatever it leaves.
+"""Makes reads, repair and verification wait for the limits of `CongestionController` while frames arrive."""
 
-While frames arrive, reads, repair and verification share a byte rate. It grows while ingest writes take their usual
-time, and halves when they take longer and queue up. Each class also has a minimum share. See journal/read-path.md.
-"""
-
+import math
 import threading
 import time
-from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Literal
 
-OperationClass = Literal["read", "repair read", "repair write", "verify"]
+from wedgeline.receiver.congestion import CongestionController, TrafficClass
+from wedgeline.receiver.senders import SenderActivity
 
-MAX_OPERATION_COUNT = 4
-IDLE_DELAY = 0.2  # After this long without a frame, the rate is not limited.
-CONTROL_INTERVAL = 0.05
-BASELINE_INTERVAL_COUNT = 200  # The usual latency is the median of this many intervals.
-MINIMUM_CONGESTION_LATENCY = 0.02
-MAXIMUM_CONGESTION_LATENCY = 0.1
-CONGESTION_FACTOR = 1.5
-CONGESTION_BYTES = 16 << 20  # With fewer in flight, a slow write is noise of the disk, and no threat to the sender.
+MAX_DISK_OPERATION_COUNT = 4
+INGEST_IDLE_DELAY = 0.5  # After this many seconds without a frame, no rate is limited.
+INGEST_RATE_WINDOW = 1.0
+CONTROL_INTERVAL = 0.025
 KEEPALIVE_INTERVAL = 0.3
-MINIMUM_RATE = 10e6
-RATE_GROWTH = 1.1
-RATE_STEP = 2e6
-# Each class may start one operation in this interval, whatever the rate.
-GUARANTEED_INTERVALS: dict[OperationClass, float] = {
-    "read": 1.0,
-    "repair read": 0.2,
-    "repair write": 0.2,
-    "verify": 1.0,
-}
+BURST_SECONDS = 0.1  # A class may save this much of its unused rate.
+MAX_START_INTERVAL = 3.0  # Each class may start one operation in this many seconds, whatever its limit.
 
 
-class DiskArbiter:
-    def __init__(self) -> None:
+class TrafficArbiter:
+    """A token bucket for each class. An operation starts when the balance is not negative, and is then charged."""
+
+    def __init__(self, senders: SenderActivity) -> None:
+        self._senders = senders
+        self.controller = CongestionController()
         self._condition = threading.Condition(threading.Lock())
-        self._ingest_bytes = self._peak_ingest_bytes = 0  # In flight now, and at most in the present interval.
-        self._last_ingest_time = self._control_time = 0.0
-        self._worst_latency = 0.0  # In the present interval.
-        self._baseline_latencies: deque[float] = deque(maxlen=BASELINE_INTERVAL_COUNT)
-        self._rate = MINIMUM_RATE
-        self._next_start_time = 0.0
-        self._operation_count = 0
-        self._has_waiters = False  # At some time in the present interval.
-        self._start_times: dict[OperationClass, float] = {}
+        self._ingest_bytes = 0  # Since `_control_time`.
+        self._ingest_rate = 0.0
+        self._last_ingest_time = -math.inf
+        self._control_time = 0.0
+        self._refill_time = 0.0
+        self._disk_operation_count = 0
+        self._limited_classes: set[TrafficClass] = set()
+        self._balances = dict.fromkeys(TrafficClass, 0.0)
+        self._start_times = dict.fromkeys(TrafficClass, 0.0)
 
     def is_ingest_active(self) -> bool:
-        return self._ingest_bytes > 0 or time.monotonic() - self._last_ingest_time < IDLE_DELAY
+        return time.monotonic() - self._last_ingest_time < INGEST_IDLE_DELAY
 
-    def start_ingest_write(self, size: int) -> float:
-        """Return the start time, for `end_ingest_write`."""
+    def record_ingest(self, size: int) -> None:
         with self._condition:
             self._ingest_bytes += size
-            self._peak_ingest_bytes = max(self._peak_ingest_bytes, self._ingest_bytes)
-        return time.monotonic()
-
-    def end_ingest_write(self, size: int, start_time: float) -> None:
-        with self._condition:
-            now = self._last_ingest_time = time.monotonic()
-            self._ingest_bytes -= size
-            self._worst_latency = max(self._worst_latency, now - start_time)
-            if now - self._control_time >= CONTROL_INTERVAL:
-                self._adjust_rate(now)
+            self._last_ingest_time = time.monotonic()
+            self._update_limits(self._last_ingest_time)
 
     @contextmanager
     def admit_operation(
-        self, operation_class: OperationClass, size: int, send_keepalive: Callable[[], object] = lambda: None
+        self, traffic_class: TrafficClass, size: int, send_keepalive: Callable[[], object] = lambda: None
     ) -> Iterator[None]:
-        while not self._start_operation(operation_class, size, time.monotonic() + KEEPALIVE_INTERVAL):
+        uses_disk = traffic_class is not TrafficClass.CACHE_READ
+        while not self._start_operation(traffic_class, size, uses_disk, time.monotonic() + KEEPALIVE_INTERVAL):
             send_keepalive()
         try:
             yield
         finally:
-            with self._condition:
-                self._operation_count -= 1
-                self._condition.notify()
+            if uses_disk:
+                with self._condition:
+                    self._disk_operation_count -= 1
+                    self._condition.notify_all()
 
-    def _start_operation(self, operation_class: OperationClass, size: int, deadline: float) -> bool:
+    def _start_operation(self, traffic_class: TrafficClass, size: int, uses_disk: bool, deadline: float) -> bool:
         with self._condition:
-            while (delay := self._get_delay(operation_class)) > 0:
-                self._has_waiters = True
-                if time.monotonic() > deadline:
-                    return False
-                self._condition.wait(min(delay, CONTROL_INTERVAL / 2))
-            self._operation_count += 1
-            now = self._start_times[operation_class] = time.monotonic()
-            self._next_start_time = now + size / self._rate
-            return True
+            while (now := time.monotonic()) < deadline:
+                if delay := self._get_pacing_delay(traffic_class, now):
+                    self._limited_classes.add(traffic_class)
+                    self._condition.wait(min(delay, CONTROL_INTERVAL / 2))
+                elif uses_disk and self._disk_operation_count >= MAX_DISK_OPERATION_COUNT:
+                    self._condition.wait(deadline - now)
+                else:
+                    self._disk_operation_count += uses_disk
+                    self._balances[traffic_class] = max(self._balances[traffic_class], 0) - size
+                    self._start_times[traffic_class] = now
+                    return True
+            return False
 
-    def _get_delay(self, operation_class: OperationClass) -> float:
-        now = time.monotonic()
-        if now - self._start_times.get(operation_class, 0) > GUARANTEED_INTERVALS[operation_class]:
-            return 0
-        if self._operation_count >= MAX_OPERATION_COUNT:
-            return CONTROL_INTERVAL
-        return self._next_start_time - now if self.is_ingest_active() else 0
+    def _get_pacing_delay(self, traffic_class: TrafficClass, now: float) -> float:
+        if not self.is_ingest_active() or now - self._start_times[traffic_class] > MAX_START_INTERVAL:
+            return 0.0
+        self._update_limits(now)
+        elapsed, self._refill_time = now - self._refill_time, now
+        for other_class, limit in self.controller.limits.items():
+            balance = self._balances[other_class] + limit.rate * elapsed
+            self._balances[other_class] = min(balance, limit.rate * BURST_SECONDS)
+        return max(-self._balances[traffic_class] / self.controller.limits[traffic_class].rate, 0.0)
 
-    def _adjust_rate(self, now: float) -> None:
-        latencies = sorted(self._baseline_latencies) or [0.0]
-        threshold = CONGESTION_FACTOR * latencies[len(latencies) // 2]
-        threshold = min(max(threshold, MINIMUM_CONGESTION_LATENCY), MAXIMUM_CONGESTION_LATENCY)
-        if self._rate == MINIMUM_RATE:  # Only then is the latency known to be ingest's own.
-            self._baseline_latencies.append(self._worst_latency)
-        previous_rate = self._rate
-        if self._worst_latency > threshold and self._peak_ingest_bytes > CONGESTION_BYTES:
-            self._rate = max(self._rate / 2, MINIMUM_RATE)
-        elif self._has_waiters:
-            self._rate = self._rate * RATE_GROWTH + RATE_STEP
-        else:  # An unused rate decays, so that a burst of readers starts slowly.
-            self._rate = max(self._rate / RATE_GROWTH**0.5, MINIMUM_RATE)
-        self._next_start_time = now + (self._next_start_time - now) * previous_rate / self._rate
-        self._control_time, self._worst_latency, self._has_waiters = now, 0.0, False
-        self._peak_ingest_bytes = self._ingest_bytes
+    def _update_limits(self, now: float) -> None:
+        elapsed = now - self._control_time
+        if elapsed < CONTROL_INTERVAL:
+            return
+        weight = -math.expm1(-elapsed / INGEST_RATE_WINDOW)
+        self._ingest_rate += weight * (self._ingest_bytes / min(elapsed, INGEST_IDLE_DELAY) - self._ingest_rate)
+        loads = self._senders.get_loads(now - 2 * INGEST_IDLE_DELAY).values()
+        self.controller.update_limits(
+            loads, max(self._ingest_rate, 1.0), self._limited_classes, min(elapsed, INGEST_IDLE_DELAY)
+        )
+        self._control_time, self._ingest_bytes, self._limited_classes = now, 0, set()

@@ -11,7 +11,7 @@ from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE, validate_range
 from wedgeline.protocol.records import Row, Series, compute_checksum, unpack_rows
 from wedgeline.receiver.admission import Admission
-from wedgeline.receiver.arbiter import DiskArbiter
+from wedgeline.receiver.arbiter import TrafficArbiter
 from wedgeline.receiver.cache import RecentEntries
 from wedgeline.receiver.inventory import InventoryChanges
 from wedgeline.receiver.senders import SenderActivity
@@ -28,8 +28,8 @@ class ReceiverContext:
         validate_range(f"buffer_pool of {config.name}", config.buffer_pool, MINIMUM_POOL_SIZE, 1 << 44)
         self.config, self.name, self.credential = config, config.name, credential
         self.admission = Admission(config.name)
-        self.arbiter = DiskArbiter()
         self.senders = SenderActivity()
+        self.arbiter = TrafficArbiter(self.senders)
         self.inventory = InventoryChanges()
         self.store = create_store(
             config.data_directories,

@@ -123,8 +123,8 @@ class Ingest:
         if batch.forward_to is not None:  # Before verification, which the peer repeats anyway.
             on_outcome = partial(stream.send_outcome, batch.batch_id, batch.forward_to)
             self._forwarder.forward_entry(batch.forward_to, entry, on_outcome)
-        start_time = context.arbiter.start_ingest_write(len(entry.payload))
-        on_done = partial(self._answer_batch, stream, batch.batch_id, entry, start_time)
+        context.arbiter.record_ingest(len(entry.payload))
+        on_done = partial(self._answer_batch, stream, batch.batch_id, entry)
         if error := context.admission.check_write(batch.series) or entry.check_checksums():
             on_done(error)
         else:
@@ -135,12 +135,10 @@ class Ingest:
         stream: _InboundStream,
         batch_id: int,
         entry: IncomingEntry,
-        start_time: float,
         outcome: EntryLocation | WedgelineError,
     ) -> None:
         """Durable, then in the inventory, then checked against the seals, and only then acknowledged."""
         context = self._context
-        context.arbiter.end_ingest_write(len(entry.payload), start_time)
         if isinstance(outcome, EntryLocation):
             context.totals["written_bytes"] += len(entry.payload)
             context.totals["written_frames"] += len(entry.rows)

@@ -10,6 +10,7 @@ from wedgeline.errors import StorageError
 from wedgeline.protocol import data
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
 from wedgeline.protocol.records import RecordSet, Row, Series, compute_checksum, pack_rows
+from wedgeline.receiver.congestion import TrafficClass
 from wedgeline.receiver.context import ReceiverContext, parse_table
 from wedgeline.storage.files import get_read_buffer_size
 from wedgeline.storage.store import Location, UnreadableRangeError
@@ -46,13 +47,17 @@ def serve_records(
             if not may_read_disk:
                 return False
             size = sum(get_read_buffer_size(file_range.end - file_range.start) for file_range in file_ranges)
-            with _admit_read(context, connection, request, size):
+            with _admit_read(context, connection, request, size, TrafficClass.DISK_READ):
                 buffer = context.read_pool.allocate(size)
                 buffers.callback(buffer.release)
                 view = buffer.view
                 for file_range in file_ranges:
                     _read_range(context, request.collection_id, file_range, view, rows, locations, payloads)
                     view = view[get_read_buffer_size(file_range.end - file_range.start) :]
+        elif rows:
+            size = sum(location.size for location in locations)
+            with _admit_read(context, connection, request, size, TrafficClass.CACHE_READ):
+                pass  # The send is outside the operation, so that a slow reader delays no other.
         table = pack_rows(row for row, payload in zip(rows, payloads, strict=True) if payload is not None)
         valid_payloads = [payload for payload in payloads if payload is not None]
         connection.send_message(data.Records(table), valid_payloads)
@@ -61,12 +66,14 @@ def serve_records(
 
 
 def _admit_read(
-    context: ReceiverContext, connection: Connection, request: data.ReadRecords, size: int
+    context: ReceiverContext, connection: Connection, request: data.ReadRecords, size: int, traffic_class: TrafficClass
 ) -> AbstractContextManager[None]:
     if request.origin is not None and not request.is_repair:
         return nullcontext()  # Results and attachments come before every frame read.
     send_keepalive = partial(connection.send_message, data.Queued())
-    return context.arbiter.admit_operation("repair read" if request.is_repair else "read", size, send_keepalive)
+    return context.arbiter.admit_operation(
+        TrafficClass.REPAIR_READ if request.is_repair else traffic_class, size, send_keepalive
+    )
 
 
 def _plan_ranges(locations: list[Location], payloads: list[memoryview | None]) -> list[_FileRange]:
@@ -118,7 +125,7 @@ def verify_collection(context: ReceiverContext, connection: Connection, request:
     scan = context.store.scan(request.collection_id)
     step = None
     while True:
-        with context.arbiter.admit_operation("verify", step.byte_count if step else 0):
+        with context.arbiter.admit_operation(TrafficClass.VERIFICATION, step.byte_count if step else 0):
             step = next(scan, None)
         if step is not None:
             byte_count += step.byte_count

@@ -10,6 +10,7 @@ from pyroaring import BitMap
 from wedgeline.protocol import data
 from wedgeline.protocol.control import RepairTask
 from wedgeline.protocol.records import RecordSet, Row, Series, pack_rows, unpack_rows
+from wedgeline.receiver.congestion import TrafficClass
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
 from wedgeline.rpc.connection_pool import ConnectionPool, receive_reply
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
@@ -53,7 +54,7 @@ class Repairer:
             for batch_rows in _split_rows(rows):
                 fetch = partial(self._fetch_entry, series, batch_rows)
                 if entry := self._connections.run_exchange(source, SILENCE_TIMEOUT, fetch):
-                    with self._context.arbiter.admit_operation("repair write", len(entry.payload)):
+                    with self._context.arbiter.admit_operation(TrafficClass.REPAIR_WRITE, len(entry.payload)):
                         entry.store_and_wait(self._context, is_repair=True)
                     self._context.totals["repaired_bytes"] += len(entry.payload)
             numbers -= BitMap(row[0] for row in rows)

@@ -1,58 +1,84 @@
-"""The disk arbiter on a virtual clock, with one reader that always wants more."""
+"""The arbiter and its controller on a virtual clock: a sender and greedy background traffic share one bottleneck."""
 
+import contextlib
+from collections import deque
 from types import SimpleNamespace
 
 import pytest
 
+from wedgeline.protocol import data
 from wedgeline.receiver import arbiter
+from wedgeline.receiver.congestion import TrafficClass
+from wedgeline.receiver.senders import SenderActivity
 
-SIZE = 9_000_000
-STEP_SECONDS = 0.01
-HIGH_RATE = 0.7 * SIZE / STEP_SECONDS  # During ingest the rate follows the demand from below.
-
-
-class ReadDelayedError(Exception):
-    pass
+STEP_SECONDS = 0.005
+FEEDBACK_STEP_COUNT = 16
+CALM_DELAY = 0.05
 
 
-@pytest.fixture
-def measure_read_rate(monkeypatch):
-    clock = SimpleNamespace(now=1000.0)
-    monkeypatch.setattr(arbiter, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    monkeypatch.setattr(arbiter, "KEEPALIVE_INTERVAL", -1)  # A delayed read sends its keepalive at once.
-    disk = arbiter.DiskArbiter()
+class Bottleneck:
+    """Background bytes go first, which is the worst case for the sender."""
 
-    def abandon_read():
-        raise ReadDelayedError
+    def __init__(self, monkeypatch, capacity, buffer_seconds=1.0):
+        self.now, self.capacity, self.buffer_seconds = 1000.0, capacity, buffer_seconds
+        monkeypatch.setattr(arbiter, "time", SimpleNamespace(monotonic=lambda: self.now))
+        self.senders = SenderActivity()
+        self.arbiter = arbiter.TrafficArbiter(self.senders)
+        monkeypatch.setattr(self.arbiter._condition, "wait", self.abandon_operation)
+        self.queued_bytes = self.background_bytes = self.peak_delay = 0
+        self.delays = deque([CALM_DELAY], maxlen=FEEDBACK_STEP_COUNT)
 
-    def measure(seconds, write_count=0, write_latency=0.0):
-        read_count = 0
+    def abandon_operation(self, _):
+        raise BlockingIOError
+
+    def measure_background_share(self, seconds, load, traffic_classes):
+        """Return the share of the capacity that each class got."""
+        size, byte_counts = self.capacity / 100, dict.fromkeys(traffic_classes, 0)
+        step_bytes = self.capacity * STEP_SECONDS
         for _ in range(round(seconds / STEP_SECONDS)):
-            clock.now += STEP_SECONDS
-            for start_time in [disk.start_ingest_write(SIZE) for _ in range(write_count)]:
-                disk.end_ingest_write(SIZE, start_time - write_latency)
-            try:
-                with disk.admit_operation("read", SIZE, abandon_read):
-                    read_count += 1
-            except ReadDelayedError:
-                continue
-        return read_count * SIZE / seconds
-
-    return measure
-
-
-def test_reads_are_not_limited_without_ingest(measure_read_rate):
-    assert measure_read_rate(1) == SIZE / STEP_SECONDS
-
-
-def test_reads_yield_to_congested_ingest_and_return_afterwards(measure_read_rate):
-    for _ in range(2):
-        measure_read_rate(4, write_count=3, write_latency=0.005)
-        assert measure_read_rate(1, write_count=3, write_latency=0.005) > HIGH_RATE
-        measure_read_rate(2, write_count=3, write_latency=0.2)
-        assert 0 < measure_read_rate(4, write_count=3, write_latency=0.2) <= 2 * arbiter.MINIMUM_RATE
+            self.now += STEP_SECONDS
+            if load:
+                sender_load = data.SenderLoad(self.delays[0], min(self.delays[0] / self.buffer_seconds, 1))
+                self.senders.record_message(data.Heartbeat(1, sender_load), self.now)
+                self.arbiter.record_ingest(load * step_bytes)
+                self.delays.append(CALM_DELAY + self.queued_bytes / (load * self.capacity))
+            for traffic_class in traffic_classes if self.background_bytes < 8 * size else ():
+                with contextlib.suppress(BlockingIOError), self.arbiter.admit_operation(traffic_class, size):
+                    byte_counts[traffic_class] += size
+                    self.background_bytes += size
+            served_bytes = min(self.background_bytes, step_bytes)
+            self.background_bytes -= served_bytes
+            self.queued_bytes = max(self.queued_bytes + (load - 1) * step_bytes + served_bytes, 0)
+            self.queued_bytes = min(self.queued_bytes, self.buffer_seconds * load * self.capacity)
+            self.peak_delay = max(self.peak_delay, self.delays[-1])
+        return [byte_count / seconds / self.capacity for byte_count in byte_counts.values()]
 
 
-def test_slow_disk_without_a_queue_leaves_reads_a_high_rate(measure_read_rate):
-    measure_read_rate(4, write_count=1, write_latency=0.2)
-    assert measure_read_rate(1, write_count=1, write_latency=0.2) > HIGH_RATE
+@pytest.mark.parametrize("capacity", [1e6, 80e6, 5e9])
+@pytest.mark.parametrize("load", [0.3, 0.7, 0.9])
+def test_background_traffic_takes_the_spare_capacity_and_leaves_half_of_the_buffer(monkeypatch, capacity, load):
+    bottleneck = Bottleneck(monkeypatch, capacity)
+    bottleneck.measure_background_share(3, load, [])
+    shares = bottleneck.measure_background_share(20, load, [TrafficClass.DISK_READ, TrafficClass.REPAIR_READ])
+    assert sum(shares) > 0.85 * (1 - load)
+    assert min(shares) > 0.3 * (1 - load)
+    assert bottleneck.peak_delay < 0.5
+
+
+def test_large_buffer_does_not_become_latency(monkeypatch):
+    bottleneck = Bottleneck(monkeypatch, 1e9, buffer_seconds=60)
+    bottleneck.measure_background_share(3, 0.7, [])
+    assert bottleneck.measure_background_share(60, 0.7, [TrafficClass.DISK_READ])[0] > 0.25
+    assert bottleneck.peak_delay < 0.5
+
+
+def test_reads_are_not_limited_without_ingest(monkeypatch):
+    assert Bottleneck(monkeypatch, 1e9).measure_background_share(1, 0, [TrafficClass.DISK_READ])[0] >= 1
+
+
+def test_overload_leaves_each_class_its_minimum_and_reads_recover_afterwards(monkeypatch):
+    bottleneck, classes = Bottleneck(monkeypatch, 1e9), [TrafficClass.DISK_READ, TrafficClass.CACHE_READ]
+    bottleneck.measure_background_share(5, 1.1, classes)
+    assert bottleneck.measure_background_share(10, 1.1, classes) == pytest.approx([0.022, 0.55], rel=0.1)
+    bottleneck.measure_background_share(10, 0.5, classes[:1])
+    assert bottleneck.measure_background_share(5, 0.5, classes[:1])[0] > 0.4
