@@ -1,0 +1,31 @@
+# A backlog of series in the gateway
+
+A raster scan sends five series a second. After a 20 s registry outage, 100 series each had a thread, and each then opened a
+sender with 18 connections and 36 threads: 3,500 threads, and more than 1,024 descriptors. No sender could connect to two
+receivers, so none finished, and the backlog only grew.
+
+| Option | Outcome |
+|---|---|
+| Raise the descriptor limit | Moves the collapse to a longer outage |
+| A semaphore around `open_sender` | Still a thread for each series, so the limit of 512 series stays, which drops images after 100 s with an empty buffer. Idle series, which stay open for five minutes or while armed, can hold every permit |
+| One thread for all series | Creating, opening, closing and finishing are eight blocking registry calls, and one stuck series stops the live one |
+| A bounded pool, in which an idle writer gives up its thread if another waits | Chosen |
+
+A writer that continues an earlier series is parked until that one is saved. Waiting on a thread of the pool, as it did before,
+could fill the pool with writers that wait for a queued one. With the pool, 400 of 400 series were finished within the scan.
+
+## The start message that filled a disk
+
+Creating a run stores the start message under newly reserved ids. That write timed out after 30 s when only one failure domain was
+up, and each retry reserved new ids. Idempotent writes on the receiver cannot see that these are the same object, so the gateway
+now waits under one reservation.
+
+## Is this the series of the open run?
+
+After a restart the gateway has only the ids in the images. One simulator reuses ids, and another writes the present time into each
+image's `series_date`, which was taken for a reuse. To trust the ids alone would mix two samples in one run, which is worse than
+splitting one. So another date counts as evidence only if it is constant both in the saved frames and in the new ones. With one frame
+on each side nothing shows that it varies, and the series is split; no frame is lost.
+
+An unreadable `--attach` file is omitted from the run, with an error. Its previous content would be the silent wrong geometry that
+reading anew is meant to prevent, and waiting for the file would fill the buffer.
