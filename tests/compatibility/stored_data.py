@@ -22,6 +22,7 @@ import wedgeline
 from tests.support import wait_until
 from wedgeline.cluster.etcd_member import EtcdMember
 from wedgeline.cluster.local import LocalCluster
+from wedgeline.export.frames import export_frames
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.schema import HEAD_KEY
 from wedgeline.registry.store import Transaction
@@ -69,7 +70,8 @@ def write_runs(client):
     packed_run = write_run(client, "packed", PACKED_FRAMES)
     packed_run.finish(reason="the shutter closed")
     commit_wedges(client, packed_run, 3)
-    packed_run.record_export(PACKED_FRAMES)
+    with tempfile.TemporaryDirectory() as directory:
+        export_frames(client, packed_run.name, Path(directory))
     wait_until(lambda: packed_run.get_status().is_packed)
     packed_run.reprocess("reprocessed", "reprocessed", wedge_size=5).set_priority(7)
     open_run = write_run(client, "open", OPEN_FRAMES)

@@ -63,3 +63,7 @@ def test_stored_data_is_whole_and_can_be_continued(restored_cluster):
         assert_content(open_run, "open", range(14), 4)
         assert_content(reprocessed_run, "packed", PACKED_FRAMES, 2)
         assert open_run.get_result(1).token > open_run.get_result(0).token
+
+        reprocessed_run.delete(force=True)
+        with pytest.raises(wedgeline.PreconditionError, match="10 frames"):  # Its export is at no known location.
+            packed_run.delete()

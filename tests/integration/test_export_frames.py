@@ -278,7 +278,7 @@ def test_file_that_reads_back_wrong_is_not_published(client, tmp_path, monkeypat
     run = create_run(client, get_payload=lambda number: b"frame %d" % number)
     exporter = wedges.WedgeExporter(client, run.info, ExportDirectory(tmp_path, run.name))
     with pytest.raises(StorageError, match="frames 2 of"):
-        exporter.export_wedge(0, range(4), set())
+        exporter.export_wedge(0, range(4))
     assert list(tmp_path.glob("*.h5*")) == []
 
 

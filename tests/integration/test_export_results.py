@@ -1,9 +1,11 @@
 import json
+import os
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.support import run_cli
+from tests.support import run_cli, wait_until
 from tests.support.streams import format_chunk, format_header
 from wedgeline.formats.crystfel import parse_stream
 
@@ -74,6 +76,30 @@ def test_invalid_output_path_is_refused(create_run, export, tmp_path):
     assert "not a regular file" in export(run, path=tmp_path, expected_status=2).stderr
     assert "not a regular file" in export(run, path=".", cwd=tmp_path, expected_status=2).stderr
     assert "does not exist" in export(run, path=tmp_path / "absent" / "out", expected_status=2).stderr
+
+
+def test_pipe_is_refused(create_run, export, tmp_path):
+    os.mkfifo(tmp_path / "out")
+    assert "not a regular file" in export(create_run({0: b"a"}), expected_status=2).stderr
+
+
+def test_follow_appends_results_as_they_arrive_and_sorts_them_at_the_end(client, export, tmp_path):
+    name = f"results-{uuid.uuid4().hex}"
+    run = client.create_run(name, name, wedge_size=1)
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 3)
+    leases = [client.claim_wedge(name, timeout=60, lease_duration=600) for _ in range(3)]
+    with ThreadPoolExecutor() as executor:
+        following = executor.submit(export, run, "--follow")
+        wait_until((tmp_path / "out.index.json").exists)
+        with (tmp_path / "out").open("rb", buffering=0) as file:
+            for wedge_index in (2, 0, 1):
+                leases[wedge_index].commit(b"%d" % wedge_index)
+                assert wait_until(file.read) == b"%d" % wedge_index
+        run.finish()
+        following.result()
+    assert (tmp_path / "out").read_bytes() == b"012"
+    assert json.loads((tmp_path / "out.index.json").read_text())["is_finished"]
 
 
 def test_crystfel_results_become_one_stream(create_run, export, tmp_path):

@@ -124,7 +124,7 @@ def test_reprocess_shares_frames_until_the_last_run_is_deleted(cluster):
         assert count_written_bytes(client) < 1.2 * stored_bytes
 
         for name in (second.reprocess("third").name, original.name):
-            run_cli("run", "delete", name, cluster=cluster)
+            run_cli("run", "delete", name, "--force", cluster=cluster)
         cluster.stop()  # A receiver applies every deletion before it serves again.
         cluster.start()
         (kept,) = client.list_runs()

@@ -10,8 +10,10 @@ from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, Connec
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
 from wedgeline.client.run import format_gaps
+from wedgeline.export.directory import export_attachments
 from wedgeline.export.intervals import format_intervals
-from wedgeline.export.results import INDEX_SUFFIX, ResultFormat, export_results
+from wedgeline.export.results import ResultExporter, describe_missing
+from wedgeline.formats.result_file import ResultFormat, get_index_path
 from wedgeline.units import format_size
 
 if TYPE_CHECKING:
@@ -30,6 +32,7 @@ def write_results(
     /,
     *,
     format: ResultFormat = "raw",
+    follow: bool = False,
     allow_incomplete: bool = False,
     cluster: ClusterFile = None,
     connect_timeout: ConnectTimeout = DEFAULT_TIMEOUT,
@@ -42,22 +45,53 @@ def write_results(
     run
         The name of the run.
     file
-        The output file. An existing one is replaced.
+        The output file. An existing one is replaced, unless that would remove the last copy of a result.
     format
         raw: the results one after another, unchanged. crystfel: one stream with one header and each chunk once.
+    follow
+        Append each result as it arrives. Once the run is drained, sort the file by wedge and exit.
     allow_incomplete
-        Export a run that is unfinished, lacks results or has gaps. The exit status is 3 if it has gaps.
+        Export a run that is unfinished, lacks results or has gaps. The exit status is 3 for gaps and lost results.
     """
     with wedgeline.connect(cluster, connect_timeout) as client, show_progress("wedges") as report_progress:
-        export = export_results(client.get_run(run), file, format, allow_incomplete, report_progress)
+        exporter = ResultExporter(client, client.get_run(run), file, format, report_progress)
+        export = exporter.follow_run(allow_incomplete) if follow else exporter.replace_file(allow_incomplete)
     if json:
         print_json(export)
     else:
         chunks = "" if export.chunk_count is None else f", {export.chunk_count} chunks"
         print(f"wrote {len(export.results)} results ({format_size(export.size)}{chunks}) to {file}")
-        if missing := export.describe_missing():
-            print(f"run {run} is incomplete: {'; '.join(missing)}. The full list is in {file}{INDEX_SUFFIX}")
-    return EXIT_GAPS if export.gaps else 0
+        if missing := describe_missing(export):
+            print(
+                f"run {run} is incomplete: {'; '.join(missing)}. The full list is in {get_index_path(file.resolve())}"
+            )
+    return EXIT_GAPS if export.gaps or export.lost_wedges else 0
+
+
+@app.command(name="attachments")
+def write_attachments(
+    run: str, directory: Path, /, *, cluster: ClusterFile = None, connect_timeout: ConnectTimeout = DEFAULT_TIMEOUT
+) -> int:
+    """Write only the metadata and attachments, as `export frames` does. The exit status is 3 if one is lost.
+
+    Parameters
+    ----------
+    run
+        The name of the run.
+    directory
+        Gets RUN_run.json and RUN_attachments/. It is created if necessary.
+    """
+    with wedgeline.connect(cluster, connect_timeout) as client:
+        named_run = client.get_run(run)
+        _, lost_names = export_attachments(client, named_run, directory)
+    print(f"verified {len(named_run.attachments) - len(lost_names)} attachments in {directory}")
+    _print_lost_attachments(lost_names)
+    return EXIT_GAPS if lost_names else 0
+
+
+def _print_lost_attachments(names: list[str]) -> None:
+    if names:
+        print(f"attachments {', '.join(names)} are lost, and were skipped")
 
 
 @app.command(name="frames")
@@ -100,7 +134,7 @@ def write_frames(
         print_json(export)
     else:
         _print_frame_export(export)
-    return EXIT_GAPS if export.gaps else 0
+    return EXIT_GAPS if export.gaps or export.lost_attachments else 0
 
 
 def _print_frame_export(export: "FrameExport") -> None:
@@ -112,6 +146,7 @@ def _print_frame_export(export: "FrameExport") -> None:
         print("the run is not finished: repeat this command to export later frames")
     if export.gaps:
         print(f"frames {format_gaps(export.gaps)} are missing; /entry/frames/gaps has the full list")
+    _print_lost_attachments(export.lost_attachments)
     if export.unexported_frames:
         print(f"frames {format_intervals(export.unexported_frames)} are not exported yet")
     if export.other_format_frames:

@@ -1,7 +1,8 @@
 """`wedgeline run`: list, finish, reprocess, prioritize and delete runs."""
 
+import multiprocessing
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from typing import Annotated, Any
 
 import msgspec
@@ -21,6 +22,8 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOU
 from wedgeline.units import format_size
 
 CONCURRENT_REQUEST_COUNT = 64  # Each reply waits for one etcd transaction, which concurrent requests share.
+PARALLEL_VERIFICATION_SIZE = 1 << 30  # Below this many bytes, starting processes costs more than it saves.
+VERIFICATION_PROCESS_COUNT = 8
 
 app = App(name="run")
 
@@ -167,15 +170,20 @@ def set_priority(run: str, priority: int, *, timeout: Timeout = DEFAULT_TIMEOUT,
 def delete_run(
     run: str, *, force: bool = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
 ) -> None:
-    """Delete a run and its results. The frames are deleted too, unless another run shares them.
+    """Delete a run with its results and attachments. The frames are deleted too, unless another run shares them.
+
+    All of that is first read back from its exports, so run this on a host that can read them.
 
     Parameters
     ----------
     run
         The name of the run.
     force
-        Delete the last run over frames even if they have no verified export. This cannot be undone.
+        Skip that check, and delete even if a sender is open. This cannot be undone.
     """
     with Client(load_config(cluster)) as client:
-        client.get_run(run, timeout).delete(force, timeout)
+        named_run = client.get_run(run, timeout)
+        is_large = not force and named_run.get_status(0, timeout).saved_bytes > PARALLEL_VERIFICATION_SIZE
+        with ProcessPoolExecutor(VERIFICATION_PROCESS_COUNT, multiprocessing.get_context("spawn")) as executor:
+            named_run.delete(force, timeout, executor.map if is_large else map)
     print(f"run {run} is deleted")

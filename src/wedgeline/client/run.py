@@ -7,12 +7,18 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import msgspec
-from pyroaring import BitMap
 
+from wedgeline.client.export_audit import ExportAudit, FileMapper
 from wedgeline.client.lease import Frame, iter_table_frames
 from wedgeline.client.sender import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 from wedgeline.client.validation import get_byte_view
-from wedgeline.errors import IncompleteRunError, InvalidRequestError, UnavailableError
+from wedgeline.errors import (
+    IncompleteRunError,
+    InvalidRequestError,
+    PreconditionError,
+    RunNotFoundError,
+    UnavailableError,
+)
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.limits import validate_name, validate_range
 from wedgeline.protocol.placement import Partition
@@ -175,9 +181,9 @@ class Run:
         for page in self._iter_result_pages(after or 0, follow, timeout):
             yield from self.read_results(page, timeout)
 
-    def list_accepted_results(self, timeout: float = DEFAULT_TIMEOUT) -> list[control.AcceptedResult]:
-        """Return the results so far in commit order, without their payloads. `read_results` fetches those."""
-        return [entry for page in self._iter_result_pages(0, False, timeout) for entry in page]
+    def list_accepted_results(self, timeout: float = DEFAULT_TIMEOUT, after: int = 0) -> list[control.AcceptedResult]:
+        """Return the results after the cursor `after` in commit order. `read_results` fetches their payloads."""
+        return [entry for page in self._iter_result_pages(after, False, timeout) for entry in page]
 
     def read_results(self, entries: list[control.AcceptedResult], timeout: float = DEFAULT_TIMEOUT) -> Iterator[Result]:
         payloads = self._records.iter_objects([entry.pointer for entry in entries], self.info.primaries, timeout)
@@ -248,15 +254,20 @@ class Run:
         """Set the weight of this run in the share of grants, from 1 to 1000."""
         self._registry.call(control.SetPriority(self.info.run_id, priority), control.Done, timeout)
 
-    def record_export(self, frame_numbers: Iterable[int], timeout: float = DEFAULT_TIMEOUT) -> None:
-        """Record that these frames have a verified copy outside the cluster, so that `delete` may remove them."""
-        frames = BitMap(frame_numbers)
-        frames.run_optimize()
-        self._registry.call(control.RecordExport(self.info.run_id, frames.serialize()), control.Done, timeout)
+    def delete(self, force: bool = False, timeout: float = DEFAULT_TIMEOUT, map_files: FileMapper = map) -> None:
+        """Delete the results and attachments, and the frames unless another run shares them.
 
-    def delete(self, force: bool = False, timeout: float = DEFAULT_TIMEOUT) -> None:
-        """Delete the results, and the frames unless another run shares them. Frames without an export need `force`."""
-        self._registry.call(control.DeleteRun(self.info.run_id, force), control.Done, timeout)
+        Without `force`, all of that is first read back from its recorded exports, and no sender may be open.
+        `map_files` can be the `map` of a process pool, to read several wedge files at once.
+        """
+        audit = ExportAudit(self._registry, self.info, timeout, map_files)
+        try:
+            request = control.DeleteRun(self.info.run_id, force, None if force else audit.verify_contents())
+            self._registry.call(request, control.Done, timeout)
+        except RunNotFoundError:
+            pass  # Repeating a deletion succeeds.
+        except PreconditionError as error:
+            raise PreconditionError("; ".join(filter(None, [str(error), audit.describe_problems()]))) from None
 
     def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[list[control.AcceptedResult]]:
         while True:

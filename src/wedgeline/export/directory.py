@@ -1,22 +1,24 @@
-"""The directory of a frame export: its claim for one run, its locks and the run's attachments."""
+"""The directory of a frame export: its claim for one run, the run's attachments, and its record in the registry."""
 
-import fcntl
 import os
-import re
-from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from pyroaring import BitMap
 
+from wedgeline.client.client import Client
+from wedgeline.client.export_audit import create_host_path, read_attachment
 from wedgeline.client.run import Run
 from wedgeline.errors import PreconditionError, StorageError
-from wedgeline.export.disk_reader import evict_file
-from wedgeline.formats.nxmx import get_master_file_name, get_wedge_file_name
+from wedgeline.export.losses import iter_readable
+from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.protocol import control
 from wedgeline.protocol.limits import validate_name
-from wedgeline.storage.atomic_file import replace_atomically
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+from wedgeline.storage.disk_reader import evict_file
+from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
 from wedgeline.storage.files import sync_directory
 
 
@@ -26,87 +28,97 @@ class RunDescription(msgspec.Struct, frozen=True):
     name: str
     run_id: int
     creation_time: float
-    processor: str
+    processor: str | None
     wedge_size: int
     metadata: dict[str, Any]
 
 
-@dataclass(frozen=True)
-class ExportDirectory:
-    path: Path
-    run_name: str
-
-    @property
-    def master_path(self) -> Path:
-        return self.path / get_master_file_name(self.run_name)
-
-    @property
-    def attachment_directory(self) -> Path:
-        return self.path / f"{self.run_name}_attachments"
-
-    def get_wedge_path(self, wedge_index: int) -> Path:
-        return self.path / get_wedge_file_name(self.run_name, wedge_index)
-
-    def list_wedge_indexes(self) -> list[int]:
-        pattern = re.compile(re.escape(self.run_name) + r"_data_([0-9]+)\.h5")
-        return sorted({int(match[1]) for match in map(pattern.fullmatch, os.listdir(self.path)) if match})
-
-    @contextmanager
-    def hold_lock(self, wedge_index: int | None = None) -> Iterator[None]:
-        """Exclude other processes, on any host, from one wedge file, or for None from the files of the whole run."""
-        with (self.path / f".{self.run_name}.lock").open("ab") as lock_file:
-            fcntl.lockf(lock_file, fcntl.LOCK_EX, 1, 0 if wedge_index is None else wedge_index + 1, os.SEEK_SET)
-            yield
-
-    def prepare(self, run: Run, creation_time: float) -> None:
-        """Claim the run's file names, and write verified copies of its metadata and attachments."""
+class ExportDirectory(ExportLayout):
+    def prepare(self, client: Client, run: Run, creation_time: float) -> list[str]:
+        """Claim the run's file names, and write its metadata and attachments. Return the names of lost attachments."""
         description = RunDescription(
             run.name, run.info.run_id, creation_time, run.processor, run.wedge_size, run.metadata
         )
-        self.path.mkdir(parents=True, exist_ok=True)
-        with self.hold_lock():
-            self._claim_names(description)
-            for name, payload in run.attachments.items():
-                validate_name("attachment name", name)
-                self.attachment_directory.mkdir(exist_ok=True)
-                _write_verified_file(self.attachment_directory / name, payload)
-        for directory in (self.path, *self.path.resolve().parents):  # Any of them can be new.
-            if os.access(directory, os.R_OK | os.W_OK):
-                sync_directory(directory)
+        with name_path_in_errors("write to", self.path):
+            self.path.mkdir(parents=True, exist_ok=True)
+            if self._read_description() != description:
+                update_file(self.description_path, partial(self._claim_names, description))
+            lost_names = self._write_attachments(client, run.info)
+            for directory in (self.path, *self.path.resolve().parents):  # Any of them can be new.
+                if os.access(directory, os.R_OK | os.W_OK):
+                    sync_directory(directory)
+        return lost_names
 
-    def _claim_names(self, description: RunDescription) -> None:
-        """Refuse to replace files that this run did not write: they can be the only copy of other data."""
-        description_path = self.path / f"{self.run_name}_run.json"
-        if description_path.exists():
-            is_foreign = _read_identity(description_path) != (description.run_id, description.creation_time)
-        else:
-            is_foreign = (
-                bool(self.list_wedge_indexes()) or self.master_path.exists() or self.attachment_directory.exists()
-            )
-        if is_foreign:
+    def has_foreign_files(self, run_id: int, creation_time: float) -> bool:
+        """Tell whether the run's names belong to files that it did not write, which can be the last copy of others."""
+        if description := self._read_description():
+            return (description.run_id, description.creation_time) != (run_id, creation_time)
+        paths = (self.description_path, self.master_path, self.attachment_directory)
+        return self.path.is_dir() and (any(map(Path.exists, paths)) or bool(self.list_wedge_indexes()))
+
+    def read_attachments(self, run: control.RunInfo) -> dict[str, bytes]:
+        """Return the attachments of which the directory has an intact copy."""
+        for name in run.attachments:
+            validate_name("attachment name", name)
+        with name_path_in_errors("read", self.attachment_directory):
+            return {
+                name: payload
+                for name, pointer in run.attachments.items()
+                if (payload := read_attachment(self.attachment_directory / name, pointer)) is not None
+            }
+
+    def record_frames(self, client: Client, run_id: int, frames: BitMap, absent_frames: BitMap) -> None:
+        """Tell the registry of this directory, and that it was found to hold `frames` and to lack `absent_frames`."""
+        frames.run_optimize()
+        request = control.RecordExport(
+            run_id, create_host_path(self.path), frames.serialize(), absent_frames.serialize()
+        )
+        client.registry.call(request, control.Done, DEFAULT_TIMEOUT)
+
+    def _read_description(self) -> RunDescription | None:
+        try:
+            return msgspec.json.decode(self.description_path.read_bytes(), type=RunDescription)
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            return None
+
+    def _claim_names(self, description: RunDescription, staging: Staging) -> None:
+        if self.has_foreign_files(description.run_id, description.creation_time):
             raise PreconditionError(
                 f"{self.path} has files named {self.run_name}_* that are not an export of this run; "
                 "choose another directory"
             )
-        _write_verified_file(description_path, msgspec.json.encode(description) + b"\n")
+        _write_verified_file(self.description_path, msgspec.json.encode(description) + b"\n", staging)
+
+    def _write_attachments(self, client: Client, run: control.RunInfo) -> list[str]:
+        absent_names = sorted(run.attachments.keys() - self.read_attachments(run).keys())
+        for name, payload in iter_readable(
+            client,
+            run.run_id,
+            absent_names.copy(),
+            lambda names, timeout: client.records.iter_objects(
+                [run.attachments[name] for name in names], run.primaries, timeout
+            ),
+            lambda lost_records, name: lost_records.has_object(run.attachments[name]),
+        ):
+            self.attachment_directory.mkdir(exist_ok=True)
+            path = self.attachment_directory / name
+            update_file(path, partial(_write_verified_file, path, payload))
+            absent_names.remove(name)
+        return absent_names
 
 
-def _read_identity(description_path: Path) -> tuple[int, float] | None:
-    try:
-        description = msgspec.json.decode(description_path.read_bytes(), type=RunDescription)
-    except msgspec.DecodeError:
-        return None
-    return description.run_id, description.creation_time
+def export_attachments(client: Client, run: Run, output_directory: Path) -> tuple[ExportDirectory, list[str]]:
+    """Prepare `output_directory` for `run` and record it. Return it with the names of the lost attachments."""
+    directory = ExportDirectory(output_directory.resolve(), run.name)
+    lost_names = directory.prepare(client, run, run.get_status(0).creation_time)
+    directory.record_frames(client, run.info.run_id, BitMap(), BitMap())
+    return directory, lost_names
 
 
-def _write_verified_file(path: Path, payload: bytes) -> None:
-    if not (path.exists() and _has_content(path, payload)):
-        with replace_atomically(path, is_locked=True) as temporary_path:
-            temporary_path.write_bytes(payload)
-            if not _has_content(temporary_path, payload):
-                raise StorageError(f"{path} differs from what was written to it; check the file system")
-
-
-def _has_content(path: Path, payload: bytes) -> bool:
-    evict_file(path)
-    return path.read_bytes() == payload
+def _write_verified_file(path: Path, payload: bytes, staging: Staging) -> None:
+    temporary_path = staging.get_temporary_path(path)
+    temporary_path.write_bytes(payload)
+    evict_file(temporary_path)
+    if temporary_path.read_bytes() != payload:
+        raise StorageError(f"{path} differs from what was written to it; check the file system")
+    staging.publish_file(path)

@@ -4,6 +4,7 @@ import logging
 import os
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -11,8 +12,8 @@ from pyroaring import BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run, format_gaps
-from wedgeline.errors import IncompleteRunError, UnavailableError
-from wedgeline.export.directory import ExportDirectory
+from wedgeline.errors import IncompleteRunError, UnavailableError, WedgelineError
+from wedgeline.export.directory import export_attachments
 from wedgeline.export.intervals import list_intervals
 from wedgeline.export.master import MasterWriter, get_frame_extent, get_gap_frames
 from wedgeline.export.pool import ExportPool
@@ -20,7 +21,7 @@ from wedgeline.export.wedges import WedgeOutcome
 from wedgeline.formats.nxmx import list_missing_fields, load_start_message
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.placement import Partition
-from wedgeline.protocol.records import iter_ranges
+from wedgeline.protocol.records import find_wedges
 from wedgeline.protocol.status import Gap, RunStatus, WedgeState
 
 logger = logging.getLogger(__name__)
@@ -48,6 +49,7 @@ class FrameExport(msgspec.Struct, kw_only=True):
     gaps: list[Gap]
     unexported_frames: list[tuple[int, int]]  # First and last, inclusive.
     other_format_frames: list[tuple[int, int]]
+    lost_attachments: list[str]
     missing_start_fields: list[str]
 
 
@@ -57,16 +59,18 @@ class _WedgeQueue:
     def __init__(
         self,
         run: Run,
+        record_frames: Callable[[BitMap, BitMap], None],
         pool: ExportPool,
         master_writer: MasterWriter,
         partition: Partition,
         report_progress: Callable[[int, int], None],
     ) -> None:
         self._run, self._pool, self._partition, self._report_progress = run, pool, partition, report_progress
+        self._record_frames = record_frames
         self._master_writer = master_writer
         self._started_wedges, self._waiting_wedges = BitMap(), BitMap()
         self._frame_count: int | None = None
-        self._lost_frames, self._unrecorded_frames = BitMap(), BitMap()
+        self._verified_frames, self._examined_frames = BitMap(), BitMap()  # Since the last record.
         self.verified_wedge_count = self.verified_frame_count = self.written_wedge_count = self.written_bytes = 0
 
     @property
@@ -75,7 +79,7 @@ class _WedgeQueue:
 
     def select_wedges(self, wedge_indexes: BitMap, status: RunStatus) -> None:
         """Replace the waiting wedges. Those that are in progress or done stay so."""
-        self._frame_count, self._lost_frames = status.frame_count, get_gap_frames(status.lost_frames)
+        self._frame_count = status.frame_count
         self._waiting_wedges = BitMap(
             index for index in wedge_indexes - self._started_wedges if index in self._partition
         )
@@ -89,26 +93,35 @@ class _WedgeQueue:
             if indexed_outcome := self._pool.wait_for_outcome(deadline - time.monotonic()):
                 self._record_outcome(*indexed_outcome)
             self._report_progress(self.verified_wedge_count, self.verified_wedge_count + self.remaining_count)
-        if self._unrecorded_frames:
-            self._run.record_export(self._unrecorded_frames)
-            self._unrecorded_frames = BitMap()
+        self._send_record()
 
-    def _record_outcome(self, wedge_index: int, outcome: WedgeOutcome | UnavailableError) -> None:
+    def _send_record(self) -> None:
+        if self._examined_frames:
+            self._record_frames(self._verified_frames, self._examined_frames - self._verified_frames)
+            self._verified_frames, self._examined_frames = BitMap(), BitMap()
+
+    def _record_outcome(self, wedge_index: int, outcome: WedgeOutcome | WedgelineError) -> None:
         if isinstance(outcome, UnavailableError):
             self._started_wedges.remove(wedge_index)
             raise outcome
+        self._examined_frames |= BitMap(self._get_frame_numbers(wedge_index))
+        if isinstance(outcome, WedgelineError):
+            self._send_record()
+            raise outcome
         if outcome.summary:
             self._master_writer.add_summary(wedge_index, outcome.summary)
-        self._unrecorded_frames |= outcome.verified_frames
+        self._verified_frames |= outcome.verified_frames
         self.verified_wedge_count += 1
         self.verified_frame_count += len(outcome.verified_frames)
         self.written_wedge_count += outcome.written_bytes > 0
         self.written_bytes += outcome.written_bytes
 
-    def _submit_wedge(self, wedge_index: int) -> None:
+    def _get_frame_numbers(self, wedge_index: int) -> range:
         first_frame, stop = wedge_index * self._run.wedge_size, (wedge_index + 1) * self._run.wedge_size
-        frame_numbers = range(first_frame, stop if self._frame_count is None else min(stop, self._frame_count))
-        self._pool.submit_wedge(wedge_index, frame_numbers, self._lost_frames & BitMap(frame_numbers))
+        return range(first_frame, stop if self._frame_count is None else min(stop, self._frame_count))
+
+    def _submit_wedge(self, wedge_index: int) -> None:
+        self._pool.submit_wedge(wedge_index, self._get_frame_numbers(wedge_index))
         self._waiting_wedges.remove(wedge_index)
         self._started_wedges.add(wedge_index)
 
@@ -135,12 +148,12 @@ def export_frames(
     status = run.get_status()
     if not (follow or allow_incomplete):
         _require_complete(status)
-    directory = ExportDirectory(output_directory.absolute(), run.name)
-    directory.prepare(run, status.creation_time)
-    start = load_start_message(run.attachments)
+    directory, lost_attachments = export_attachments(client, run, output_directory)
+    record_frames = partial(directory.record_frames, client, run.info.run_id)
+    start = load_start_message(directory.read_attachments(run.info))
     master_writer = MasterWriter(directory, start)
     with ExportPool(client.config, run.info, directory, job_count) as pool:
-        queue = _WedgeQueue(run, pool, master_writer, partition or Partition(), report_progress)
+        queue = _WedgeQueue(run, record_frames, pool, master_writer, partition or Partition(), report_progress)
         if follow:
             status = _follow_run(run, queue, master_writer)
         if allow_incomplete or not _describe_missing(status):
@@ -163,6 +176,7 @@ def export_frames(
         gaps=master.gaps,
         unexported_frames=list_intervals(master.unexported_frames),
         other_format_frames=list_intervals(master.other_format_frames),
+        lost_attachments=lost_attachments,
         missing_start_fields=list_missing_fields(start) if master.channels else [],
     )
 
@@ -178,7 +192,7 @@ def _follow_run(run: Run, queue: _WedgeQueue, master_writer: MasterWriter) -> Ru
             whole_wedges = BitMap(
                 index for index, state in enumerate(states) if state not in (WedgeState.FILLING, WedgeState.GAP)
             )
-            queue.select_wedges(whole_wedges - _list_wedges(get_gap_frames(status.lost_frames), run.wedge_size), status)
+            queue.select_wedges(whole_wedges - find_wedges(get_gap_frames(status.lost_frames), run.wedge_size), status)
             is_done = was_finished and not queue.remaining_count
             queue.run_for(POLL_INTERVAL)
         except UnavailableError as error:
@@ -195,15 +209,8 @@ def _follow_run(run: Run, queue: _WedgeQueue, master_writer: MasterWriter) -> Ru
             time.sleep(max(next_poll_time - time.monotonic(), 0))
 
 
-def _list_wedges(frames: BitMap, wedge_size: int) -> BitMap:
-    wedge_indexes = BitMap()
-    for numbers in iter_ranges(frames):
-        wedge_indexes.add_range(numbers[0] // wedge_size, numbers[-1] // wedge_size + 1)
-    return wedge_indexes
-
-
 def _list_nonempty_wedges(status: RunStatus) -> BitMap:
-    return _list_wedges(get_gap_frames(status.gaps).flip(0, get_frame_extent(status)), status.wedge_size)
+    return find_wedges(get_gap_frames(status.gaps).flip(0, get_frame_extent(status)), status.wedge_size)
 
 
 def _describe_missing(status: RunStatus) -> list[str]:

@@ -17,7 +17,7 @@ from wedgeline.formats.stream_v2 import StartMessage, get_filter
 from wedgeline.formats.wedge_file import FRAMES_PATH
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.protocol.status import Gap, RunStatus
-from wedgeline.storage.atomic_file import replace_atomically
+from wedgeline.storage.fenced_file import Staging, update_file
 
 NOT_EXPORTED_REASON = "not exported yet"
 OTHER_FORMAT_REASON = "exported, but not an image with the channels of the run's first image"
@@ -56,21 +56,21 @@ class MasterWriter:
         self._summaries[wedge_index] = summary
 
     def write_master(self, status: RunStatus) -> MasterContents:
-        with self._directory.hold_lock():
-            self._scan_wedge_files()
-            contents = self._describe_contents(status)
-            with (
-                replace_atomically(self._directory.master_path, is_locked=True) as temporary_path,
-                h5py.File(temporary_path, "w", locking=False) as file,
-            ):
-                self._link_wedge_files(create_group(file, WEDGES_PATH, "NXcollection"))
-                wedge_frames = self._list_image_wedges(contents)
-                for channel_index, channel in enumerate(contents.channels):
-                    write_virtual_dataset(file, channel_index, channel, contents.frame_count, wedge_frames)
-                write_entry(file, status.name, contents.channels, self._start)
-                if self._start and contents.channels:
-                    _write_calibration(file[DETECTOR_PATH], contents.channels[0], self._start)
-                self._write_frame_lists(create_group(file, FRAMES_PATH, "NXcollection"), contents, status)
+        return update_file(self._directory.master_path, lambda staging: self._replace_master(status, staging))
+
+    def _replace_master(self, status: RunStatus, staging: Staging) -> MasterContents:
+        self._scan_wedge_files()
+        contents = self._describe_contents(status)
+        with h5py.File(staging.get_temporary_path(self._directory.master_path), "w", locking=False) as file:
+            self._link_wedge_files(create_group(file, WEDGES_PATH, "NXcollection"))
+            wedge_frames = self._list_image_wedges(contents)
+            for channel_index, channel in enumerate(contents.channels):
+                write_virtual_dataset(file, channel_index, channel, contents.frame_count, wedge_frames)
+            write_entry(file, status.name, contents.channels, self._start)
+            if self._start and contents.channels:
+                _write_calibration(file[DETECTOR_PATH], contents.channels[0], self._start)
+            self._write_frame_lists(create_group(file, FRAMES_PATH, "NXcollection"), contents, status)
+        staging.publish_file(self._directory.master_path)
         return contents
 
     def _scan_wedge_files(self) -> None:

@@ -10,11 +10,9 @@ from concurrent.futures.process import BrokenProcessPool
 from multiprocessing.connection import Connection
 from typing import Self
 
-from pyroaring import BitMap
-
 from wedgeline.client.client import Client
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import UnavailableError, WedgelineError
+from wedgeline.errors import WedgelineError
 from wedgeline.export.directory import ExportDirectory
 from wedgeline.export.wedges import WedgeExporter, WedgeOutcome
 from wedgeline.protocol.control import RunInfo
@@ -29,6 +27,7 @@ class ExportPool:
         context = multiprocessing.get_context("spawn")  # A client has threads, so fork is unsafe.
         self._pipe_reader, self._pipe_writer = context.Pipe(duplex=False)
         self._executor = ProcessPoolExecutor(job_count, context, _initialize_child, (self._pipe_reader,))
+        self._directory = directory
         self._arguments = (config, run_info, directory)
         self._futures: dict[Future[WedgeOutcome], int] = {}  # With the wedge index.
         # `concurrent.futures.wait` would visit every pending future for each one that ends.
@@ -46,18 +45,18 @@ class ExportPool:
     def pending_count(self) -> int:
         return len(self._futures)
 
-    def submit_wedge(self, wedge_index: int, frame_numbers: range, lost_frames: BitMap) -> None:
+    def submit_wedge(self, wedge_index: int, frame_numbers: range) -> None:
         # `submit` can start a child. It inherits the signal mask, so Ctrl-C during its imports prints no traceback.
         previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
         try:
-            future = self._executor.submit(_export_wedge, *self._arguments, wedge_index, frame_numbers, lost_frames)
+            future = self._executor.submit(_export_wedge, *self._arguments, wedge_index, frame_numbers)
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
         self._futures[future] = wedge_index
         future.add_done_callback(self._done_futures.put)
 
-    def wait_for_outcome(self, timeout: float) -> tuple[int, WedgeOutcome | UnavailableError] | None:
-        """Return the index and outcome of one wedge, or None after `timeout`. Raise an error that no retry cures."""
+    def wait_for_outcome(self, timeout: float) -> tuple[int, WedgeOutcome | WedgelineError] | None:
+        """Return the index and outcome of one wedge, or None after `timeout`."""
         try:
             future = self._done_futures.get(timeout=max(timeout, 0))
         except queue.Empty:
@@ -65,10 +64,12 @@ class ExportPool:
         wedge_index = self._futures.pop(future)
         try:
             return wedge_index, future.result()
-        except UnavailableError as error:
+        except WedgelineError as error:
             return wedge_index, error
         except BrokenProcessPool:
-            raise WedgelineError("an export process was killed; repeat the command to resume") from None
+            raise WedgelineError(
+                f"a process of the export to {self._directory.path} was killed; repeat the command to resume"
+            ) from None
 
 
 def _initialize_child(pipe_reader: Connection) -> None:
@@ -85,8 +86,7 @@ def _export_wedge(
     directory: ExportDirectory,
     wedge_index: int,
     frame_numbers: range,
-    lost_frames: BitMap,
 ) -> WedgeOutcome:
     global _exporter
     _exporter = _exporter or WedgeExporter(Client(config), run_info, directory)
-    return _exporter.export_wedge(wedge_index, frame_numbers, lost_frames)
+    return _exporter.export_wedge(wedge_index, frame_numbers)

@@ -40,14 +40,6 @@ class Channel(msgspec.Struct, frozen=True):
         return dtype.type(np.nan if dtype.kind == "f" else np.iinfo(dtype).max)
 
 
-def get_wedge_file_name(run_name: str, wedge_index: int) -> str:
-    return f"{run_name}_data_{wedge_index:06d}.h5"
-
-
-def get_master_file_name(run_name: str) -> str:
-    return f"{run_name}_master.h5"
-
-
 def get_channel_path(channel_index: int) -> str:
     return DATA_PATH if channel_index == 0 else f"/entry/channels/channel_{channel_index}"
 

@@ -143,18 +143,85 @@ class SetPriority(Message, frozen=True):
     priority: int
 
 
+# Exports and deletion
+
+
+class HostPath(msgspec.Struct, frozen=True, array_like=True):
+    """An absolute path, and the host that wrote to it first."""
+
+    host: Key
+    path: Annotated[bytes, msgspec.Meta(min_length=1, max_length=MAX_TEXT_LENGTH)]
+
+    def __post_init__(self) -> None:
+        if not self.path.startswith(b"/") or b"\0" in self.path:
+            raise ValueError(f"{self.path!r:.200} is not an absolute path")
+
+
+class FrameLocation(msgspec.Struct, frozen=True, array_like=True):
+    """A directory with the wedge files and attachments of one run over a frame set. That run may be deleted."""
+
+    directory: HostPath
+    run_name: str
+    wedge_size: int
+
+
 class RecordExport(Message, frozen=True):
-    """Reply: `Done`. The frames in the roaring bitmap `frames` have a verified copy outside the cluster."""
+    """Reply: `Done`. `directory` was found to hold `frames` and to lack `absent_frames`, both roaring bitmaps."""
 
     run_id: Identifier
+    directory: HostPath
     frames: bytes
+    absent_frames: bytes
+
+
+class RecordResultExport(Message, frozen=True):
+    """Reply: `Done`. The index of `file` says which results it holds."""
+
+    run_id: Identifier
+    file: HostPath
+
+
+class GetExports(Message, frozen=True):
+    """Reply: `ExportList`."""
+
+    run_id: Identifier
+
+
+class ExportList(Message, frozen=True):
+    """Newest first. `frame_locations` are those of every run over the frame set."""
+
+    frame_locations: list[FrameLocation]
+    result_files: list[HostPath]
+
+
+class GetLostRecords(Message, frozen=True):
+    """Reply: `RequiredRecords`, with only those that no reachable receiver holds."""
+
+    run_id: Identifier
+
+
+class PlanDeletion(Message, frozen=True):
+    """Reply: the `RunContents` that `DeleteRun` would remove now, or `PreconditionError` while a sender is open."""
+
+    run_id: Identifier
+
+
+class RunContents(Message, frozen=True):
+    frames: bytes  # Roaring bitmap.
+    result_wedges: bytes  # Roaring bitmap.
+    attachments: list[str]
 
 
 class DeleteRun(Message, frozen=True):
-    """Reply: `Done`, also when repeated. Without `force`, refused for the last run over frames that lack an export."""
+    """Reply: `Done`, also when repeated.
+
+    `verified` is what the caller has just read from exports. Without `force`, the deletion is refused while a sender
+    is open, and if it would remove anything else.
+    """
 
     run_id: Identifier
     force: bool
+    verified: RunContents | None = None
 
 
 # Sender sessions
@@ -461,6 +528,9 @@ WorkerRequest = (
     | GetWedgeHistory
     | GetWedgeMap
     | GetRequiredRecords
+    | GetLostRecords
+    | GetExports
+    | RecordResultExport
     | GetClusterStatus
 )
 AdminRequest = (
@@ -469,6 +539,7 @@ AdminRequest = (
     | FinishRun
     | SetPriority
     | RecordExport
+    | PlanDeletion
     | DeleteRun
     | OpenSession
     | ReportFrames
@@ -496,6 +567,8 @@ Reply = (
     | WedgeHistory
     | WedgeMap
     | RequiredRecords
+    | ExportList
+    | RunContents
     | ClusterStatusReply
     | ReceiverDirective
 )

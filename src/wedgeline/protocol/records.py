@@ -130,6 +130,18 @@ def iter_ranges(numbers: AbstractBitMap) -> Iterator[range]:
         yield range(first, last + 1)
 
 
+def find_wedges(frames: AbstractBitMap, wedge_size: int) -> BitMap:
+    """Return the index of each wedge that has one of `frames`, at a Python cost per range of wedges."""
+    wedge_indexes, lasts = BitMap(), frames - frames.shift(-1)
+    next_frame = 0
+    while frames and next_frame <= frames.max():
+        first = frames.next_set_bit(next_frame)
+        stop_index = lasts.next_set_bit(first) // wedge_size + 1
+        wedge_indexes.add_range(first // wedge_size, stop_index)
+        next_frame = stop_index * wedge_size
+    return wedge_indexes
+
+
 def format_ranges(ranges: Iterable[range], limit: int = 10) -> str:
     parts: list[str] = []
     for numbers in ranges:

@@ -77,6 +77,7 @@ def describe_durable_state(machine: StateMachine) -> dict[str, Any]:
     state = machine.state
     return {
         "membership": state.membership,
+        "copies": state.copies.describe_durable_state(),
         "tombstones": state.tombstones,
         "required": state.locations.required,
         "sessions": machine.sessions.records,
@@ -86,7 +87,6 @@ def describe_durable_state(machine: StateMachine) -> dict[str, Any]:
                 frame_set.rows.get_rows(frame_set.rows.numbers).tobytes(),
                 frame_set.parts,
                 frame_set.saved_bytes,
-                frame_set.exported,
                 frame_set.classify_gaps(),
             )
             for frame_set_id, frame_set in state.frame_sets.items()

@@ -20,9 +20,10 @@ from wedgeline.protocol.codec import PREFIX_SIZE, encode_message
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.placement import Membership
-from wedgeline.protocol.records import ObjectPointer, decode_bitmap
+from wedgeline.protocol.records import ObjectPointer
 from wedgeline.registry import schema
 from wedgeline.registry.exports.deletion import Deleter
+from wedgeline.registry.exports.recording import ExportRecorder
 from wedgeline.registry.frame_sets.finishing import Finisher
 from wedgeline.registry.frame_sets.frame_set import FrameSet, parse_rows, sort_unique_rows
 from wedgeline.registry.frame_sets.sealing import Sealer
@@ -66,6 +67,7 @@ class StateMachine:
         self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
         reporter = RunReporter(state)
         catalog, queries = Catalog(state), RunQueries(state, reporter)
+        recorder = ExportRecorder(state)
         deleter = Deleter(state, sessions, scheduler)
         overview = Overview(state, store_status, reporter, sessions, self._sealer, self._receivers, self.planner)
         self._handlers: dict[type, Handler] = {
@@ -75,7 +77,11 @@ class StateMachine:
             control.GetRun: catalog.get_run,
             control.ListRuns: catalog.list_runs,
             control.SetPriority: catalog.set_priority,
-            control.RecordExport: deleter.record_export,
+            control.RecordExport: recorder.record_export,
+            control.RecordResultExport: recorder.record_result_export,
+            control.GetExports: recorder.get_exports,
+            control.GetLostRecords: recorder.get_lost_records,
+            control.PlanDeletion: deleter.plan_deletion,
             control.DeleteRun: deleter.delete_run,
             control.FinishRun: self._finisher.finish_run,
             control.OpenSession: sessions.open_session,
@@ -119,8 +125,8 @@ class StateMachine:
             case schema.FrameSetRecord():
                 state.frame_sets[record.frame_set_id] = FrameSet(record, state.part_cache)
                 state.change_times[record.frame_set_id] = state.clock.service
-            case schema.ExportRecord():
-                state.frame_sets[record.frame_set_id].exported = decode_bitmap(record.frames)
+            case _ if isinstance(record, schema.COPY_RECORD_TYPES):
+                state.copies.restore_record(record)
             case schema.FrameSummaryRecord():
                 self._packer.restore_frame_set(record)
             case schema.FrameLogRecord():

@@ -102,7 +102,7 @@ class RunReporter:
                 None if run.mean_wedge_seconds is None else math.ceil(wedge_rate * run.mean_wedge_seconds)
             ),
             eta_seconds=estimate_remaining_seconds(run, frame_rate, completion_rate),
-            is_exported=frame_set.saved <= frame_set.exported,
+            is_exported=frame_set.saved <= self._state.copies.find_exported_frames(info.frame_set_id),
             uncounted_record_count=sum(len(locations.unsettled.get(series, ())) for series in series_list),
         )
 

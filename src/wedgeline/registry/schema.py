@@ -9,7 +9,7 @@ from typing import Any, ClassVar, TypeVar
 import msgspec
 
 from wedgeline.errors import RegistryMismatchError
-from wedgeline.protocol.control import FailedFrames, RunInfo
+from wedgeline.protocol.control import FailedFrames, FrameLocation, HostPath, RunInfo
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer, RecordSet
@@ -101,9 +101,36 @@ class FrameSetRecord(Record):
 
 
 class ExportRecord(Record):
+    """Frames that version 0.1.0 exported, which recorded no location. Only read."""
+
     KIND = "export"
     frame_set_id: int
     frames: bytes
+
+
+class ExportDirectoryRecord(Record):
+    KIND = "export-directory"
+    KEY_FIELD_COUNT = 2
+    frame_set_id: int
+    directory_id: int
+    run_id: int
+    location: FrameLocation
+
+
+class BitmapBlockRecord(Record):
+    KIND = "bitmap-block"
+    KEY_FIELD_COUNT = 3
+    frame_set_id: int
+    bitmap_id: int
+    block_index: int
+    numbers: bytes
+
+
+class ResultFilesRecord(Record):
+    KIND = "result-files"
+    PAGE_SIZE = 100
+    run_id: int
+    files: list[HostPath]
 
 
 class PackedPart(msgspec.Struct, frozen=True, array_like=True):
@@ -213,13 +240,15 @@ class WedgeRecord(Record):
     omitted_event_count: int = 0
 
 
+COPY_RECORD_TYPES = (ExportRecord, ExportDirectoryRecord, BitmapBlockRecord, ResultFilesRecord)
+
 # A record depends only on records of earlier types.
 LOAD_ORDER: tuple[type[Record], ...] = (
     EpochRecord,
     MembershipRecord,
     TombstoneRecord,
     FrameSetRecord,
-    ExportRecord,
+    *COPY_RECORD_TYPES,
     FrameSummaryRecord,
     FrameLogRecord,
     SessionRecord,

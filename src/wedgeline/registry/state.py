@@ -10,6 +10,7 @@ from wedgeline.protocol.records import ID_COUNTER_BITS, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import Clock
+from wedgeline.registry.exports.copies import Copies
 from wedgeline.registry.frame_sets.frame_set import FrameSet, Rows
 from wedgeline.registry.packed_parts import PartCache
 from wedgeline.registry.parking import ParkedCalls, TopicKind
@@ -48,6 +49,7 @@ class State:
         self.tombstones: set[int] = set()
         self.membership = Membership(0, [])
         self.locations = Locations()
+        self.copies = Copies()
         self.part_cache = PartCache(clock)
         self.parked = ParkedCalls()
         self.connection_counts: Counter[str] = Counter()  # By client id.

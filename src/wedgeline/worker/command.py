@@ -18,7 +18,8 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, WedgelineError
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
-from wedgeline.formats.nxmx import get_wedge_file_name, load_start_message
+from wedgeline.formats.export_layout import get_wedge_file_name
+from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.wedge_file import write_wedge_file
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_name, validate_range
 from wedgeline.protocol.records import format_ranges, iter_ranges

@@ -6,7 +6,6 @@ import h5py
 import numpy as np
 import pytest
 
-from wedgeline.export.disk_reader import DiskReader
 from wedgeline.formats.stream_v2 import decode_image, parse_image, parse_start
 from wedgeline.formats.wedge_file import (
     APPEND_SIZE,
@@ -15,6 +14,7 @@ from wedgeline.formats.wedge_file import (
     read_contents,
     write_wedge_file,
 )
+from wedgeline.storage.disk_reader import DiskReader
 from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
 
 SHAPE = (32, 48)

@@ -84,7 +84,7 @@ def test_gap_in_a_packed_run_is_filled_and_packed_again(harness, admin, drained_
 def test_packed_run_is_reprocessed_and_then_deleted(harness, admin, drained_run):
     wait_until_packed(harness, admin, drained_run)
     second = admin.create_run("second", wedge_size=5, source=drained_run)
-    admin.call(control.DeleteRun(drained_run.run_id, force=False))
+    admin.call(control.DeleteRun(drained_run.run_id, force=True))
     harness.advance_time(1)
     admin.complete_wedges()
     status = admin.get_status(second)

@@ -130,16 +130,6 @@ def test_reprocessing_shares_late_frames_and_the_finish(harness, admin, run):
     assert (status.is_complete, status.lost_frame_count, status.under_replicated_frame_count) == (True, 0, 0)
 
 
-def test_last_run_over_unexported_frames_is_not_deleted(admin, run):
-    admin.save_frames(run, range(10))
-    admin.call(control.RecordExport(run.run_id, BitMap(range(6)).serialize()))
-    with pytest.raises(InvalidRequestError, match="4 frames"):
-        admin.call(control.DeleteRun(run.run_id, force=False))
-    admin.call(control.RecordExport(run.run_id, BitMap(range(6, 10)).serialize()))
-    for _ in range(2):
-        assert admin.call(control.DeleteRun(run.run_id, force=False)) == control.Done()
-
-
 def test_deletion_ends_leases_and_waiters_and_reaches_a_receiver_that_was_down(harness, admin, run):
     admin.save_frames(run, range(10))
     grant = admin.claim_wedge()

@@ -171,7 +171,6 @@ class FrameSet:
         self.awaited_report_position = Position()
         self.saved = BitMap()
         self.saved_bytes = 0
-        self.exported = BitMap()
         self.failures: dict[str, BitMap] = {}  # Disjoint, by reason.
         self.rows = RowStore()
         self.log = FrameLog(self.frame_set_id)

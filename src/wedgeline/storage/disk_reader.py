@@ -5,14 +5,18 @@ import functools
 import io
 import mmap
 import os
+from collections.abc import Iterable, Iterator, Sized
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from wedgeline.errors import StorageError
 from wedgeline.storage.files import allocate_buffer, get_read_buffer_size, open_descriptor, read_range, sync_file
 
 MIN_DIRECT_SIZE = 1 << 20  # Smaller reads gain more from the kernel's readahead than from O_DIRECT.
 MAX_DIRECT_SIZE = 16 << 20
+WRITEBACK_SIZE = 32 << 20
+
+_Frame = TypeVar("_Frame", bound=tuple[object, Sized])  # A key and a payload.
 
 
 @functools.cache
@@ -29,6 +33,17 @@ def evict_file(path: Path) -> None:
     with open_descriptor(path, os.O_RDONLY) as descriptor:
         sync_file(descriptor)
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def limit_page_cache(frames: Iterable[_Frame], descriptor: int) -> Iterator[_Frame]:
+    """Pass `frames` through. At intervals, start writing dirty pages and drop clean ones, which keeps the disk busy."""
+    size = 0
+    for frame in frames:
+        yield frame
+        size += len(frame[1])
+        if size >= WRITEBACK_SIZE:
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            size = 0
 
 
 class DiskReader(io.FileIO):

@@ -1,0 +1,87 @@
+"""The results of a run as one file, and the index that separates and identifies them."""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from wedgeline.protocol.control import AcceptedResult
+from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum
+from wedgeline.protocol.status import Gap
+
+INDEX_SUFFIX = ".index.json"
+ResultFormat = Literal["raw", "crystfel"]
+
+
+class ExportedResult(msgspec.Struct, frozen=True):
+    """`offset`, `size` and `checksum` describe the part of the output file that came from this wedge."""
+
+    wedge_index: int
+    offset: int
+    size: int
+    token: int
+    worker_id: str
+    counters: dict[str, int]
+    checksum: str | None = None  # None in an index of version 0.1.0.
+
+
+class ResultIndex(msgspec.Struct, kw_only=True):
+    """Ranges of wedges are pairs of first and last, inclusive."""
+
+    run_name: str
+    creation_time: float | None = None  # None in an index of version 0.1.0.
+    is_finished: bool = False
+    wedge_count: int = 0
+    missing_wedges: list[tuple[int, int]] = []  # Without an accepted result.
+    lost_wedges: list[
+        tuple[int, int]
+    ] = []  # With an accepted result that is on no reachable receiver, nor in the file.
+    gaps: list[Gap] = []
+    size: int = 0
+    chunk_count: int | None = None  # Set for a CrystFEL stream.
+    results: list[ExportedResult] = []
+
+    @property
+    def format(self) -> ResultFormat:
+        return "raw" if self.chunk_count is None else "crystfel"
+
+
+def format_checksum(data: Payload) -> str:
+    return f"{compute_checksum(data):016x}"
+
+
+def get_index_path(path: Path) -> Path:
+    return Path(f"{path}{INDEX_SUFFIX}")
+
+
+def read_index(path: Path) -> ResultIndex | None:
+    """Return the index of the result file `path`, or None if either file is absent or the index is invalid."""
+    if not (path.is_file() and get_index_path(path).is_file()):
+        return None
+    try:
+        return msgspec.json.decode(get_index_path(path).read_bytes(), type=ResultIndex)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
+class ResultFile:
+    """Reads the results of the run that was created at `creation_time`. A file of any other run holds none."""
+
+    def __init__(self, path: Path, creation_time: float) -> None:
+        self._path = path
+        self.index = index = read_index(path)
+        parts = index.results if index and index.creation_time in (None, creation_time) else []
+        self._parts = {(part.wedge_index, part.token): part for part in parts}
+
+    def read_part(self, result: AcceptedResult) -> bytes | None:
+        """Return the bytes that came from `result`, or None if they are absent or damaged."""
+        pointer = result.pointer
+        part = self._parts.get((result.wedge_index, pointer.object_id))
+        if not (self.index and part and 0 <= part.offset <= part.offset + part.size <= self._path.stat().st_size):
+            return None
+        with self._path.open("rb") as file:
+            file.seek(part.offset)
+            data = file.read(part.size)
+        if self.index.format == "raw":
+            return data if ObjectPointer.create(pointer.collection_id, pointer.object_id, data) == pointer else None
+        return data if format_checksum(data) == part.checksum else None

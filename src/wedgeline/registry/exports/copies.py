@@ -1,0 +1,105 @@
+"""Where the frames and results of each run have a copy outside the cluster.
+
+A record says that a copy was whole when it was verified. Whoever is about to rely on one verifies it again.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
+
+from wedgeline.protocol.control import HostPath
+from wedgeline.protocol.records import decode_bitmap
+from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.batches import BatchQueue
+
+BLOCK_SIZE = 1 << 16  # One roaring container, of at most 8 KiB.
+NO_FRAMES = FrozenBitMap()
+
+
+@dataclass
+class StoredBitmap:
+    """Frame numbers that are persisted in blocks, so that the cost of a change does not grow with the run."""
+
+    frame_set_id: int
+    bitmap_id: int
+    numbers: BitMap = field(default_factory=BitMap)
+
+    def update_numbers(
+        self, batches: BatchQueue, added: AbstractBitMap = NO_FRAMES, removed: AbstractBitMap = NO_FRAMES
+    ) -> None:
+        """A number in both `added` and `removed` is added. Each block is a group of its own."""
+        changed = BitMap((added - self.numbers) | ((removed - added) & self.numbers))
+        self.numbers ^= changed
+        while changed:
+            block_index = changed.min() // BLOCK_SIZE
+            block = bitmaps.create_range(block_index * BLOCK_SIZE, (block_index + 1) * BLOCK_SIZE)
+            changed -= block
+            data = bitmaps.serialize_bitmap(self.numbers & block)
+            batches.put_record(schema.BitmapBlockRecord(self.frame_set_id, self.bitmap_id, block_index, data))
+            batches.end_group()
+
+
+@dataclass
+class FrameCopies:
+    frame_set_id: int
+    directories: dict[int, schema.ExportDirectoryRecord] = field(default_factory=dict)  # By id, oldest first.
+    stored_bitmaps: dict[int, StoredBitmap] = field(default_factory=dict)
+
+    def get_bitmap(self, bitmap_id: int) -> StoredBitmap:
+        """The bitmap with the id of a directory holds the frames that were verified there."""
+        if bitmap_id not in self.stored_bitmaps:
+            self.stored_bitmaps[bitmap_id] = StoredBitmap(self.frame_set_id, bitmap_id)
+        return self.stored_bitmaps[bitmap_id]
+
+    @property
+    def exported_frames(self) -> BitMap:
+        return bitmaps.compute_union(self.get_bitmap(directory_id).numbers for directory_id in self.directories)
+
+
+class Copies:
+    def __init__(self) -> None:
+        self._frame_copies: dict[int, FrameCopies] = {}
+        self._unlocated_frames: dict[int, BitMap] = {}  # By frame set id.
+        self.result_files: defaultdict[int, list[HostPath]] = defaultdict(list)  # By run id, oldest first.
+
+    def get_frame_copies(self, frame_set_id: int) -> FrameCopies:
+        if frame_set_id not in self._frame_copies:
+            self._frame_copies[frame_set_id] = FrameCopies(frame_set_id)
+        return self._frame_copies[frame_set_id]
+
+    def find_exported_frames(self, frame_set_id: int) -> BitMap:
+        """Return the frames that status shows as exported. Those without a location permit no deletion."""
+        copies = self.get_frame_copies(frame_set_id)
+        return copies.exported_frames if copies.directories else self._unlocated_frames.get(frame_set_id, BitMap())
+
+    def restore_record(self, record: schema.Record) -> None:
+        match record:
+            case schema.ExportRecord():
+                self._unlocated_frames[record.frame_set_id] = decode_bitmap(record.frames)
+            case schema.ExportDirectoryRecord():
+                self.get_frame_copies(record.frame_set_id).directories[record.directory_id] = record
+            case schema.BitmapBlockRecord():
+                bitmap = self.get_frame_copies(record.frame_set_id).get_bitmap(record.bitmap_id)
+                bitmap.numbers |= decode_bitmap(record.numbers)
+            case schema.ResultFilesRecord():
+                self.result_files[record.run_id] = record.files
+
+    def forget_collection(self, collection_id: int) -> None:
+        self._frame_copies.pop(collection_id, None)
+        self._unlocated_frames.pop(collection_id, None)
+        self.result_files.pop(collection_id, None)
+
+    def describe_durable_state(self) -> object:
+        frame_copies = self._frame_copies.values()
+        return (
+            {record.directory_id: record for copies in frame_copies for record in copies.directories.values()},
+            {
+                (bitmap.frame_set_id, bitmap.bitmap_id): bitmap.numbers
+                for copies in frame_copies
+                for bitmap in copies.stored_bitmaps.values()
+                if bitmap.numbers
+            },
+            self._unlocated_frames,
+            {run_id: files for run_id, files in self.result_files.items() if files},
+        )

@@ -1,0 +1,72 @@
+"""Records and lists the locations of exports."""
+
+from pyroaring import BitMap
+
+from wedgeline.protocol import control
+from wedgeline.protocol.records import RecordSet, decode_bitmap
+from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.exports.copies import FrameCopies
+from wedgeline.registry.parking import PendingCall
+from wedgeline.registry.state import State
+
+MAX_LOCATION_COUNT = 32  # Of one frame set or run. The oldest is forgotten.
+
+
+class ExportRecorder:
+    def __init__(self, state: State) -> None:
+        self._state = state
+
+    def record_export(self, _: PendingCall, request: control.RecordExport) -> control.Reply:
+        self.record_frames(
+            request.run_id, request.directory, decode_bitmap(request.frames), decode_bitmap(request.absent_frames)
+        )
+        return control.Done()
+
+    def record_frames(self, run_id: int, directory: control.HostPath, frames: BitMap, absent_frames: BitMap) -> None:
+        state, run = self._state, self._state.get_run(run_id)
+        copies = state.copies.get_frame_copies(run.info.frame_set_id)
+        for record in copies.directories.values():
+            if (record.run_id, record.location.directory.path) == (run_id, directory.path):
+                break
+        else:
+            self._forget_oldest_directory(copies)
+            location = control.FrameLocation(directory, run.info.name, run.info.wedge_size)
+            record = schema.ExportDirectoryRecord(copies.frame_set_id, state.allocate_id(), run_id, location)
+            copies.directories[record.directory_id] = record
+            state.batches.put_record(record)
+        saved_frames = frames & run.frame_set.saved
+        copies.get_bitmap(record.directory_id).update_numbers(state.batches, saved_frames, absent_frames)
+
+    def _forget_oldest_directory(self, copies: FrameCopies) -> None:
+        if len(copies.directories) >= MAX_LOCATION_COUNT:
+            record, batches = copies.directories.pop(min(copies.directories)), self._state.batches
+            copies.stored_bitmaps.pop(record.directory_id, None)
+            batches.delete_key(record.key)
+            batches.delete_prefix(schema.BitmapBlockRecord.format_key(record.frame_set_id, record.directory_id))
+            batches.end_group()
+
+    def record_result_export(self, _: PendingCall, request: control.RecordResultExport) -> control.Reply:
+        files = self._state.copies.result_files[self._state.get_run(request.run_id).run_id]
+        if request.file not in files:
+            files[:] = [*files, request.file][-MAX_LOCATION_COUNT:]
+            self._state.batches.put_record(schema.ResultFilesRecord(request.run_id, files))
+        return control.Done()
+
+    def get_exports(self, _: PendingCall, request: control.GetExports) -> control.Reply:
+        run = self._state.get_run(request.run_id)
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        locations = [record.location for record in copies.directories.values()]
+        return control.ExportList(locations[::-1], self._state.copies.result_files[run.run_id][::-1])
+
+    def get_lost_records(self, _: PendingCall, request: control.GetLostRecords) -> control.Reply:
+        run, locations = self._state.get_run(request.run_id), self._state.locations
+        series_list = locations.list_series(run.info.frame_set_id) + locations.list_series(run.run_id)
+        for series in series_list:
+            locations.assess_series(series)
+        return control.RequiredRecords(
+            [
+                RecordSet(series, bitmaps.serialize_bitmap(locations.lost[series]))
+                for series in series_list
+                if series in locations.lost
+            ]
+        )
