@@ -1,7 +1,7 @@
-"""Which records must have two copies, and which receivers hold them.
+"""Which receivers hold which records, and how that differs from the targets.
 
 Rules:
-- `required` follows from durable state. Inventories are soft state, which receivers rebuild after a takeover.
+- Targets follow from durable state. Inventories are soft state, which receivers rebuild after a takeover.
 - A record is reported to the registry before its receivers mention it. It is therefore *unsettled*, and is not
   judged, until every live receiver has sent a complete inventory that was built after the record became required.
 - Copies are counted by failure domain, and only for the records whose copies may have changed.
@@ -16,14 +16,14 @@ from pyroaring import BitMap
 
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, RecordSet, Series, find_overlaps
+from wedgeline.protocol.records import Series
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
+from wedgeline.registry.replicas.policy import COPY_COUNT, METADATA_COPY_COUNT, ReplicaPolicy
+from wedgeline.registry.replicas.policy import Inventory as Inventory
 
 ASSESSMENT_BUDGET = 1200  # Series times receivers in one step, which bounds it to some tens of milliseconds.
-
-Inventory = dict[Series, BitMap]
 
 
 @dataclass(eq=False)
@@ -31,6 +31,7 @@ class Receiver:
     info: ReceiverInfo
     disk_ids: list[str] | None = None  # None if it has never synced, and so has never accepted a write.
     inventory: Inventory = field(default_factory=dict)
+    quarantined: Inventory = field(default_factory=dict)  # Copies that it cannot read. They are not in `inventory`.
     has_inventory: bool = False  # A stream has been completed in this epoch.
     collection_ids: set[int] = field(default_factory=set)  # Of `inventory`.
     stream_key: str = ""
@@ -55,90 +56,88 @@ class Receiver:
         return self.is_up and not self.is_retired
 
     @property
+    def is_writable(self) -> bool:
+        return self.is_up and self.info.state == ReceiverState.ACTIVE
+
+    @property
     def counts_as_replica(self) -> bool:
         return self.info.state == ReceiverState.ACTIVE and (self.is_up or self.is_in_repair_delay)
 
 
-def find_copies(series: Series, numbers: BitMap, receivers: Iterable[Receiver]) -> tuple[BitMap, BitMap]:
-    """Return the `numbers` that `receivers` hold in at least one failure domain, and those in at least two."""
+def count_overlaps(groups: Iterable[BitMap], limit: int) -> list[BitMap]:
+    """Return the numbers that are in at least 1, 2, ... `limit` of `groups`."""
+    levels = [BitMap() for _ in range(limit)]
+    for group_count, numbers in enumerate(groups):
+        for level in range(min(group_count, limit - 1), 0, -1):
+            levels[level] |= levels[level - 1] & numbers
+        levels[0] |= numbers
+    return levels
+
+
+def _group_by_domain(series: Series, numbers: BitMap, receivers: Iterable[Receiver]) -> Iterable[BitMap]:
     by_domain: dict[str, BitMap] = {}
     for receiver in receivers:
-        if series in receiver.inventory:
-            bitmaps.add_numbers(by_domain, receiver.info.failure_domain, numbers & receiver.inventory[series])
-    return find_overlaps(by_domain.values())
+        if series in receiver.inventory and (held := numbers & receiver.inventory[series]):
+            domain = receiver.info.failure_domain
+            by_domain[domain] = by_domain[domain] | held if domain in by_domain else held
+    return by_domain.values()
 
 
-class Locations:
+def find_copies(series: Series, numbers: BitMap, receivers: Iterable[Receiver], limit: int = 2) -> list[BitMap]:
+    """Return the `numbers` that `receivers` hold in at least 1, 2, ... `limit` failure domains."""
+    return count_overlaps(_group_by_domain(series, numbers, receivers), limit)
+
+
+class Locations(ReplicaPolicy):
     def __init__(self) -> None:
+        super().__init__()
         self.receivers: dict[str, Receiver] = {}
-        self.required: Inventory = {}
-        self._byte_counts: dict[int, dict[Series, int]] = {}  # Of the required records, by collection id.
         self.unsettled: Inventory = {}
         self._unsettled_by_position: deque[tuple[Position, Inventory]] = deque()
         self._dirty: Inventory = {}
         self._wholly_dirty: dict[Series, None] = {}
-        # The results of `assess_series`.
+        self.metadata_copy_count = COPY_COUNT  # The target of metadata with the present receivers.
+        # The results of `assess_series` for required records.
         self.under_replicated: Inventory = {}  # One readable copy.
         self.lost: Inventory = {}  # No readable copy.
         self.repairable: Inventory = {}  # Fewer than two copies on receivers that stay, and a source that is up.
+        self.unspread_metadata: Inventory = {}  # Two copies on receivers that stay, but fewer than its target.
+        self.surplus: Inventory = {}  # The target is met, and there is a further or a quarantined copy.
+        # Its results for the other records of receivers that are up.
+        self.discardable: Inventory = {}  # The target is none.
+        self.unclaimed: Inventory = {}
+        self.judgments = (self.under_replicated, self.lost, self.repairable, self.unspread_metadata, self.surplus)
 
-    def require_records(self, series: Series, numbers: BitMap, byte_count: int, position: Position) -> None:
-        byte_counts = self._byte_counts.setdefault(series.collection_id, {})
-        byte_counts[series] = byte_counts.get(series, 0) + byte_count
+    def _record_target_change(self, series: Series, numbers: BitMap, position: Position | None) -> None:
+        if position is None:
+            for inventory in (*self.judgments, self.unsettled):
+                bitmaps.remove_numbers(inventory, series, numbers)
+            self.mark_dirty(series, numbers)
+            return
+        bitmaps.remove_numbers(self.unclaimed, series, numbers)
         if not self._unsettled_by_position or self._unsettled_by_position[-1][0] != position:
             self._unsettled_by_position.append((position, {}))
-        for inventory in (self.required, self.unsettled, self._unsettled_by_position[-1][1]):
+        for inventory in (self.unsettled, self._unsettled_by_position[-1][1]):
             bitmaps.add_numbers(inventory, series, numbers)
 
-    def require_object(self, pointer: ObjectPointer, position: Position) -> None:
-        numbers = BitMap([pointer.row[0]])
-        if not numbers <= self.required.get(pointer.series, BitMap()):
-            self.require_records(pointer.series, numbers, pointer.size, position)
+    def list_unclaimed_series(self, collection_id: int) -> list[Series]:
+        return [series for series in self.unclaimed if series.collection_id == collection_id]
 
-    def require_new_objects(self, collection_id: int, sizes: dict[int, int], position: Position) -> None:
-        """`sizes` is by object id. One bitmap operation for each series keeps the takeover of a long run short."""
-        for origin, group in itertools.groupby(sorted(sizes), lambda object_id: object_id >> ID_COUNTER_BITS):
-            object_ids = list(group)
-            numbers = BitMap([object_id - (origin << ID_COUNTER_BITS) for object_id in object_ids])
-            byte_count = sum(map(sizes.__getitem__, object_ids))
-            self.require_records(Series(collection_id, origin), numbers, byte_count, position)
-
-    def release_frames(self, frame_set_id: int, numbers: BitMap) -> None:
-        """Stop requiring these frames at their present addresses."""
-        for series in self.list_series(frame_set_id):
-            if series.holds_frames and (released := numbers & self.required[series]):
-                self._byte_counts[frame_set_id][series] -= len(released) * self.get_mean_size(series)
-                for inventory in (self.required, self.under_replicated, self.lost, self.repairable):
-                    bitmaps.remove_numbers(inventory, series, released)
-
-    def release_collection(self, collection_id: int) -> None:
-        for series in self._byte_counts.pop(collection_id, {}):
-            for inventory in (self.required, self.under_replicated, self.lost, self.repairable):
-                inventory.pop(series, None)
-
-    def list_series(self, collection_id: int) -> list[Series]:
-        return [series for series in self._byte_counts.get(collection_id, {}) if series in self.required]
-
-    def list_required(self, collection_id: int) -> list[tuple[RecordSet, int]]:
-        """Return each series of the collection with its byte count."""
-        return [
-            (RecordSet(series, bitmaps.serialize_bitmap(self.required[series])), byte_count)
-            for series, byte_count in self._byte_counts.get(collection_id, {}).items()
-            if series in self.required
-        ]
-
-    def get_mean_size(self, series: Series) -> int:
-        """Return 0 if `series` has no required record."""
-        if series not in self.required:
-            return 0
-        return self._byte_counts[series.collection_id][series] // len(self.required[series])
+    def list_writable_receivers(self) -> list[Receiver]:
+        return [receiver for receiver in self.receivers.values() if receiver.is_writable]
 
     def mark_dirty(self, series: Series, numbers: BitMap) -> None:
-        if series in self.required:
-            bitmaps.add_numbers(self._dirty, series, numbers)
+        bitmaps.add_numbers(self._dirty, series, numbers)
 
     def mark_receiver_dirty(self, receiver: Receiver) -> None:
+        """Call after a change to the state, liveness or failure domain of `receiver`, and around a new inventory."""
         self._wholly_dirty.update(dict.fromkeys(receiver.inventory))
+        domains = {other.info.failure_domain for other in self.receivers.values() if other.counts_as_replica}
+        copy_count = min(max(len(domains), COPY_COUNT), METADATA_COPY_COUNT)
+        if copy_count != self.metadata_copy_count:
+            self.metadata_copy_count = copy_count
+            for series, numbers in self.metadata.items():
+                self.mark_dirty(series, numbers)
 
     def settle_records(self) -> None:
         live_receivers = [
@@ -169,29 +168,54 @@ class Locations:
         return record_count
 
     def assess_series(self, series: Series) -> None:
-        numbers = self._dirty.pop(series, None)
+        if series not in self._dirty and series not in self._wholly_dirty:
+            return
+        numbers, required = self._dirty.pop(series, BitMap()), self.required.get(series, BitMap())
+        holders = [receiver for receiver in self.receivers.values() if series in receiver.inventory]
+        live_inventories = [receiver.inventory[series] for receiver in holders if receiver.is_up]
         if series in self._wholly_dirty:
             del self._wholly_dirty[series]
-            numbers = self.required.get(series)
-        if numbers is None or series not in self.required:
-            return
-        numbers = (numbers & self.required[series]) - self.unsettled.get(series, BitMap())
-        if not numbers:
-            return
-        holders = [receiver for receiver in self.receivers.values() if series in receiver.inventory]
+            numbers, held = required, bitmaps.compute_union(live_inventories) - required
+            self.discardable.pop(series, None)
+            self.unclaimed.pop(series, None)
+        else:
+            unrequired = numbers - required
+            held = bitmaps.compute_union(unrequired & inventory for inventory in live_inventories if unrequired)
+            bitmaps.remove_numbers(self.discardable, series, unrequired)
+            bitmaps.remove_numbers(self.unclaimed, series, unrequired)
+        if held:
+            discarded = self.get_discarded_records(series)
+            bitmaps.add_numbers(self.discardable, series, held & discarded)
+            bitmaps.add_numbers(self.unclaimed, series, held - discarded)
+        if numbers := (numbers & required) - self.unsettled.get(series, BitMap()):
+            for inventory, members in zip(self.judgments, self._judge_records(series, numbers, holders), strict=True):
+                bitmaps.remove_numbers(inventory, series, numbers)
+                bitmaps.add_numbers(inventory, series, members)
+
+    def _judge_records(self, series: Series, numbers: BitMap, holders: list[Receiver]) -> tuple[BitMap, ...]:
+        """Return the members of each of `judgments` among the required `numbers`."""
         readable = [receiver for receiver in holders if receiver.is_readable]
         staying = [receiver for receiver in holders if receiver.counts_as_replica]
+        writable = [receiver for receiver in holders if receiver.is_writable]
         once, twice = find_copies(series, numbers, readable)
-        deficient = numbers - (twice if staying == readable else find_copies(series, numbers, staying)[1])
-        if deficient:
-            deficient = find_copies(series, deficient, [receiver for receiver in holders if receiver.is_up])[0]
-        for inventory, members in (
-            (self.under_replicated, once - twice),
-            (self.lost, numbers - once),
-            (self.repairable, deficient),
-        ):
-            bitmaps.remove_numbers(inventory, series, numbers)
-            bitmaps.add_numbers(inventory, series, members)
+        replicated = twice if staying == readable else find_copies(series, numbers, staying)[1]
+        if repairable := numbers - replicated:
+            repairable = find_copies(series, repairable, [receiver for receiver in holders if receiver.is_up], 1)[0]
+        surplus = self._find_surplus(series, replicated, writable, COPY_COUNT)
+        unspread = metadata = replicated & self.metadata.get(series, BitMap())
+        if metadata:
+            unspread = metadata - find_copies(series, metadata, staying, self.metadata_copy_count)[-1]
+            surplus = (surplus - metadata) | self._find_surplus(series, metadata, writable, self.metadata_copy_count)
+        return once - twice, numbers - once, repairable, unspread, surplus
+
+    def _find_surplus(self, series: Series, numbers: BitMap, holders: list[Receiver], copy_count: int) -> BitMap:
+        candidates = BitMap()
+        if len(holders) > copy_count:
+            candidates = count_overlaps((numbers & holder.inventory[series] for holder in holders), copy_count + 1)[-1]
+        for receiver in self.receivers.values():
+            if series in receiver.quarantined and receiver.is_writable:
+                candidates |= numbers & receiver.quarantined[series]
+        return find_copies(series, candidates, holders, copy_count)[-1] if candidates else candidates
 
     def find_lost_frames(self, frame_set_id: int) -> BitMap:
         frame_series = [series for series in self.list_series(frame_set_id) if series.holds_frames]
