@@ -6,64 +6,65 @@ A frame can be read only while it is in the receiver's cache.
 import sys
 import threading
 from pathlib import Path
+from types import SimpleNamespace
 
 import cyclopts
-from pyroaring import BitMap
 
 from wedgeline.config import load_config
 from wedgeline.errors import StorageError
-from wedgeline.protocol.records import unpack_rows
+from wedgeline.protocol.records import ROW
+from wedgeline.protocol.tables import get_numbers, view_table
 from wedgeline.receiver.server import serve_receiver
 from wedgeline.storage import layout
-from wedgeline.storage.store import EntryLocation, Location, Store
+from wedgeline.storage.catalog import Catalog
+from wedgeline.storage.segment import SEGMENT_SIZE, Segment
+from wedgeline.storage.store import EntryLocation, Store
 
 COMMAND = [sys.executable, "-m", "benchmarks.discarding_receiver"]
-SEGMENT_ID = -1
-MAX_LOCATION_COUNT = 100_000
+FIRST_SEGMENT_ID = 1 << 29  # Above the ids of real segments.
+NULL_DIRECTORY = SimpleNamespace(path=Path(), problem=None, add_used_bytes=lambda _: None)
 
 
 class DiscardingStore(Store):
+    """Frames are indexed as usual, in a catalog of their own whose segments have no files."""
+
     def __init__(self, directories, *, on_change, **options):
         super().__init__(directories, on_change=on_change, **options)
-        self._on_change = on_change
+        self._discarded = Catalog(on_change)
         self._append_lock = threading.Lock()
-        self._end_offset = 0
-        self._locations = {}
-        self._discarded = {}
+        self._open_segments = {}
         self._disk_id = self.disk_ids[0]
 
     def append(self, series, table, buffer, on_done, **options):
         if not series.holds_frames:
             super().append(series, table, buffer, on_done, **options)
             return
-        rows = unpack_rows(table)
-        numbers = BitMap(row[0] for row in rows)
+        catalog, numbers = self._discarded, get_numbers(view_table(table))
         with self._append_lock:
-            entry_offset, offset = self._end_offset, self._end_offset + layout.get_payload_offset(len(rows))
-            self._end_offset += len(buffer)
-            if len(self._locations) > MAX_LOCATION_COUNT:
-                self._locations = dict(list(self._locations.items())[MAX_LOCATION_COUNT // 2 :])
-            for number, size, checksum in rows:
-                self._locations[series.collection_id, number] = Location(
-                    SEGMENT_ID, offset, size, checksum, series.origin
+            collection = catalog.claim_records(series, numbers, is_repeat=True)
+            segment = self._open_segments.get(collection)
+            if segment is None or segment.end_offset > SEGMENT_SIZE:
+                segment = Segment(
+                    FIRST_SEGMENT_ID + catalog.allocate_segment_id(), NULL_DIRECTORY, series.collection_id
                 )
-                offset += size
-            self._discarded.setdefault(series, BitMap()).update(numbers)
-            self._on_change(series, numbers, True)
-            on_done(EntryLocation(self._disk_id, SEGMENT_ID, entry_offset))
+                catalog.add_segment(collection, segment)
+                self._open_segments[collection] = segment
+            location = EntryLocation(self._disk_id, segment.segment_id, segment.end_offset)
+            payload_offset = location.offset + layout.get_payload_offset(len(table) // ROW.size)
+            catalog.add_extents(collection, segment, [layout.Extent(series.origin, 0, payload_offset, table)], 0)
+            catalog.release_claim(collection, series, numbers, is_repeat=False)
+            on_done(location)
 
     def locate(self, collection_id, origin, rows):
-        if origin is not None:
-            return super().locate(collection_id, origin, rows)
-        return [self._locations.get((collection_id, row[0])) for row in rows]
+        return (self._discarded.locate_rows if origin is None else super().locate)(collection_id, origin, rows)
 
-    def read(self, segment_id, *arguments):
-        if segment_id == SEGMENT_ID:
+    def read(self, plan, buffer):
+        if plan.ranges[0].segment_id >= FIRST_SEGMENT_ID:
             raise StorageError("the frame was discarded")
-        return super().read(segment_id, *arguments)
+        return super().read(plan, buffer)
 
     def get_inventory(self):
-        return super().get_inventory() | {series: numbers.copy() for series, numbers in list(self._discarded.items())}
+        return super().get_inventory() | self._discarded.get_inventory()
 
 
 def run_receiver(*, cluster: Path, name: str):

@@ -40,6 +40,7 @@ SMALL_FRAMES = Workload(64, 20_000)
 
 
 def open_store(directory):
+    directory.mkdir(exist_ok=True)
     return Store([directory], result_reserve=0, capacity=None, on_change=lambda *_: None)
 
 
@@ -171,12 +172,12 @@ def time_restart(label, directory, record_count):
     seconds, growth = time.monotonic() - start, get_resident_bytes() - resident_bytes
     inventory = store.get_inventory()[SERIES]
     assert len(inventory) == record_count
-    rows = np.frombuffer(store.describe(SERIES, inventory[record_count // 2 :], 512), ROW_FIELDS).tolist()
+    rows = np.frombuffer(store.describe(SERIES, inventory[record_count // 2 :], 512), ROW_FIELDS)
     lookup_microseconds = []
     for lookup_rows in (rows[:1], rows):
         start = time.monotonic()
         for _ in range(100):
-            assert all(store.locate(SERIES.collection_id, None, lookup_rows))
+            assert len(store.locate(SERIES.collection_id, None, lookup_rows)) == len(lookup_rows)
         lookup_microseconds.append(f"{(time.monotonic() - start) * 1e4:.0f} us for {len(lookup_rows)}")
     store.close()
     print(

@@ -10,20 +10,20 @@ import cyclopts
 
 from wedgeline.cli.receiver import run_receiver
 from wedgeline.protocol import data
-from wedgeline.protocol.records import pack_rows, unpack_rows
+from wedgeline.protocol.tables import view_table
 from wedgeline.receiver import cache, reads
 from wedgeline.storage import files
+from wedgeline.storage.index import pack_table
 
 COMMAND = [sys.executable, "-m", "experiments.page_cache_receiver"]
 
 
 def serve_records(context, connection, request, may_read_disk=True):
-    rows = unpack_rows(request.table)
-    locations = context.store.locate(request.collection_id, request.origin, rows)
-    connection.send_message(data.Records(pack_rows(row for row, found in zip(rows, locations, strict=True) if found)))
-    for location in filter(None, locations):
-        with files.open_descriptor(context.store._catalog.get_segment(location.segment_id).path, os.O_RDONLY) as source:
-            offset, end = location.offset, location.offset + location.size
+    locations = context.store.locate(request.collection_id, request.origin, view_table(request.table))
+    connection.send_message(data.Records(pack_table(locations)))
+    for _, size, _, segment_id, offset in locations.tolist():
+        with files.open_descriptor(context.store._catalog.get_segment(segment_id).path, os.O_RDONLY) as source:
+            end = offset + size
             while offset < end:
                 offset += os.sendfile(connection.socket.fileno(), source, offset, end - offset)
     return True

@@ -17,8 +17,8 @@ from wedgeline.storage import files, segment, writer
 
 VARIANTS = {
     "default": [],
-    "one-lane": [(writer, "BULK_LANE_COUNT", 1)],
-    "four-lanes": [(writer, "BULK_LANE_COUNT", 4)],
+    "one-lane": [(writer, "BULK_THREAD_COUNT", 1)],
+    "four-lanes": [(writer, "BULK_THREAD_COUNT", 4)],
     "no-group-commit": [(writer, "MAX_GROUP_ENTRY_COUNT", 1)],
     "no-preallocation": [(segment, "MAX_PREALLOCATION", 0)],
     "64MiB-segments": [(segment, "SEGMENT_SIZE", 64 << 20)],

@@ -57,11 +57,11 @@ def start_cluster(create_cluster, receiver_program, *arguments):
 
 
 def write_frame(cluster, series):
-    """Write frame 0 to receiver-0 directly, and return the failure or None."""
+    """Write frame 1 to receiver-0 directly, and return the failure or None."""
     config = cluster.config
     with contextlib.closing(Connection.open(config.receivers[0], config.load_credential(), 120)) as connection:
         connection.send_message(data.OpenWriteStream(is_copy=True))
-        connection.send_message(data.WriteBatch(1, series, pack_rows([(0, 1, compute_checksum(b"a"))])), [b"a"])
+        connection.send_message(data.WriteBatch(1, series, pack_rows([(1, 1, compute_checksum(b"a"))])), [b"a"])
         return receive_reply(connection, data.CopyOutcome).failure
 
 

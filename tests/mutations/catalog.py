@@ -77,7 +77,9 @@ MUTATIONS = {
         "flipped-bits",
         "other frames than were read back|other bytes than were read back",
         [
-            Replacement("receiver/reads.py", "compute_checksum(payload) == location.checksum", "True"),
+            Replacement(
+                "storage/reader.py", "Mask = is_read & verify_payloads(locations, buffer, offsets)", "Mask = is_read"
+            ),
             Replacement("rpc/record_client.py", "(number, size, compute_checksum(payload)) in requested_rows", "True"),
         ],
     ),

@@ -2,12 +2,21 @@
 
 import bisect
 from collections import deque
+from typing import NamedTuple
 
-from wedgeline.storage.store import EntryLocation, Location
+from wedgeline.storage.store import EntryLocation
 from wedgeline.transport.buffer_pool import Buffer, BufferPool
 
 MAX_ENTRY_COUNT = 16_384
 MAX_PINNED_SHARE = 0.25  # Of the pool. Beyond it, reads go to the disk, so stalled readers cannot stop ingest.
+
+
+class Span(NamedTuple):
+    """Adjacent payloads in a segment file."""
+
+    segment_id: int
+    offset: int
+    size: int
 
 
 class RecentEntries:
@@ -22,7 +31,7 @@ class RecentEntries:
 
     def add_entry(self, location: EntryLocation, buffer: Buffer) -> None:
         """The entries of one segment must be added in file order."""
-        if buffer.offset is None:
+        if buffer.offset is None or location.segment_id is None:
             return
         with self._pool.lock:
             self._segment_ids.append(location.segment_id)
@@ -30,10 +39,10 @@ class RecentEntries:
             if len(self._segment_ids) > MAX_ENTRY_COUNT:
                 self._evict_oldest()
 
-    def pin_records(self, locations: list[Location], pinned: set[Buffer]) -> list[memoryview | None]:
-        """Return the cached payload at each location. Each buffer that is used joins `pinned`, for `unpin_buffers`."""
+    def pin_spans(self, spans: list[Span], pinned: set[Buffer]) -> list[memoryview | None]:
+        """Return the cached bytes of each span. Each buffer that is used joins `pinned`, for `unpin_buffers`."""
         with self._pool.lock:
-            return [self._pin_record(location, pinned) for location in locations]
+            return [self._pin_span(span, pinned) for span in spans]
 
     def unpin_buffers(self, pinned: set[Buffer]) -> None:
         with self._pool.lock:
@@ -41,21 +50,21 @@ class RecentEntries:
                 self._pinned_bytes -= len(buffer.view)
                 buffer.release()
 
-    def _pin_record(self, location: Location, pinned: set[Buffer]) -> memoryview | None:
-        entries = self._entries.get(location.segment_id, [])
-        index = bisect.bisect(entries, location.offset, key=lambda entry: entry[0])
+    def _pin_span(self, span: Span, pinned: set[Buffer]) -> memoryview | None:
+        entries = self._entries.get(span.segment_id, [])
+        index = bisect.bisect(entries, span.offset, key=lambda entry: entry[0])
         if not index:
             return None
         entry_offset, buffer = entries[index - 1]
-        start = location.offset - entry_offset
-        if start + location.size > len(buffer.view):
+        start = span.offset - entry_offset
+        if start + span.size > len(buffer.view):
             return None
         if buffer not in pinned:
             if self._pinned_bytes + len(buffer.view) > self._pool.size * MAX_PINNED_SHARE:
                 return None
             self._pinned_bytes += len(buffer.view)
             pinned.add(buffer.retain())
-        return buffer.view[start : start + location.size]
+        return buffer.view[start : start + span.size]
 
     def _evict_oldest(self) -> bool:
         if not self._segment_ids:

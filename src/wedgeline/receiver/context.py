@@ -4,12 +4,13 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future
 
-from pyroaring import BitMap
+import numpy as np
 
 from wedgeline.config import Credential, ReceiverConfig
 from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE, validate_range
-from wedgeline.protocol.records import Row, Series, compute_checksum, unpack_rows
+from wedgeline.protocol.records import Series
+from wedgeline.protocol.tables import RecordArray, get_numbers, get_offsets, verify_payloads, view_table
 from wedgeline.receiver.admission import Admission
 from wedgeline.receiver.arbiter import TrafficArbiter
 from wedgeline.receiver.cache import RecentEntries
@@ -52,9 +53,9 @@ class ReceiverContext:
             pool.populate()
 
 
-def parse_table(table: bytes) -> tuple[list[Row], int]:
+def parse_table(table: bytes) -> tuple[RecordArray, int]:
     """Return the rows and the size of their payloads."""
-    rows = unpack_rows(table)
+    rows = view_table(table)
     payload_size = layout.get_payload_size(table)
     validate_range("the number of records in a batch", len(rows), 1, MAX_BATCH_RECORD_COUNT)
     validate_range("the size of a batch", payload_size, 0, MAX_FRAME_SIZE)
@@ -80,28 +81,24 @@ class IncomingEntry:
             raise
 
     def check_checksums(self) -> WedgelineError | None:
-        offset = 0
-        for number, size, checksum in self.rows:
-            if compute_checksum(self.payload[offset : offset + size]) != checksum:
-                return InvalidRequestError(
-                    f"record {number} does not match its checksum: it was damaged in transit, "
-                    "or a payload that was sent with copy=False has changed"
-                )
-            offset += size
-        return None
+        is_valid = verify_payloads(self.rows, self.payload, get_offsets(self.rows))
+        if is_valid.all():
+            return None
+        return InvalidRequestError(
+            f"record {self.rows['number'][np.argmin(is_valid)]} does not match its checksum: it was damaged in "
+            "transit, or a payload that was sent with copy=False has changed"
+        )
 
     def store_and_wait(self, context: ReceiverContext, is_repair: bool) -> EntryLocation:
         """Verify and store the entry, and release its buffer."""
         try:
             if error := context.admission.check_write(self.series, is_repair) or self.check_checksums():
                 raise error
-            held_rows = context.store.describe(self.series, BitMap(row[0] for row in self.rows), len(self.rows))
-            if conflicting_rows := set(unpack_rows(held_rows)) - set(self.rows):
-                raise InvalidRequestError(f"record {min(conflicting_rows)[0]} is already stored with different bytes")
+            held_rows = view_table(context.store.describe(self.series, get_numbers(self.rows), len(self.rows)))
+            if len(held_rows) and len(conflicts := np.setdiff1d(held_rows, self.rows)):
+                raise InvalidRequestError(f"record {conflicts['number'][0]} is already stored with different bytes")
             outcome: Future[EntryLocation | StorageError] = Future()
-            context.store.append(
-                self.series, self.table, self.buffer.view, outcome.set_result, may_use_reserve=not is_repair
-            )
+            context.store.append(self.series, self.table, self.buffer.view, outcome.set_result, is_repair=is_repair)
             if isinstance(location := outcome.result(), StorageError):
                 raise location
         finally:

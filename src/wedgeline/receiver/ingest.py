@@ -6,19 +6,20 @@ import threading
 import time
 from functools import partial
 
-from wedgeline.errors import ProtocolError, WedgelineError
+from wedgeline.errors import DiskFullError, ProtocolError, WedgelineError
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE, MAX_FRAME_COUNT
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.records import pack_rows
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
+from wedgeline.receiver.disk_space import MINIMUM_FREE_BYTES, SpaceRequirement
 from wedgeline.receiver.forwarding import Forwarder
 from wedgeline.storage.store import EntryLocation
 from wedgeline.transport.connection import Connection
+from wedgeline.units import format_size
 
 MAX_CREDIT = 128 << 20
-MINIMUM_FREE_BYTES = 1 << 20
 
 
 class _InboundStream:
@@ -56,14 +57,27 @@ class Ingest:
         self._forwarder = Forwarder(context)
         self._streams: set[_InboundStream] = set()
         self._credit_lock = threading.Lock()
+        self._space_requirement = SpaceRequirement()
+
+    @property
+    def is_full(self) -> bool:
+        store = self._context.store
+        return bool(store.disk_ids) and store.get_largest_free_size() < self._space_requirement.required_bytes
 
     def get_refusal(self) -> str | None:
-        """Return why frames are refused."""
-        context = self._context
-        space = context.store.get_space()
-        if context.admission.refusal or space.free_bytes >= MINIMUM_FREE_BYTES:
-            return context.admission.refusal
-        return space.problem or "the disk is full, apart from result_reserve; delete a run or add space"
+        """Return why the frames that were offered last would be refused."""
+        return self._get_refusal(self._space_requirement.required_bytes)
+
+    def _get_refusal(self, required_bytes: int) -> str | None:
+        admission, store = self._context.admission, self._context.store
+        if admission.refusal or (free_bytes := store.get_largest_free_size()) >= required_bytes:
+            return admission.refusal
+        if not store.disk_ids:
+            return store.get_space().problem
+        return (
+            f"the disk is full: {format_size(free_bytes)} is free apart from result_reserve, and frames need "
+            f"{format_size(required_bytes)}; delete a run or add space"
+        )
 
     def run_maintenance(self) -> None:
         """Call several times a second."""
@@ -101,7 +115,7 @@ class Ingest:
     def _update_credits(self) -> None:
         with self._credit_lock:
             streams = [stream for stream in list(self._streams) if not stream.is_copy]
-            if refusal := self.get_refusal():
+            if refusal := self._get_refusal(MINIMUM_FREE_BYTES):  # Smaller frames than the refused ones may fit.
                 credit = data.Credit(0, refusal)
             else:
                 available = min(self._context.ingest_pool.size // 2, self._context.store.get_space().free_bytes)
@@ -117,9 +131,9 @@ class Ingest:
             raise ProtocolError(f"origin {batch.series.origin} is not a sender session")
         pool = context.copy_pool if stream.is_copy else context.ingest_pool
         entry = IncomingEntry(stream.connection, pool, batch.series, batch.table)
-        if max(entry.rows)[0] >= MAX_FRAME_COUNT:
+        if (highest_number := entry.rows["number"].max()) >= MAX_FRAME_COUNT:
             entry.buffer.release()
-            raise ProtocolError(f"frame number {max(entry.rows)[0]} is not below {MAX_FRAME_COUNT}")
+            raise ProtocolError(f"frame number {highest_number} is not below {MAX_FRAME_COUNT}")
         if batch.forward_to is not None:  # Before verification, which the peer repeats anyway.
             on_outcome = partial(stream.send_outcome, batch.batch_id, batch.forward_to)
             self._forwarder.forward_entry(batch.forward_to, entry, on_outcome)
@@ -142,9 +156,13 @@ class Ingest:
         if isinstance(outcome, EntryLocation):
             context.totals["written_bytes"] += len(entry.payload)
             context.totals["written_frames"] += len(entry.rows)
+            self._space_requirement.record_write(len(entry.payload) // len(entry.rows), time.monotonic())
             if not stream.is_copy:  # Readers ask the primary first.
                 context.cache.add_entry(outcome, entry.buffer)
             outcome = context.admission.check_write(entry.series) or outcome
+        elif isinstance(outcome, DiskFullError):
+            free_bytes = context.store.get_largest_free_size()
+            self._space_requirement.record_refusal(len(entry.payload), free_bytes, time.monotonic())
         entry.buffer.release()
         if isinstance(outcome, EntryLocation):
             stream.send_outcome(batch_id, context.name, outcome.disk_id, None)

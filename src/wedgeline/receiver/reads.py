@@ -1,68 +1,75 @@
 """The read path: from the cache of recent entries, or from the disk with verification."""
 
-import logging
 import time
 from contextlib import AbstractContextManager, ExitStack, nullcontext
-from dataclasses import dataclass
 from functools import partial
 
-from wedgeline.errors import StorageError
+import numpy as np
+
 from wedgeline.protocol import data
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
-from wedgeline.protocol.records import RecordSet, Row, Series, compute_checksum, pack_rows
+from wedgeline.protocol.records import RecordSet
+from wedgeline.protocol.tables import IndexArray, RecordArray
+from wedgeline.receiver.cache import Span
 from wedgeline.receiver.congestion import TrafficClass
 from wedgeline.receiver.context import ReceiverContext, parse_table
-from wedgeline.storage.files import get_read_buffer_size
-from wedgeline.storage.store import Location, UnreadableRangeError
+from wedgeline.storage.index import pack_table
+from wedgeline.storage.store import ReadPlan
 from wedgeline.transport.buffer_pool import Buffer
 from wedgeline.transport.connection import Connection
 
-logger = logging.getLogger(__name__)
-
-MAX_SKIPPED_BYTES = 8192  # Records this close in a segment are read with one system call.
 PROGRESS_INTERVAL = 0.25
-
-
-@dataclass(slots=True)
-class _FileRange:
-    segment_id: int
-    start: int
-    end: int
-    indexes: list[int]
 
 
 def serve_records(
     context: ReceiverContext, connection: Connection, request: data.ReadRecords, may_read_disk: bool = True
 ) -> bool:
     """Return False, having sent nothing, if a record is not in the cache and `may_read_disk` is false."""
-    requested_rows = parse_table(request.table)[0]
-    found = context.store.locate(request.collection_id, request.origin, requested_rows)
-    rows = [row for row, location in zip(requested_rows, found, strict=True) if location]
-    locations = [location for location in found if location]
+    locations = context.store.locate(request.collection_id, request.origin, parse_table(request.table)[0])
+    spans, bounds = _split_into_spans(locations)
     with ExitStack() as buffers:
         pinned: set[Buffer] = set()
         buffers.callback(context.cache.unpin_buffers, pinned)
-        payloads = context.cache.pin_records(locations, pinned)
-        if file_ranges := _plan_ranges(locations, payloads):
+        views = context.cache.pin_spans(spans, pinned)
+        payloads = {first: view for first, view in zip(bounds.tolist(), views, strict=False) if view is not None}
+        if len(payloads) < len(spans):
             if not may_read_disk:
                 return False
-            size = sum(get_read_buffer_size(file_range.end - file_range.start) for file_range in file_ranges)
-            with _admit_read(context, connection, request, size, TrafficClass.DISK_READ):
-                buffer = context.read_pool.allocate(size)
+            indexes = np.flatnonzero(np.repeat([view is None for view in views], np.diff(bounds)))
+            plan = ReadPlan(locations.take(indexes))
+            with _admit_read(context, connection, request, plan.buffer_size, TrafficClass.DISK_READ):
+                buffer = context.read_pool.allocate(plan.buffer_size)
                 buffers.callback(buffer.release)
-                view = buffer.view
-                for file_range in file_ranges:
-                    _read_range(context, request.collection_id, file_range, view, rows, locations, payloads)
-                    view = view[get_read_buffer_size(file_range.end - file_range.start) :]
-        elif rows:
-            size = sum(location.size for location in locations)
-            with _admit_read(context, connection, request, size, TrafficClass.CACHE_READ):
+                offsets, is_valid = context.store.read(plan, buffer.view)
+            context.totals["disk_read_bytes"] += plan.buffer_size
+            spans, bounds = _split_into_spans(plan.locations.compress(is_valid), indexes[is_valid])
+            firsts = np.flatnonzero(is_valid)[bounds[:-1]]
+            for first, offset, span in zip(indexes[firsts].tolist(), offsets[firsts].tolist(), spans, strict=True):
+                payloads[first] = buffer.view[offset : offset + span.size]
+            locations = np.delete(locations, indexes[~is_valid]) if not is_valid.all() else locations
+        elif payloads:
+            with _admit_read(context, connection, request, sum(map(len, payloads.values())), TrafficClass.CACHE_READ):
                 pass  # The send is outside the operation, so that a slow reader delays no other.
-        table = pack_rows(row for row, payload in zip(rows, payloads, strict=True) if payload is not None)
-        valid_payloads = [payload for payload in payloads if payload is not None]
-        connection.send_message(data.Records(table), valid_payloads)
-        context.totals["read_bytes"] += sum(map(len, valid_payloads))
+        connection.send_message(data.Records(pack_table(locations)), [payloads[first] for first in sorted(payloads)])
+        context.totals["read_bytes"] += sum(map(len, payloads.values()))
     return True
+
+
+def _split_into_spans(locations: RecordArray, indexes: IndexArray | None = None) -> tuple[list[Span], IndexArray]:
+    """Join records that are adjacent in a segment, and in the reply, where they have `indexes`.
+
+    Returns the spans, and their bounds in `locations`: the first record of each, and then the number of records.
+    """
+    starts, segment_ids = locations["offset"], locations["segment_id"]
+    ends = starts + locations["size"]
+    is_bound = np.ones(len(locations) + 1, np.bool_)
+    is_bound[1:-1] = (starts[1:] != ends[:-1]) | (segment_ids[1:] != segment_ids[:-1])
+    if indexes is not None:
+        is_bound[1:-1] |= np.diff(indexes) != 1
+    bounds = np.flatnonzero(is_bound)
+    firsts, lasts = bounds[:-1], bounds[1:] - 1
+    sizes = ends[lasts] - starts[firsts]
+    return list(map(Span, segment_ids[firsts].tolist(), starts[firsts].tolist(), sizes.tolist())), bounds
 
 
 def _admit_read(
@@ -74,44 +81,6 @@ def _admit_read(
     return context.arbiter.admit_operation(
         TrafficClass.REPAIR_READ if request.is_repair else traffic_class, size, send_keepalive
     )
-
-
-def _plan_ranges(locations: list[Location], payloads: list[memoryview | None]) -> list[_FileRange]:
-    file_ranges: list[_FileRange] = []
-    for location, index in sorted((locations[i], i) for i, payload in enumerate(payloads) if payload is None):
-        last = file_ranges[-1] if file_ranges else None
-        if last is None or last.segment_id != location.segment_id or location.offset - last.end > MAX_SKIPPED_BYTES:
-            file_ranges.append(last := _FileRange(location.segment_id, location.offset, location.offset, []))
-        last.end = max(last.end, location.offset + location.size)
-        last.indexes.append(index)
-    return file_ranges
-
-
-def _read_range(
-    context: ReceiverContext,
-    collection_id: int,
-    file_range: _FileRange,
-    buffer: memoryview,
-    rows: list[Row],
-    locations: list[Location],
-    payloads: list[memoryview | None],
-) -> None:
-    """Fill in the `payloads` that are valid, and drop the other records so that repair replaces them."""
-    try:
-        content = context.store.read(file_range.segment_id, file_range.start, file_range.end - file_range.start, buffer)
-    except UnreadableRangeError:
-        content = memoryview(b"")
-    except StorageError as error:
-        logger.warning("read failed", extra={"error": str(error)})
-        return
-    context.totals["disk_read_bytes"] += len(content)
-    for index in file_range.indexes:
-        location = locations[index]
-        payload = content[location.offset - file_range.start :][: location.size]
-        if compute_checksum(payload) == location.checksum:
-            payloads[index] = payload
-        else:
-            context.store.drop_corrupt(Series(collection_id, location.origin), rows[index][0], location)
 
 
 def describe_records(context: ReceiverContext, connection: Connection, request: data.DescribeRecords) -> None:

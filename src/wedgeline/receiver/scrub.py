@@ -1,21 +1,30 @@
-"""Reads every record in the background, so that a corrupt copy is replaced while the other one is still valid."""
+"""Background reads.
+
+The scrub reads every record, so that a corrupt copy is replaced while the other one is still valid. The retry reads the
+quarantined records, so that a copy returns to the inventory after a transient error.
+"""
 
 import logging
 import random
 import time
 
 from wedgeline.errors import StorageError
+from wedgeline.receiver.congestion import TrafficClass
 from wedgeline.receiver.context import ReceiverContext
 
 logger = logging.getLogger(__name__)
 
 PASS_INTERVAL = 10.0
+FLUSH_INTERVAL = 1.0
+MINIMUM_RETRY_INTERVAL = 1.0
+MAXIMUM_RETRY_INTERVAL = 600.0
+RETRY_BACKOFF_FACTOR = 1.5
 INGEST_SLOWDOWN = 10
 MAX_CPU_SHARE = 0.05  # With small records, `scrub_rate` alone would let the scrub hold the GIL most of the time.
 
 
 def run_scrub(context: ReceiverContext) -> None:
-    """Never returns. The store drops what is corrupt, and the coordinator repairs what leaves the inventory."""
+    """Never returns. The store quarantines what is corrupt, and the coordinator repairs what leaves the inventory."""
     while True:
         time.sleep(PASS_INTERVAL)
         collection_ids = context.store.get_collection_ids()
@@ -25,6 +34,36 @@ def run_scrub(context: ReceiverContext) -> None:
                 _scrub_collection(context, collection_id)
             except StorageError as error:
                 logger.warning("scrub failed", extra={"collection_id": collection_id, "error": str(error)})
+
+
+def run_flushes(context: ReceiverContext) -> None:
+    """Never returns."""
+    while True:
+        time.sleep(FLUSH_INTERVAL)
+        context.store.flush_changes()
+
+
+def run_retries(context: ReceiverContext) -> None:
+    """Never returns. The interval grows while no further record or directory fails."""
+    store = context.store
+    interval = MINIMUM_RETRY_INTERVAL
+    retry_time = 0.0
+    known_failures = None
+    while True:
+        time.sleep(MINIMUM_RETRY_INTERVAL)
+        failures = store.corrupt_record_count, store.disk_ids
+        if failures == known_failures and time.monotonic() < retry_time:
+            continue
+        try:
+            for step in store.retry_unreadable_records():
+                with context.arbiter.admit_operation(TrafficClass.REPAIR_READ, step.byte_count):
+                    context.totals["scrubbed_bytes"] += step.byte_count
+        except StorageError as error:
+            logger.warning("retry of unreadable records failed", extra={"error": str(error)})
+        interval = interval * RETRY_BACKOFF_FACTOR if failures == known_failures else MINIMUM_RETRY_INTERVAL
+        interval = min(interval, MAXIMUM_RETRY_INTERVAL)
+        retry_time = time.monotonic() + interval
+        known_failures = failures
 
 
 def _scrub_collection(context: ReceiverContext, collection_id: int) -> None:

@@ -29,7 +29,7 @@ from wedgeline.receiver.context import ReceiverContext
 from wedgeline.receiver.ingest import Ingest
 from wedgeline.receiver.registry_link import RegistryLink
 from wedgeline.receiver.request_queue import RequestQueue
-from wedgeline.receiver.scrub import run_scrub
+from wedgeline.receiver.scrub import run_flushes, run_retries, run_scrub
 from wedgeline.storage.store import Store
 from wedgeline.transport.connection import Connection
 from wedgeline.transport.listener import Listener, receive_exactly
@@ -63,7 +63,12 @@ class Receiver:
 
     async def serve_until_signal(self) -> NoReturn:
         context = self._context
-        tasks = [context.populate_pools, self._link.run_syncs]
+        tasks: list[Callable[[], None]] = [
+            context.populate_pools,
+            self._link.run_syncs,
+            partial(run_flushes, context),
+            partial(run_retries, context),
+        ]
         for task in [*tasks, partial(run_scrub, context)] if context.config.scrub_rate else tasks:
             threading.Thread(target=_run_or_exit, args=(task,), daemon=True).start()
         is_stopping = asyncio.Event()
@@ -140,7 +145,10 @@ class Receiver:
             repaired_bytes=context.totals["repaired_bytes"],
             corrupt_record_count=context.store.corrupt_record_count,
             connection_count=self._listener.connection_count,
-            problem=space.problem or refusal,
+            problem="; ".join(dict.fromkeys(filter(None, [space.problem, refusal]))) or None,
+            accepts_frames=refusal is None,
+            is_full=self._ingest.is_full,
+            quarantined_record_count=sum(map(len, context.store.get_quarantined().values())),
         )
 
     def _get_metrics(self) -> dict[str, float]:
@@ -151,11 +159,12 @@ class Receiver:
         return {
             **{f"receiver_{name}_total": self._context.totals[name] for name in total_names.split()},
             "receiver_corrupt_records_total": health.corrupt_record_count,
+            "receiver_quarantined_records": health.quarantined_record_count,
             "receiver_used_bytes": health.used_bytes,
             "receiver_free_bytes": health.free_bytes,
             "receiver_connections": health.connection_count,
             "receiver_queued_reads": self._disk_reads.waiter_count,
-            "receiver_accepts_frames": self._ingest.get_refusal() is None,
+            "receiver_accepts_frames": health.accepts_frames,
         }
 
 

@@ -44,6 +44,7 @@ QUEUED_TIMEOUT_FACTOR = 10  # A read that waits behind ingest has not failed, an
 OBJECT_HEDGE_DELAY = 0.25
 AVOIDANCE_SECONDS = 5.0  # A receiver that failed is tried last for this long.
 RETRY_DELAY = 0.1
+MAX_WRITE_RETRY_DELAY = 1.0
 
 _Value = TypeVar("_Value")
 
@@ -112,13 +113,16 @@ class RecordClient:
         pointer = ObjectPointer.create(collection_id, object_id, payload)
         deadline = time.monotonic() + timeout
         problems: dict[str, str] = {}
-        while not self._write_two_copies(pointer, payload, primaries, deadline, problems):
+        confirmed_domains: set[str] = set()
+        delay = RETRY_DELAY
+        while not self._write_two_copies(pointer, payload, primaries, deadline, problems, confirmed_domains):
             if time.monotonic() + RETRY_DELAY > deadline or self.connections.is_closed:
                 raise UnavailableError(
                     f"could not store {pointer.size} bytes in two failure domains within {timeout:g} s "
                     f"({_format_problems(problems)})"
                 )
-            time.sleep(RETRY_DELAY)
+            time.sleep(max(min(delay, deadline - time.monotonic() - RETRY_DELAY), RETRY_DELAY))
+            delay = min(delay * 2, MAX_WRITE_RETRY_DELAY)
         return pointer
 
     def close(self) -> None:
@@ -190,8 +194,13 @@ class RecordClient:
         primaries: Sequence[str],
         deadline: float,
         problems: dict[str, str],
+        confirmed_domains: set[str],
     ) -> bool:
-        """Make one pass over the preference list, adding a receiver whenever one fails or is late."""
+        """Make one pass over the preference list, adding a receiver whenever one fails or is late.
+
+        `confirmed_domains` is the domain that stored the object in the last pass that reached one. It gets the payload
+        again only once another domain has it: its copy may have been lost in the meantime, so it must confirm anew.
+        """
         placement = Placement(pointer.collection_id, primaries, self._get_membership())
         preferred = placement.get_preference_list(get_object_stripe(*pointer.row[:2])[1])
         candidates = self._sort_by_health(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
@@ -202,13 +211,17 @@ class RecordClient:
         stored_domains: set[str] = set()
         while len(stored_domains) < 2:
             domains = stored_domains | {running[future].failure_domain for future in running.keys() - late}
+            deferred_domains = set() if stored_domains else confirmed_domains
             for receiver in list(candidates):
-                if len(domains) < 2 and receiver.failure_domain not in domains:
+                if len(domains) < 2 and receiver.failure_domain not in domains | deferred_domains:
                     domains.add(receiver.failure_domain)
                     candidates.remove(receiver)
                     timeout = max(deadline - time.monotonic(), RETRY_DELAY)
                     running[self._submit_task(self.connections.run_exchange, receiver, timeout, exchange)] = receiver
             if not running or time.monotonic() > deadline:
+                if stored_domains:
+                    confirmed_domains.clear()
+                    confirmed_domains.update(stored_domains)
                 return False
             done, _ = wait(running, hedge_delay, FIRST_COMPLETED)
             for future in done or running.keys() - late:

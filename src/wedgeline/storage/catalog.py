@@ -2,12 +2,18 @@
 
 A change holds `_change_lock` until `on_change` has returned, so callbacks arrive in the order of the changes. It holds
 `_lock` only while it mutates, so lookups never wait for a callback, and a callback may make lookups.
+
+A write claims its record numbers first. No other write and no drop touches a claimed number.
+
+A copy that leaves the index joins `Segment.unsaved_drops` in the same step. `reclaimer.py` relies on that: it frees
+blocks only after it has saved the list, so that a restart never takes a freed range for a record.
 """
 
 import itertools
 import logging
 import threading
-from collections import defaultdict
+import time
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -15,14 +21,26 @@ import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.errors import StorageError
-from wedgeline.protocol.records import ROW, Row, Series
+from wedgeline.protocol.records import Series
+from wedgeline.protocol.tables import IndexArray, Mask, RecordArray, get_numbers, get_offsets, view_table
 from wedgeline.storage import layout
 from wedgeline.storage.directory import DataDirectory
-from wedgeline.storage.index import Location, SeriesIndex, split_into_pages
-from wedgeline.storage.layout import Extent, RecordArray, SegmentIndex
-from wedgeline.storage.segment import Segment
+from wedgeline.storage.index import (
+    LOCATION_DTYPE,
+    SeriesIndex,
+    create_locations,
+    get_page_numbers,
+    join_locations,
+    pack_table,
+)
+from wedgeline.storage.layout import Extent
+from wedgeline.storage.recovery import RecoveredPage
+from wedgeline.storage.segment import Segment, get_copy_keys
 
 logger = logging.getLogger(__name__)
+
+# A drop that was decided before a repeated write was acknowledged must not undo it. This exceeds a drop's transit time.
+REPEAT_PROTECTION_SECONDS = 10.0
 
 ChangeCallback = Callable[[Series, BitMap, bool], None]
 
@@ -36,7 +54,7 @@ class Collection:
 
     def get_or_create_index(self, origin: int) -> SeriesIndex:
         if origin not in self.indexes:
-            self.indexes[origin] = SeriesIndex(origin)
+            self.indexes[origin] = SeriesIndex()
         return self.indexes[origin]
 
 
@@ -45,19 +63,15 @@ class Catalog:
         self.corrupt_record_count = 0
         self._on_change = on_change
         self._change_lock = threading.RLock()
-        self._lock = threading.Lock()
+        self._lock = threading.Condition(threading.Lock())  # Notified when a claim ends.
         self._collections: dict[int, Collection] = {}
         self._segments: dict[int, Segment] = {}
         self._segment_ids = itertools.count()
+        self._suspect_series: set[Series] = set()  # Those that may have quarantined records.
+        self._repeats: deque[tuple[float, Series, BitMap]] = deque()  # (end of the protection, series, numbers)
 
     def allocate_segment_id(self) -> int:
         return next(self._segment_ids)
-
-    def get_or_create_collection(self, collection_id: int) -> Collection:
-        with self._lock:
-            if collection_id not in self._collections:
-                self._collections[collection_id] = Collection(collection_id)
-            return self._collections[collection_id]
 
     def get_collection_ids(self) -> list[int]:
         with self._lock:
@@ -66,8 +80,10 @@ class Catalog:
     def get_segment(self, segment_id: int) -> Segment | None:
         return self._segments.get(segment_id)
 
-    def get_segments(self, collection_id: int) -> list[Segment]:
+    def get_segments(self, collection_id: int | None = None) -> list[Segment]:
         with self._lock:
+            if collection_id is None:
+                return list(self._segments.values())
             collection = self._collections.get(collection_id)
             return list(collection.segments.values()) if collection else []
 
@@ -80,129 +96,203 @@ class Catalog:
                 if index.numbers
             }
 
-    def _get_index(self, collection_id: int, origin: int) -> SeriesIndex | None:
-        collection = self._collections.get(collection_id)
-        return collection.indexes.get(origin) if collection else None
-
-    def locate_records(self, collection_id: int, origin: int | None, rows: Sequence[Row]) -> list[Location | None]:
-        locations: list[Location | None] = [None] * len(rows)
+    def get_quarantined(self) -> dict[Series, BitMap]:
         with self._lock:
-            for index in self._select_indexes(collection_id, origin, rows):
-                for row_index, (number, size, checksum) in enumerate(rows):
-                    location = index.get_location(number)
-                    if location is not None and location.checksum == checksum and location.size == size:
-                        locations[row_index] = location
-        return locations
+            self._suspect_series = {series for series in self._suspect_series if self._get_index(series).quarantined}
+            return {series: self._get_index(series).quarantined.copy() for series in self._suspect_series}
 
-    def _select_indexes(self, collection_id: int, origin: int | None, rows: Sequence[Row]) -> list[SeriesIndex]:
-        if origin is not None:
-            index = self._get_index(collection_id, origin)
-            return [index] if index else []
-        collection = self._collections.get(collection_id)
-        if collection is None:
-            return []
-        numbers = BitMap([row[0] for row in rows])
-        return [
-            index
-            for index in collection.indexes.values()
-            if index.numbers.intersect(numbers) and Series(collection_id, index.origin).holds_frames
-        ]
+    def locate_rows(self, collection_id: int, origin: int | None, rows: RecordArray) -> RecordArray:
+        numbers = get_numbers(rows)
+        with self._lock:
+            indexes = self._select_indexes(collection_id, origin)
+            candidates = [index.get_locations(held) for index in indexes if (held := numbers & index.quarantined)]
+            candidates += [index.get_locations(held) for index in indexes if (held := numbers & index.numbers)]
+        if candidates and pack_table(candidates[-1]) == rows.tobytes():
+            return candidates[-1]
+        found, is_found = np.empty(len(rows), LOCATION_DTYPE), np.zeros(len(rows), np.bool_)
+        for locations in candidates:  # A later match replaces an earlier one, so quarantined copies come first.
+            nearest = locations.take(locations["number"].searchsorted(rows["number"]), mode="clip")
+            is_match = view_table(pack_table(nearest)) == rows
+            found[is_match] = nearest[is_match]
+            is_found |= is_match
+        return found.compress(is_found)
+
+    def locate_numbers(self, series: Series, numbers: BitMap) -> RecordArray:
+        """Return the locations of those `numbers` that are in the inventory or in quarantine."""
+        with self._lock:
+            index = self._get_index(series)
+            return index.get_locations(index.select_stored(numbers))
 
     def describe_records(self, series: Series, numbers: BitMap, limit: int) -> bytes:
         with self._lock:
-            index = self._get_index(*series)
-            if index is None:
-                return b""
-            return b"".join(
-                [
-                    ROW.pack(number, location.size, location.checksum)
-                    for number in itertools.islice(index.numbers & numbers, limit)
-                    if (location := index.get_location(number))
-                ]
-            )
+            index = self._get_index(series)
+            held = index.numbers & numbers
+            return pack_table(index.get_locations(held[:limit] if len(held) > limit else held))
 
-    def get_segment_records(self, segment: Segment) -> RecordArray | None:
-        """Return the segment's indexed records in file order, or None if it has none."""
+    def get_segment_locations(self, segment: Segment) -> dict[Series, RecordArray]:
+        """Return the segment's indexed records, with the quarantined ones. Other threads run between the pages."""
+        parts = defaultdict(list)
         with self._lock:
-            if segment.segment_id not in self._segments or not segment.page_keys:
-                return None
-            indexes = self._collections[segment.collection_id].indexes
-            parts = [
-                indexes[origin].get_segment_records(segment.segment_id, page_number)
-                for origin, page_number in segment.page_keys
-            ]
-        records = np.concatenate(parts)
-        return records.take(np.argsort(records["slot"]["offset"], kind="stable"))
+            page_keys = sorted(segment.page_keys)
+        for origin, page_number in page_keys:
+            series = Series(segment.collection_id, origin)
+            with self._lock:
+                locations = self._get_index(series).get_segment_locations(segment.segment_id, page_number)
+                if len(locations):
+                    parts[series].append(locations)
+                else:
+                    segment.page_keys.discard((origin, page_number))
+        return {series: join_locations(series_parts) for series, series_parts in parts.items()}
 
-    def load_segments(self, recovered: Iterable[tuple[Segment, SegmentIndex, bytes]]) -> int:
-        """Fill an empty catalog from (segment, index, dropped records). Returns the highest entry sequence."""
-        highest_sequence = 0
-        page_parts: dict[tuple[SeriesIndex, int], list[bytes]] = defaultdict(list)
-        for segment, segment_index, dropped in recovered:
-            collection = self.get_or_create_collection(segment.collection_id)
+    def select_quarantined(self, series: Series, locations: RecordArray) -> RecordArray:
+        numbers = get_numbers(locations)
+        with self._lock:
+            numbers &= self._get_index(series).quarantined
+        return locations.compress(np.isin(locations["number"], numbers.to_array()))
+
+    def get_unsaved_drops(self, segment: Segment) -> bytes:
+        with self._lock:
+            return bytes(segment.unsaved_drops)
+
+    def mark_drops_saved(self, segment: Segment, size: int) -> None:
+        with self._lock:
+            del segment.unsaved_drops[:size]
+
+    def load_segments(self, recovered: Iterable[tuple[Segment, list[RecoveredPage]]]) -> None:
+        """Fill an empty catalog. Of several copies of a record, all but the newest are dropped."""
+        page_parts: dict[tuple[SeriesIndex, int], list[tuple[RecordArray, IndexArray]]] = defaultdict(list)
+        for segment, pages in recovered:
+            collection = self._get_or_create_collection(segment.collection_id)
             self._segments[segment.segment_id] = collection.segments[segment.segment_id] = segment
             segment.directory.add_used_bytes(segment.used_bytes)
-            highest_sequence = max(highest_sequence, int(segment_index.extents["sequence"].max(initial=0)))
-            for origin, page_number, records in split_into_pages(segment.segment_id, segment_index, dropped):
+            for origin, locations, sequences in pages:
+                (page_number,) = get_page_numbers(get_numbers(locations[:1]))
                 segment.page_keys.add((origin, page_number))
-                page_parts[collection.get_or_create_index(origin), page_number].append(records)
+                if segment.may_have_quarantined:
+                    self._suspect_series.add(Series(segment.collection_id, origin))
+                page_parts[collection.get_or_create_index(origin), page_number].append((locations, sequences))
         while page_parts:
-            (index, page_number), parts = page_parts.popitem()
-            index.load_page(page_number, parts)
-        return highest_sequence
+            (index, _), parts = page_parts.popitem()
+            location_parts, sequence_parts = zip(*parts, strict=True)
+            self._note_drops(index.load_page(join_locations(location_parts), np.concatenate(sequence_parts)))
+
+    def add_recovered_page(self, segment: Segment, page: RecoveredPage) -> bool:
+        """Quarantine the records that an earlier recovery could not read, so that a read verifies and restores them.
+
+        A copy of a record that has been stored since is dropped. Returns False if a write in progress delays that.
+        """
+        with self._lock:
+            if segment.segment_id not in self._segments:
+                return True
+            index = self._collections[segment.collection_id].get_or_create_index(page.origin)
+            dropped_keys = np.frombuffer(bytes(segment.unsaved_drops), "<u8")
+            locations = page.locations.compress(np.isin(get_copy_keys(page.locations), dropped_keys, invert=True))
+            numbers = get_numbers(locations)
+            if numbers.intersect(index.claimed):
+                return False
+            missing = numbers - index.select_stored(numbers)
+            added = locations.take(np.unique(locations["number"], return_index=True)[1])
+            self._add_records(segment, page.origin, added.compress(np.isin(added["number"], missing.to_array())))
+            index.numbers -= missing
+            index.quarantined |= missing
+            self._suspect_series.add(Series(segment.collection_id, page.origin))
+            segment.may_have_quarantined = True
+            self._note_drops(locations.compress(~_is_current(index, locations)))
+            return True
+
+    def claim_records(self, series: Series, numbers: BitMap, is_repeat: bool) -> Collection | None:
+        """Claim `numbers` for a write. Unless `is_repeat`, return None if any of them is stored or claimed."""
+        with self._lock:
+            if is_repeat:
+                self._lock.wait_for(lambda: not self._get_index(series).claimed.intersect(numbers))
+            collection = self._get_or_create_collection(series.collection_id)
+            index = collection.get_or_create_index(series.origin)
+            if not is_repeat and any(map(numbers.intersect, (index.numbers, index.quarantined, index.claimed))):
+                return None
+            index.claimed |= numbers
+            return collection
+
+    def release_claim(self, collection: Collection, series: Series, numbers: BitMap, is_repeat: bool) -> None:
+        with self._lock:
+            collection.indexes[series.origin].claimed -= numbers
+            if is_repeat:
+                self._expire_repeats()
+                self._repeats.append((time.monotonic() + REPEAT_PROTECTION_SECONDS, series, numbers))
+            self._prune_collection(collection, series.origin)
+            self._lock.notify_all()
 
     def add_segment(self, collection: Collection, segment: Segment) -> None:
         with self._lock:
             require_writable(collection, segment.directory)
             self._segments[segment.segment_id] = collection.segments[segment.segment_id] = segment
-            self._set_used_bytes(segment, layout.ALIGNMENT)  # For the footer, and the padding of the index.
+            segment.resize(layout.ALIGNMENT)  # For the footer, and the padding of the index.
 
-    def set_sealed_size(self, segment: Segment, file_size: int) -> None:
+    def resize_segment(self, segment: Segment, file_size: int | None = None, hole_size: int | None = None) -> None:
         with self._lock:
             if segment.segment_id in self._segments:
-                self._set_used_bytes(segment, file_size)
+                segment.resize(file_size, hole_size)
 
     def remove_empty_segment(self, segment: Segment) -> None:
         with self._lock:
             if segment.segment_id in self._segments:
-                self._remove_segment(self._collections[segment.collection_id], segment)
-
-    def _remove_segment(self, collection: Collection, segment: Segment) -> None:
-        del self._segments[segment.segment_id], collection.segments[segment.segment_id]
-        self._set_used_bytes(segment, 0)
-
-    def _set_used_bytes(self, segment: Segment, used_bytes: int) -> None:
-        segment.directory.add_used_bytes(used_bytes - segment.used_bytes)
-        segment.used_bytes = used_bytes
+                collection = self._collections[segment.collection_id]
+                self._remove_segment(collection, segment)
+                self._prune_collection(collection)
 
     def add_extents(self, collection: Collection, segment: Segment, extents: Sequence[Extent], size: int) -> None:
-        """Index durable `extents` that take `size` bytes. Raises StorageError if the segment is gone."""
-        added: dict[int, BitMap] = defaultdict(BitMap)
+        """Index durable `extents` that take `size` bytes, and drop the copies that they replace.
+
+        Raises StorageError if the segment is gone.
+        """
+        parts = defaultdict(list)
+        for extent in extents:
+            rows = view_table(extent.table)
+            offsets = get_offsets(rows) + extent.payload_offset
+            parts[extent.origin].append(create_locations(rows, segment.segment_id, offsets))
         with self._change_lock:
             with self._lock:
                 require_writable(collection, segment.directory)
-                self._set_used_bytes(segment, segment.used_bytes + size)
-                for extent in extents:
-                    index = collection.get_or_create_index(extent.origin)
-                    numbers, page_numbers = index.add_extent(segment.segment_id, extent)
-                    segment.page_keys.update([(extent.origin, page_number) for page_number in page_numbers])
-                    added[extent.origin] |= numbers
+                segment.resize(segment.file_size + size)
+                added = {origin: self._add_records(segment, origin, join_locations(parts[origin])) for origin in parts}
+                segment.add_entries(extents)
             for origin, numbers in added.items():
                 self._report_change(Series(collection.collection_id, origin), numbers, True)
 
-    def remove_corrupt_records(self, series: Series, locations: dict[int, Location]) -> BitMap:
-        """Remove each record number that is still at the given location, and return those numbers."""
+    def set_quarantined(self, segment: Segment, locations: RecordArray, is_quarantined: bool) -> BitMap:
+        """Move the records that are still at `locations` into quarantine or back. Returns the numbers that moved."""
+        moved = BitMap()
         with self._change_lock:
             with self._lock:
-                index = self._get_index(*series)
-                if index is None:
-                    return BitMap()
-                removed = BitMap([number for number in locations if index.get_location(number) == locations[number]])
-                for number in removed:
-                    index.remove_record(number)
-                self.corrupt_record_count += len(removed)
-            self._report_change(series, removed.copy(), False)
-        return removed
+                origins = {origin for origin, _ in segment.page_keys}
+            for origin in origins:
+                moved |= self._move_records(segment, Series(segment.collection_id, origin), locations, is_quarantined)
+            if is_quarantined:
+                self.corrupt_record_count += len(moved)
+        return moved
+
+    def drop_records(
+        self, series: Series, numbers: BitMap, directories: Sequence[DataDirectory]
+    ) -> tuple[BitMap, list[Segment]]:
+        """Remove the copies in `directories` that no write protects. Returns their numbers and their segments."""
+        with self._change_lock:
+            with self._lock:
+                index = self._get_index(series)
+                numbers = index.select_stored(numbers) - index.claimed
+                self._expire_repeats()
+                for _, repeated_series, repeated_numbers in self._repeats:
+                    if repeated_series == series:
+                        numbers -= repeated_numbers
+                if not numbers:
+                    return numbers, []
+                locations = index.get_locations(numbers)
+                segments = [self._segments[segment_id] for segment_id in np.unique(locations["segment_id"]).tolist()]
+                segments = [segment for segment in segments if segment.directory in directories]
+                segment_ids = [segment.segment_id for segment in segments]
+                numbers = get_numbers(locations.compress(np.isin(locations["segment_id"], segment_ids)))
+                self._note_drops(index.remove_records(numbers))
+                self._prune_collection(self._collections[series.collection_id], series.origin)
+            self._report_change(series, numbers.copy(), False)
+        return numbers, segments
 
     def remove_collection(self, collection_id: int) -> list[Segment]:
         """Return the segments whose files the caller must delete."""
@@ -211,42 +301,95 @@ class Catalog:
             if collection is None:
                 return []
             collection.is_deleted = True
-            collection.indexes.clear()
             segments = list(collection.segments.values())
             for segment in segments:
                 self._remove_segment(collection, segment)
             return segments
 
     def fail_directory(self, directory: DataDirectory, error: OSError) -> None:
-        """Stop using `directory` until the next start, and withdraw its records."""
-        removed = {}
+        """Stop writing to `directory` until the next start. Its records count again once a read has verified them."""
         with self._change_lock:
-            with self._lock:
-                if directory.problem is not None:
-                    return
-                directory.problem = describe_failure(directory, error)
-                for collection in self._collections.values():
-                    segments = {
-                        key: value for key, value in collection.segments.items() if value.directory is directory
-                    }
-                    for segment in segments.values():
-                        self._remove_segment(collection, segment)
-                    for origin, index in collection.indexes.items() if segments else ():
-                        removed[Series(collection.collection_id, origin)] = index.remove_segments(segments)
-            logger.error("data directory failed", extra={"problem": directory.problem})
-            for series, numbers in removed.items():
-                self._report_change(series, numbers, False)
+            if directory.problem is not None:
+                return
+            directory.stop_writes(error)
+            for segment in self.get_segments():
+                if segment.directory is directory:
+                    for series, locations in self.get_segment_locations(segment).items():
+                        self._move_records(segment, series, locations, is_quarantined=True)
+
+    def _get_or_create_collection(self, collection_id: int) -> Collection:
+        if collection_id not in self._collections:
+            self._collections[collection_id] = Collection(collection_id)
+        return self._collections[collection_id]
+
+    def _get_index(self, series: Series) -> SeriesIndex:
+        """Return the index of `series`, or an empty one that is not in the catalog."""
+        collection = self._collections.get(series.collection_id)
+        return (collection.indexes.get(series.origin) if collection else None) or SeriesIndex()
+
+    def _select_indexes(self, collection_id: int, origin: int | None) -> list[SeriesIndex]:
+        if origin is not None:
+            return [self._get_index(Series(collection_id, origin))]
+        indexes = self._collections[collection_id].indexes if collection_id in self._collections else {}
+        return [index for origin, index in indexes.items() if Series(collection_id, origin).holds_frames]
+
+    def _add_records(self, segment: Segment, origin: int, locations: RecordArray) -> BitMap:
+        index = self._collections[segment.collection_id].get_or_create_index(origin)
+        numbers = get_numbers(locations)
+        if replaced := index.select_stored(numbers):
+            self._note_drops(index.remove_records(replaced))
+        index.add_records(numbers, locations)
+        segment.page_keys.update([(origin, page_number) for page_number in get_page_numbers(numbers)])
+        return numbers
+
+    def _move_records(self, segment: Segment, series: Series, locations: RecordArray, is_quarantined: bool) -> BitMap:
+        with self._lock:
+            index = self._get_index(series)
+            numbers = get_numbers(locations) & (index.numbers if is_quarantined else index.quarantined)
+            if numbers:
+                numbers &= get_numbers(locations.compress(_is_current(index, locations)))
+                index.numbers ^= numbers
+                index.quarantined ^= numbers
+                self._suspect_series.add(series)
+                segment.may_have_quarantined = segment.is_dirty = True
+        self._report_change(series, numbers.copy(), not is_quarantined)
+        return numbers
+
+    def _note_drops(self, locations: RecordArray) -> None:
+        for segment_id in np.unique(locations["segment_id"]).tolist():
+            segment = self._segments[segment_id]
+            segment.unsaved_drops += get_copy_keys(locations.compress(locations["segment_id"] == segment_id)).tobytes()
+            segment.has_drops = segment.is_dirty = True
+
+    def _expire_repeats(self) -> None:
+        while self._repeats and self._repeats[0][0] <= time.monotonic():
+            self._repeats.popleft()
+
+    def _remove_segment(self, collection: Collection, segment: Segment) -> None:
+        del self._segments[segment.segment_id], collection.segments[segment.segment_id]
+        segment.resize(0, 0)
+
+    def _prune_collection(self, collection: Collection, origin: int | None = None) -> None:
+        if origin is not None and collection.indexes[origin].is_empty:
+            del collection.indexes[origin]
+        if not collection.indexes and not collection.segments and not collection.is_deleted:
+            del self._collections[collection.collection_id]
 
     def _report_change(self, series: Series, numbers: BitMap, is_added: bool) -> None:
         try:
             if numbers:
                 self._on_change(series, numbers, is_added)
-        except Exception:  # The change has happened, and the calling lane must still complete its appends.
+        except Exception:  # The change has happened, and the calling thread must still complete its appends.
             logger.exception("on_change raised")
 
 
-def describe_failure(directory: DataDirectory, error: OSError) -> str:
-    return f"data directory {directory.path} failed ({error}): repair or replace the disk, then restart the receiver"
+def _is_current(index: SeriesIndex, locations: RecordArray) -> Mask:
+    """Return for each of `locations` whether it is the copy that `index` refers to."""
+    current = index.get_locations(index.select_stored(get_numbers(locations)))
+    if not len(current):
+        return np.zeros(len(locations), np.bool_)
+    is_current: Mask = current.take(current["number"].searchsorted(locations["number"]), mode="clip") == locations
+    return is_current
 
 
 def require_writable(collection: Collection, directory: DataDirectory) -> None:

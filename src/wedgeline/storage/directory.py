@@ -2,10 +2,14 @@
 
 import errno
 import fcntl
+import logging
 import os
+import re
 import secrets
+import shutil
 import threading
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,7 +19,13 @@ from wedgeline.errors import ConfigurationError
 from wedgeline.protocol.messages import Position
 from wedgeline.storage import files, layout
 
+logger = logging.getLogger(__name__)
+
 METADATA_NAME = "metadata"
+BALLAST_NAME = "ballast"
+BALLAST_SIZE = 4 << 20  # Holds the list of dropped records of any one segment, twice over.
+FSTAB_PATH = Path("/etc/fstab")
+_MOUNTS_PATH = Path("/proc/self/mounts")
 _METADATA_OFFSETS = (0, layout.ALIGNMENT)  # Two copies, so that one bad block does not cost the directory.
 _STATVFS_CACHE_SECONDS = 0.1
 _PREALLOCATION_HEADROOM = 8  # Preallocate at most this fraction (1/n) of the free space.
@@ -28,11 +38,13 @@ class Metadata(msgspec.Struct, frozen=True):
 
 
 class DataDirectory:
-    """The constructor takes the lock. `problem` is set once, when the directory fails, and never cleared."""
+    """The constructor takes the lock, and never creates the directory.
+
+    `problem` says why the directory takes no writes. It is set once, and never cleared. Reads go on.
+    """
 
     def __init__(self, path: Path, result_reserve: int, capacity: int | None) -> None:
         self.path = path
-        self.problem: str | None = None
         self.metadata = Metadata(secrets.token_hex(8))
         self.used_bytes = 0
         self.pending_bytes = 0  # Of appends that were admitted and have not completed.
@@ -41,8 +53,13 @@ class DataDirectory:
         self._space_lock = threading.Lock()
         self._file_system_free_bytes = 0
         self._statvfs_expiry = 0.0
+        self._has_ballast = False
+        self._descriptor = -1
+        self.problem = describe_missing_disk(path)
+        self.is_missing = self.problem is not None
+        if self.is_missing:
+            return
         try:
-            _create_directory(path.absolute())
             self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
         except OSError as error:
             raise ConfigurationError(f"cannot open data directory {path}: {error.strerror}") from None
@@ -55,9 +72,30 @@ class DataDirectory:
                 "and list each directory once"
             ) from None
         self.device = os.fstat(self._descriptor).st_dev
+        self.total_bytes = capacity or shutil.disk_usage(path).total
 
     def close(self) -> None:
-        os.close(self._descriptor)
+        if not self.is_missing:
+            os.close(self._descriptor)
+
+    def stop_writes(self, error: OSError) -> None:
+        if self.problem is None:
+            self.problem = (
+                f"data directory {self.path} serves reads but takes no writes ({error}): "
+                "repair or replace the disk, then restart the receiver"
+            )
+            logger.error("data directory failed", extra={"problem": self.problem})
+
+    def allocate_ballast(self) -> None:
+        """The ballast is a file whose blocks a full disk gives up, to record a drop that frees more."""
+        if not self._has_ballast:
+            with files.open_descriptor(self.path / BALLAST_NAME, os.O_WRONLY | os.O_CREAT) as descriptor:
+                self._has_ballast = files.preallocate(descriptor, 0, BALLAST_SIZE)
+
+    def release_ballast(self) -> None:
+        self._has_ballast = False
+        with files.open_descriptor(self.path / BALLAST_NAME, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as descriptor:
+            files.sync_file(descriptor)  # Freed blocks become available when the journal commits.
 
     def load_metadata(self, has_segments: bool) -> None:
         path = self.path / METADATA_NAME
@@ -69,7 +107,7 @@ class DataDirectory:
             if error.errno != errno.EINVAL:
                 raise
             raise ConfigurationError("the file system does not support O_DIRECT: use ext4 or XFS") from None
-        data = path.read_bytes()
+        data = files.read_file(path)
         bodies = [
             layout.decode_block(layout.METADATA_MAGIC, data[offset : offset + layout.ALIGNMENT], 0, offset)
             for offset in _METADATA_OFFSETS
@@ -130,9 +168,33 @@ class DataDirectory:
             self._file_system_free_bytes -= byte_count
 
 
-def _create_directory(path: Path) -> None:
-    """Create `path` and its parents, each durably."""
-    if not path.is_dir():
-        _create_directory(path.parent)
-        path.mkdir(exist_ok=True)
-        files.sync_directory(path.parent)
+def describe_problems(directories: Iterable[DataDirectory]) -> str | None:
+    return "; ".join(directory.problem for directory in directories if directory.problem) or None
+
+
+def describe_missing_disk(path: Path) -> str | None:
+    """Return why the disk of the data directory `path` seems to be absent. Writing would then fill another disk."""
+    if not os.path.exists(path / METADATA_NAME):
+        real_path = Path(os.path.realpath(path))
+        mounted, configured = _read_mount_points(_MOUNTS_PATH), _read_mount_points(FSTAB_PATH)
+        for ancestor in (real_path, *real_path.parents[:-1]):
+            if ancestor in mounted:
+                break
+            if ancestor in configured:
+                return f"data directory {path} is on {ancestor}, which is in {FSTAB_PATH} but is not mounted: mount it"
+    try:
+        os.stat(path)
+    except FileNotFoundError:
+        return f"data directory {path} does not exist: mount its disk, or create the directory if the disk is new"
+    except OSError as error:
+        return f"cannot open data directory {path}: {error.strerror}"
+    return None
+
+
+def _read_mount_points(table_path: Path) -> set[Path]:
+    """Return the mount points of a file in the format of fstab(5), which need not exist."""
+    mount_points = set()
+    with suppress(OSError):
+        for field in re.findall(rb"^[ \t]*[^#\s]\S*[ \t]+(/\S*)", table_path.read_bytes(), re.MULTILINE):
+            mount_points.add(Path(os.fsdecode(re.sub(rb"\\([0-3][0-7]{2})", lambda m: bytes([int(m[1], 8)]), field))))
+    return mount_points

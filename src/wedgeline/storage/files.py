@@ -1,5 +1,6 @@
 """System calls, with their partial results handled."""
 
+import ctypes
 import errno
 import mmap
 import os
@@ -12,8 +13,12 @@ from wedgeline.storage.layout import ALIGNMENT, align_up
 NO_SPACE_ERRNOS = frozenset({errno.ENOSPC, errno.EDQUOT, errno.EFBIG})
 # The process or host is short of a resource. These say nothing about the disk or its data.
 RESOURCE_ERRNOS = frozenset({errno.EMFILE, errno.ENFILE, errno.ENOMEM})
-DATA_LOSS_ERRNOS = frozenset({errno.EIO, errno.ENOENT, errno.ENODATA, errno.EBADMSG, errno.EUCLEAN})
+READ_ONLY_ERRNOS = frozenset({errno.EROFS, errno.EACCES, errno.EPERM})
 FILE_MODE = 0o600
+
+_PUNCH_HOLE_MODE = 3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+_fallocate = ctypes.CDLL(None, use_errno=True).fallocate
+_fallocate.argtypes = (ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64)
 
 
 class SyncError(OSError):
@@ -51,6 +56,33 @@ def sync_directory(path: Path) -> None:
             os.fsync(descriptor)
         except OSError as error:
             raise SyncError(error.errno, f"fsync of the directory failed: {error.strerror}") from error
+
+
+def preallocate(descriptor: int, offset: int, size: int) -> bool:
+    """Return False if the disk is full or the file system cannot preallocate."""
+    try:
+        os.posix_fallocate(descriptor, offset, size)
+    except OSError as error:
+        # On a file system without fallocate, the emulation in glibc fails with EINVAL or EBADF.
+        if error.errno not in {*NO_SPACE_ERRNOS, errno.EOPNOTSUPP, errno.EINVAL, errno.EBADF}:
+            raise
+        return False
+    return True
+
+
+def punch_hole(descriptor: int, offset: int, size: int) -> None:
+    """Free the blocks of an aligned range, which then reads as zeros."""
+    while _fallocate(descriptor, _PUNCH_HOLE_MODE, offset, size):
+        if (error_number := ctypes.get_errno()) != errno.EINTR:
+            raise OSError(error_number, os.strerror(error_number))
+
+
+def read_file(path: Path) -> bytes:
+    """Return the content of a small file, with a second attempt for a transient error."""
+    try:
+        return path.read_bytes()
+    except OSError:
+        return path.read_bytes()
 
 
 def write_all(descriptor: int, buffers: Sequence[memoryview], offset: int) -> None:

@@ -1,170 +1,151 @@
 """The in-memory index of one series: 24 bytes per record, in sorted pages. Not thread-safe.
 
 A page covers a fixed range of record numbers, so an insertion moves a bounded number of bytes.
+An empty page is deleted.
 """
 
-import operator
-import struct
-from array import array
+import itertools
 from bisect import bisect_left
-from collections.abc import Collection, Iterator
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator
 
 import numpy as np
+import numpy.typing as npt
 from pyroaring import BitMap
 
-from wedgeline.protocol.records import ROW
-from wedgeline.storage.layout import Extent, RecordArray, SegmentIndex
+from wedgeline.protocol.records import ROW, ROW_FIELDS
+from wedgeline.protocol.tables import IndexArray, RecordArray, get_numbers, get_offsets
+from wedgeline.storage.layout import SegmentIndex
+
+# A table row, the record's segment, and the offset of its payload in the segment file.
+LOCATION_DTYPE = np.dtype([*ROW_FIELDS, ("segment_id", "<u4"), ("offset", "<u4")])
 
 _PAGE_BITS = 14
-_SLOT = struct.Struct("<IIIQ")
-_SLOT_DTYPE = np.dtype([("segment_id", "<u4"), ("offset", "<u4"), ("size", "<u4"), ("checksum", "<u8")])
-_RECOVERED_DTYPE = np.dtype([("number", "<u4"), ("slot", _SLOT_DTYPE), ("sequence", "<u8")])
-_RECORD_DTYPE = np.dtype([("origin", "<u8"), ("number", "<u4"), ("slot", _SLOT_DTYPE)])
+_LOCATION_SIZE = LOCATION_DTYPE.itemsize
+_ROW_BYTES_DTYPE = np.dtype({"names": ["row"], "formats": [f"V{ROW.size}"], "itemsize": _LOCATION_SIZE})
 
 
-class Location(NamedTuple):
-    segment_id: int
-    offset: int  # Of the record's payload in the segment file.
-    size: int
-    checksum: int
-    origin: int
+def create_locations(rows: RecordArray, segment_id: int, offsets: IndexArray) -> RecordArray:
+    locations = np.empty(len(rows), LOCATION_DTYPE)
+    locations.view(_ROW_BYTES_DTYPE)["row"] = rows.view(_ROW_BYTES_DTYPE["row"])
+    locations["segment_id"] = segment_id
+    locations["offset"] = offsets
+    return locations
 
 
-class _Page(NamedTuple):
-    numbers: "array[int]"  # Ascending.
-    slots: bytearray  # One _SLOT for each number.
+def join_locations(parts: Iterable[RecordArray]) -> RecordArray:
+    return np.frombuffer(b"".join([part.tobytes() for part in parts]), LOCATION_DTYPE)
+
+
+def pack_table(locations: RecordArray) -> bytes:
+    return locations.view(_ROW_BYTES_DTYPE)["row"].tobytes()
+
+
+def get_page_numbers(numbers: BitMap) -> Iterator[int]:
+    start = 0
+    while numbers and start <= numbers.max():
+        page_number = numbers.next_set_bit(start) >> _PAGE_BITS
+        yield page_number
+        start = page_number + 1 << _PAGE_BITS
+
+
+def split_at_changes(keys: npt.NDArray[np.integer]) -> Iterator[slice]:
+    """Yield the maximal slices of equal `keys`."""
+    starts = ((keys[1:] != keys[:-1]).nonzero()[0] + 1).tolist()
+    return itertools.starmap(slice, itertools.pairwise([0, *starts, len(keys)] if len(keys) else []))
+
+
+def expand_segment_index(segment_id: int, index: SegmentIndex) -> Iterator[tuple[int, RecordArray, IndexArray]]:
+    """Yield (origin, locations, sequences) for each page that holds records of a recovered segment."""
+    extents, rows = index
+    counts = extents["record_count"].astype(np.int64)
+    starts = get_offsets(rows)
+    offsets = starts + np.repeat(extents["payload_offset"] - starts[np.cumsum(counts) - counts], counts)
+    locations = create_locations(rows, segment_id, offsets)
+    sequences = np.repeat(extents["sequence"].astype(np.int64), counts)
+    origins, origin_indexes = np.unique(extents["origin"], return_inverse=True)
+    keys = np.repeat(origin_indexes << 32, counts) | (rows["number"] >> _PAGE_BITS)
+    order = np.argsort(keys, kind="stable")
+    for part in split_at_changes(keys[order]):
+        yield int(origins[keys[order[part.start]] >> 32]), locations.take(order[part]), sequences[order[part]]
 
 
 class SeriesIndex:
-    def __init__(self, origin: int) -> None:
-        self.origin = origin
-        self.numbers = BitMap()
-        self._pages: dict[int, _Page] = {}
+    """Each record of the pages is in exactly one of `numbers` and `quarantined`."""
 
-    def get_location(self, number: int) -> Location | None:
-        page = self._pages.get(number >> _PAGE_BITS)
-        if page is None:
-            return None
-        numbers, slots = page
-        index = bisect_left(numbers, number)
-        if index == len(numbers) or numbers[index] != number:
-            return None
-        return Location._make((*_SLOT.unpack_from(slots, index * _SLOT.size), self.origin))
+    def __init__(self) -> None:
+        self.numbers = BitMap()  # The inventory.
+        self.quarantined = BitMap()
+        self.claimed = BitMap()  # Numbers of the writes in progress.
+        self._pages: dict[int, bytearray] = {}  # A NumPy view of a page blocks its resizing, so none is returned.
 
-    def add_extent(self, segment_id: int, extent: Extent) -> tuple[BitMap, set[int]]:
-        """Insert or replace the extent's records. Returns their numbers and the pages that hold them."""
-        numbers, slots = [], []
-        offset = extent.payload_offset
-        for number, size, checksum in ROW.iter_unpack(extent.table):
-            numbers.append(number)
-            slots.append(_SLOT.pack(segment_id, offset, size, checksum))
-            offset += size
-        if self._splice_records(numbers, slots):
-            page_numbers = {numbers[0] >> _PAGE_BITS}
-        else:
-            page_numbers = {number >> _PAGE_BITS for number in numbers}
-            for number, slot in zip(numbers, slots, strict=True):
-                self._set_slot(number, slot)
-        added = BitMap(numbers)
-        self.numbers |= added
-        return added, page_numbers
+    @property
+    def is_empty(self) -> bool:
+        return not self._pages and not self.claimed
 
-    def _get_or_create_page(self, number: int) -> _Page:
-        page = self._pages.get(number >> _PAGE_BITS)
-        if page is None:
-            page = self._pages[number >> _PAGE_BITS] = _Page(array("I"), bytearray())
-        return page
+    def select_stored(self, numbers: BitMap) -> BitMap:
+        return (numbers & self.numbers) | (numbers & self.quarantined)
 
-    def _splice_records(self, numbers: list[int], slots: list[bytes]) -> bool:
-        """Insert in one step if `numbers` ascend and fall between two neighbours in one page."""
-        if numbers[0] >> _PAGE_BITS != numbers[-1] >> _PAGE_BITS or not all(map(operator.lt, numbers, numbers[1:])):
-            return False
-        page = self._get_or_create_page(numbers[0])
-        index = bisect_left(page.numbers, numbers[0])
-        if index < len(page.numbers) and page.numbers[index] <= numbers[-1]:
-            return False
-        page.numbers[index:index] = array("I", numbers)
-        page.slots[index * _SLOT.size : index * _SLOT.size] = b"".join(slots)
-        return True
+    def get_locations(self, numbers: BitMap) -> RecordArray:
+        """Return the locations of `numbers`, which must all be stored, in ascending order."""
+        keys = np.frombuffer(numbers.to_array(), np.uint32)
+        parts = []
+        for part in split_at_changes(keys >> _PAGE_BITS):
+            page = self._pages[int(keys[part.start]) >> _PAGE_BITS]
+            start, stop = _find_position(page, int(keys[part.start])), _find_position(page, int(keys[part.stop - 1]))
+            locations = np.frombuffer(page, LOCATION_DTYPE)[start : stop + 1]
+            if len(locations) != part.stop - part.start:
+                locations = locations.take(locations["number"].searchsorted(keys[part]))
+            parts.append(locations)
+        return join_locations(parts)
 
-    def _set_slot(self, number: int, slot: bytes) -> None:
-        page = self._get_or_create_page(number)
-        index = end = bisect_left(page.numbers, number)
-        if index < len(page.numbers) and page.numbers[index] == number:
-            end += 1
-        else:
-            page.numbers.insert(index, number)
-        page.slots[index * _SLOT.size : end * _SLOT.size] = slot
+    def get_segment_locations(self, segment_id: int, page_number: int) -> RecordArray:
+        locations = np.frombuffer(self._pages.get(page_number, b""), LOCATION_DTYPE)
+        return locations.compress(locations["segment_id"] == segment_id)
 
-    def remove_record(self, number: int) -> None:
-        page = self._pages[number >> _PAGE_BITS]
-        index = bisect_left(page.numbers, number)
-        del page.numbers[index]
-        del page.slots[index * _SLOT.size : (index + 1) * _SLOT.size]
-        self.numbers.remove(number)
+    def add_records(self, numbers: BitMap, locations: RecordArray) -> None:
+        """Insert the `locations` of `numbers`, none of which may be stored."""
+        locations = locations.take(locations["number"].argsort(kind="stable"))
+        for part in split_at_changes(locations["number"] >> _PAGE_BITS):
+            added = locations[part]
+            first, last = int(added["number"][0]), int(added["number"][-1])
+            page = self._pages.setdefault(first >> _PAGE_BITS, bytearray())
+            overlap = slice(_find_position(page, first) * _LOCATION_SIZE, _find_position(page, last) * _LOCATION_SIZE)
+            if overlap.start < overlap.stop:
+                added = np.frombuffer(page[overlap] + added.tobytes(), LOCATION_DTYPE)
+                added = added.take(added["number"].argsort(kind="stable"))
+            page[overlap] = added.tobytes()
+        self.numbers |= numbers
 
-    def remove_segments(self, segment_ids: Collection[int]) -> BitMap:
-        """Remove every record in those segments, and return their numbers."""
-        removed = BitMap()
-        segment_id_array = np.array(list(segment_ids), np.uint32)
-        for page_number in self._pages:
-            numbers, slots = self._copy_page(page_number)
-            is_removed = np.isin(slots["segment_id"], segment_id_array)
-            removed.update(array("I", numbers[is_removed].tobytes()))
-            self._pages[page_number] = _create_page(numbers[~is_removed], slots[~is_removed])
-        self.numbers -= removed
+    def remove_records(self, numbers: BitMap) -> RecordArray:
+        """Remove `numbers`, which must all be stored, and return their locations."""
+        removed = self.get_locations(numbers)
+        for part in split_at_changes(removed["number"] >> _PAGE_BITS):
+            page_number = int(removed["number"][part.start]) >> _PAGE_BITS
+            locations = np.frombuffer(self._pages.pop(page_number), LOCATION_DTYPE)
+            if len(locations) > part.stop - part.start:
+                is_kept = np.isin(locations["number"], removed["number"][part], invert=True)
+                self._pages[page_number] = bytearray(locations.compress(is_kept).tobytes())
+        self.numbers -= numbers
+        self.quarantined -= numbers
         return removed
 
-    def get_segment_records(self, segment_id: int, page_number: int) -> RecordArray:
-        """Return origin, number and slot of the page's records in that segment."""
-        numbers, slots = self._copy_page(page_number)
-        indices = np.flatnonzero(slots["segment_id"] == segment_id)
-        records = np.empty(len(indices), _RECORD_DTYPE)
-        records["origin"], records["number"], records["slot"] = self.origin, numbers[indices], slots.take(indices)
-        return records
+    def load_page(self, locations: RecordArray, sequences: IndexArray) -> RecordArray:
+        """Fill an empty page with the copy of each record that has the highest sequence. Returns the other copies.
 
-    def _copy_page(self, page_number: int) -> tuple[RecordArray, RecordArray]:
-        # A view would prevent the page from being resized for as long as it exists.
-        page = self._pages[page_number]
-        return np.frombuffer(page.numbers.tobytes(), "<u4"), np.frombuffer(bytes(page.slots), _SLOT_DTYPE)
-
-    def load_page(self, page_number: int, parts: list[bytes]) -> None:
-        """Build a page from the output of `split_into_pages`, keeping the newest copy of each record."""
-        records = np.frombuffer(b"".join(parts), _RECOVERED_DTYPE)
-        order = np.argsort(records["number"], kind="stable")
-        numbers = records["number"][order]
-        is_last_copy = np.append(numbers[1:] != numbers[:-1], True)
-        if not is_last_copy.all():
-            order = np.lexsort((records["sequence"], records["number"]))[is_last_copy]
-            numbers = numbers[is_last_copy]
-        slots = records["slot"].view(f"V{_SLOT.size}").take(order)
-        page = self._pages[page_number] = _create_page(numbers, slots)
-        self.numbers.update(page.numbers)
+        A negative sequence marks a quarantined copy.
+        """
+        order = locations["number"].argsort(kind="stable")
+        is_newest = np.append(np.diff(locations["number"][order]) != 0, True)
+        if not is_newest.all():
+            order = np.lexsort((sequences, locations["number"]))
+        newest = locations.take(order[is_newest])
+        self._pages[int(newest["number"][0]) >> _PAGE_BITS] = bytearray(newest.tobytes())
+        quarantined = get_numbers(newest.compress(sequences[order[is_newest]] < 0))
+        self.quarantined |= quarantined
+        self.numbers |= get_numbers(newest) - quarantined
+        older: RecordArray = locations.take(order[~is_newest])
+        return older
 
 
-def _create_page(numbers: RecordArray, slots: RecordArray) -> _Page:
-    return _Page(array("I", numbers.tobytes()), bytearray(slots.tobytes()))
-
-
-def split_into_pages(segment_id: int, index: SegmentIndex, dropped: bytes) -> Iterator[tuple[int, int, bytes]]:
-    """Yield (origin, page number, records) for a recovered segment, without the `dropped` (number, offset) pairs."""
-    extents, rows = index
-    counts = extents["record_count"].astype(np.int64)
-    starts = np.cumsum(rows["size"], dtype=np.int64) - rows["size"]
-    offsets = starts + np.repeat(extents["payload_offset"] - starts[np.cumsum(counts) - counts], counts)
-    records = np.empty(len(rows), _RECOVERED_DTYPE)
-    records["number"], records["sequence"] = rows["number"], np.repeat(extents["sequence"], counts)
-    slots = records["slot"]
-    slots["segment_id"], slots["offset"] = segment_id, offsets
-    slots["size"], slots["checksum"] = rows["size"], rows["checksum"]
-
-    origins, origin_indices = np.unique(extents["origin"], return_inverse=True)
-    keys = np.repeat(origin_indices << 32, counts) | (rows["number"] >> _PAGE_BITS)
-    order = np.argsort(keys, kind="stable")
-    if dropped:
-        order = order[~np.isin(offsets << 32 | rows["number"], np.frombuffer(dropped, "<i8"))[order]]
-    for indices in np.split(order, np.flatnonzero(np.diff(keys[order])) + 1):
-        if len(indices):
-            origin_index, page_number = divmod(int(keys[indices[0]]), 1 << 32)
-            yield int(origins[origin_index]), page_number, records.take(indices).tobytes()
+def _find_position(page: bytearray, number: int) -> int:
+    return bisect_left(memoryview(page).cast("I")[:: _LOCATION_SIZE // 4], number)

@@ -15,6 +15,7 @@ import numpy.typing as npt
 from wedgeline.errors import ConfigurationError
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
 from wedgeline.protocol.records import ROW, ROW_FIELDS, Payload, Series, compute_checksum
+from wedgeline.protocol.tables import RecordArray, view_table
 
 FORMAT_VERSION = 1
 ALIGNMENT = 4096
@@ -35,8 +36,6 @@ _PAYLOAD_ALIGNMENT = 64
 BLOCK_PREFIX_SIZE = _BLOCK_PREFIX.size
 ENTRY_HEADER_SIZE = BLOCK_PREFIX_SIZE + _ENTRY_FIELDS.size
 FOOTER_SIZE = BLOCK_PREFIX_SIZE + _FOOTER_FIELDS.size
-
-RecordArray = npt.NDArray[np.void]
 
 
 class EntryHeader(NamedTuple):
@@ -83,7 +82,14 @@ def get_entry_size(record_count: int, payload_size: int) -> int:
 
 
 def get_payload_size(table: bytes) -> int:
-    return sum(memoryview(table).cast("I")[1::4])
+    return int(view_table(table)["size"].sum())
+
+
+def get_header_ranges(index: SegmentIndex) -> npt.NDArray[np.uint32]:
+    """Return the start and the end of the header before each extent."""
+    ends = index.extents["payload_offset"].astype(np.int64)
+    starts = (ends - ENTRY_HEADER_SIZE - index.extents["record_count"] * ROW.size) // ALIGNMENT * ALIGNMENT
+    return np.column_stack([starts, ends]).astype(np.uint32)
 
 
 def get_extent_index_size(table: bytes) -> int:

@@ -1,9 +1,12 @@
-"""Reading records, verifying them, and dropping those that are corrupt."""
+"""Reading and verifying records.
+
+A record that fails in a read of a whole range is read again by itself, so that a bad block costs only its own records
+and a transient error costs none. If it fails again it is quarantined: it leaves the inventory, so that repair replaces
+it, but it stays on disk and in the index. Any later read that verifies it restores it.
+"""
 
 import logging
 import os
-import threading
-from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -12,129 +15,140 @@ import xxhash
 from pyroaring import BitMap
 
 from wedgeline.errors import StorageError
-from wedgeline.protocol.records import Series, compute_checksum, format_ranges, iter_ranges
-from wedgeline.storage import files, layout
+from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
+from wedgeline.protocol.records import Series, format_ranges, iter_ranges
+from wedgeline.protocol.tables import IndexArray, Mask, RecordArray, get_numbers, verify_payloads
+from wedgeline.storage import files
 from wedgeline.storage.catalog import Catalog
-from wedgeline.storage.index import Location
+from wedgeline.storage.index import split_at_changes
+from wedgeline.storage.layout import ALIGNMENT, align_up
 from wedgeline.storage.segment import Segment
-from wedgeline.storage.writer import handle_write_error
 
 logger = logging.getLogger(__name__)
 
 SCAN_STEP_SIZE = 4 << 20
-_SCAN_STEP_RECORD_COUNT = 4096
-
-_Record = tuple[int, Location]  # number, location
-
-
-class UnreadableRangeError(StorageError):
-    """The disk cannot return a range of a segment: an I/O error, or a missing or truncated file."""
+MAX_SKIPPED_BYTES = 32 << 10  # Records this close in a segment are read with one system call.
 
 
 class ScanResult(NamedTuple):
     series: Series
     valid: BitMap
-    corrupt: BitMap
+    corrupt: BitMap  # Quarantined by this step.
     byte_count: int
 
 
+class FileRange(NamedTuple):
+    segment_id: int
+    start: int  # Aligned, as is `end`.
+    end: int
+    indexes: IndexArray  # Of its records in the planned locations.
+
+
+class ReadPlan:
+    """The ranges of segment files that hold `locations`.
+
+    With `step_size`, a range is one record larger than that, or spans at most twice as much.
+    """
+
+    def __init__(self, locations: RecordArray, step_size: int | None = None) -> None:
+        self.locations = locations
+        keys = locations["segment_id"].astype(np.int64) << 33 | locations["offset"]
+        order = keys.argsort(kind="stable")
+        starts, sizes = keys[order], locations["size"][order]
+        ends = np.maximum.accumulate(starts + sizes)
+        is_first = np.ones(len(order), np.bool_)
+        is_first[1:] = starts[1:] - ends[:-1] > MAX_SKIPPED_BYTES
+        if step_size is not None:
+            is_first[1:] |= (np.diff(ends // step_size) != 0) | (sizes[:-1] > step_size)
+            is_first[::MAX_BATCH_RECORD_COUNT] = True
+        self.ranges = []
+        for part in split_at_changes(is_first.cumsum()):
+            segment_id, start = divmod(int(starts[part.start]), 1 << 33)
+            end = align_up(int(ends[part.stop - 1]) - (segment_id << 33))
+            self.ranges.append(FileRange(segment_id, start - start % ALIGNMENT, end, order[part]))
+        self.buffer_size = sum(file_range.end - file_range.start for file_range in self.ranges)
+
+
 class RecordReader:
-    def __init__(self, catalog: Catalog, deletion_lock: threading.Lock) -> None:
+    """Methods raise StorageError if the process is short of a resource, which says nothing about a record."""
+
+    def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
-        self._deletion_lock = deletion_lock
 
-    def read_range(self, segment_id: int, offset: int, size: int, buffer: memoryview) -> memoryview:
-        segment = self._catalog.get_segment(segment_id)
-        if segment is None:
-            raise StorageError(f"segment {segment_id} was deleted, or its data directory has failed")
-        if len(buffer) < layout.align_up(offset % layout.ALIGNMENT + size):
-            raise StorageError(f"buffer has {len(buffer)} bytes, expected {files.get_read_buffer_size(size)}")
-        try:
-            with files.open_descriptor(segment.path, os.O_RDONLY | os.O_DIRECT) as descriptor:
-                data = files.read_range(descriptor, offset, size, buffer)
-        except OSError as error:
-            is_lost = error.errno in files.DATA_LOSS_ERRNOS and self._catalog.get_segment(segment_id) is not None
-            raise (UnreadableRangeError if is_lost else StorageError)(
-                f"cannot read {size} bytes at offset {offset} of {segment.path}: {error.strerror}"
-            ) from error
-        if len(data) < size:
-            raise UnreadableRangeError(f"cannot read {size} bytes at offset {offset} of {segment.path}: end of file")
-        return data
-
-    def drop_records(self, series: Series, segment_id: int, locations: dict[int, Location]) -> BitMap:
-        """Durably remove each record number that is still at the given location, and return those numbers."""
-        dropped = self._catalog.remove_corrupt_records(series, locations)
-        with self._deletion_lock:
-            segment = self._catalog.get_segment(segment_id)
-            if dropped and segment is not None:
-                numbers = format_ranges(iter_ranges(dropped))
-                logger.error("dropped corrupt records", extra={"path": str(segment.path), "numbers": numbers})
-                try:
-                    segment.save_dropped_records((number, locations[number].offset) for number in dropped)
-                except OSError as error:
-                    handle_write_error(self._catalog, segment.directory, error)
-        return dropped
+    def read_records(self, plan: ReadPlan, buffer: memoryview) -> tuple[IndexArray, Mask]:
+        offsets, is_valid = plan.locations["offset"].astype(np.int64), np.zeros(len(plan.locations), np.bool_)
+        buffer_offset = 0
+        for segment_id, start, end, indexes in plan.ranges:
+            offsets[indexes] += buffer_offset - start
+            if segment := self._catalog.get_segment(segment_id):
+                locations = plan.locations.take(indexes)
+                is_valid[indexes] = _read_range(segment, start, locations, buffer[buffer_offset:][: end - start])
+                self._update_quarantine(segment, locations, is_valid[indexes])
+            buffer_offset += end - start
+        return offsets, is_valid
 
     def scan_collection(self, collection_id: int) -> Iterator[ScanResult]:
-        buffer = files.allocate_buffer(files.get_read_buffer_size(SCAN_STEP_SIZE))
         for segment in self._catalog.get_segments(collection_id):
-            try:
-                for step in self._split_into_steps(segment):
-                    yield from self._scan_step(segment, step, buffer)
-            except StorageError:
-                if self._catalog.get_segment(segment.segment_id) is not None:
-                    raise
+            for series, locations in self._catalog.get_segment_locations(segment).items():
+                yield from self.scan_records(series, locations)
 
-    def _split_into_steps(self, segment: Segment) -> Iterator[list[_Record]]:
-        """Yield records that span at most SCAN_STEP_SIZE bytes, or one larger record."""
-        records = self._catalog.get_segment_records(segment)
-        if records is None:
-            return
-        offsets = records["slot"]["offset"].astype(np.int64)
-        ends = np.maximum.accumulate(offsets + records["slot"]["size"])
-        start = 0
-        while start < len(records):
-            stop = int(np.searchsorted(ends, offsets[start] + SCAN_STEP_SIZE, side="right"))
-            stop = min(max(stop, start + 1), start + _SCAN_STEP_RECORD_COUNT)
-            yield [(number, Location._make((*slot, origin))) for origin, number, slot in records[start:stop].tolist()]
-            start = stop
+    def scan_records(self, series: Series, locations: RecordArray) -> Iterator[ScanResult]:
+        buffer = files.allocate_buffer(files.get_read_buffer_size(2 * SCAN_STEP_SIZE))
+        for segment_id, start, end, indexes in ReadPlan(locations, SCAN_STEP_SIZE).ranges:
+            if segment := self._catalog.get_segment(segment_id):
+                step = locations.take(indexes)
+                if end - start <= len(buffer):
+                    is_valid = _read_range(segment, start, step, buffer[: end - start])
+                else:
+                    is_valid = np.array([any(_verify_large_record(segment, step, buffer) for _ in range(2))])
+                corrupt = self._update_quarantine(segment, step, is_valid)
+                yield ScanResult(series, get_numbers(step.compress(is_valid)), corrupt, int(step["size"].sum()))
 
-    def _scan_step(self, segment: Segment, step: list[_Record], buffer: memoryview) -> Iterator[ScanResult]:
-        outcomes: dict[int, list[tuple[int, Location, bool]]] = defaultdict(list)
-        for (number, location), is_valid in zip(step, self._verify_step(step, buffer), strict=True):
-            outcomes[location.origin].append((number, location, is_valid))
-        for origin, records in outcomes.items():
-            series = Series(segment.collection_id, origin)
-            invalid = {number: location for number, location, is_valid in records if not is_valid}
-            yield ScanResult(
-                series,
-                valid=BitMap([number for number, _, is_valid in records if is_valid]),
-                corrupt=self.drop_records(series, segment.segment_id, invalid) if invalid else BitMap(),
-                byte_count=sum(location.size for _, location, _ in records),
-            )
+    def _update_quarantine(self, segment: Segment, locations: RecordArray, is_valid: Mask) -> BitMap:
+        """Return the numbers that entered quarantine."""
+        if segment.may_have_quarantined and is_valid.any():
+            self._catalog.set_quarantined(segment, locations.compress(is_valid), False)
+        if is_valid.all():
+            return BitMap()
+        if quarantined := self._catalog.set_quarantined(segment, locations.compress(~is_valid), True):
+            numbers = format_ranges(iter_ranges(quarantined))
+            logger.error("quarantined unreadable records", extra={"path": str(segment.path), "numbers": numbers})
+        return quarantined
 
-    def _verify_step(self, step: list[_Record], buffer: memoryview) -> list[bool]:
-        locations = [location for _, location in step]
-        if len(locations) > 1:
-            start = locations[0].offset
-            end = max(location.offset + location.size for location in locations)
-            try:
-                data = self.read_range(locations[0].segment_id, start, end - start, buffer)
-            except UnreadableRangeError:
-                pass  # Reading the records one by one limits the loss to those on the bad blocks.
-            else:
-                return [
-                    compute_checksum(data[offset - start : offset - start + size]) == checksum
-                    for _, offset, size, checksum, _ in locations
-                ]
-        return [self._verify_record(location, buffer) for location in locations]
 
-    def _verify_record(self, location: Location, buffer: memoryview) -> bool:
-        digest = xxhash.xxh3_64()
-        end = location.offset + location.size
-        try:
-            for offset in range(location.offset, end, SCAN_STEP_SIZE):
-                digest.update(self.read_range(location.segment_id, offset, min(SCAN_STEP_SIZE, end - offset), buffer))
-        except UnreadableRangeError:
-            return False
-        return digest.intdigest() == location.checksum
+def _read_range(segment: Segment, start: int, locations: RecordArray, buffer: memoryview) -> Mask:
+    """Fill `buffer` from the file offset `start`, and return for each location whether its payload is valid."""
+    offsets = locations["offset"].astype(np.int64) - start
+    # A pooled buffer may still hold a record from an earlier read, so a matching checksum alone proves nothing.
+    is_read = offsets + locations["size"] <= len(_read_bytes(segment, start, len(buffer), buffer))
+    is_valid: Mask = is_read & verify_payloads(locations, buffer, offsets)
+    if is_valid.all():
+        return is_valid
+    for index in np.flatnonzero(~is_valid).tolist():
+        offset, size = int(offsets[index]), int(locations["size"][index])
+        # The first and last block are shared with other records, and a failed read may overwrite them.
+        first, end = offset - offset % ALIGNMENT, offset + size
+        head, tail = bytes(buffer[first:offset]), bytes(buffer[end : align_up(end)])
+        is_read[index] = len(_read_bytes(segment, start + offset, size, buffer[first:])) == size
+        buffer[first:offset], buffer[end : align_up(end)] = head, tail
+    is_valid[:] = is_read & verify_payloads(locations, buffer, offsets)
+    return is_valid
+
+
+def _verify_large_record(segment: Segment, location: RecordArray, buffer: memoryview) -> bool:
+    _, size, checksum, _, start = location.item()
+    digest = xxhash.xxh3_64()
+    for offset in range(0, size, SCAN_STEP_SIZE):
+        digest.update(_read_bytes(segment, start + offset, min(SCAN_STEP_SIZE, size - offset), buffer))
+    return bool(digest.intdigest() == checksum)
+
+
+def _read_bytes(segment: Segment, offset: int, size: int, buffer: memoryview) -> memoryview:
+    """Return the range, or less of it if the file is truncated or unreadable."""
+    try:
+        with files.open_descriptor(segment.path, os.O_RDONLY | os.O_DIRECT) as descriptor:
+            return files.read_range(descriptor, offset, size, buffer)
+    except OSError as error:
+        if error.errno in files.RESOURCE_ERRNOS:
+            raise StorageError(f"cannot read {segment.path}: {error.strerror}") from error
+        return buffer[:0]

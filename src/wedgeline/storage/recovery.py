@@ -3,24 +3,42 @@
 A sealed segment costs one or two reads. Any other is scanned entry by entry, synced and sealed. An invalid header
 loses that entry alone: the scan resumes at the next valid one. Payloads are verified only where a crash may have torn
 them, which is past the highest `synced_offset` of any entry.
+
+A read error discards nothing. A record that cannot be read is quarantined, and a segment with an unreadable part stays
+unchanged on disk, so that a later attempt can recover the rest.
 """
 
 import logging
 import os
-from collections.abc import Iterator
+from collections.abc import Container
+from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
+import numpy.typing as npt
 
-from wedgeline.protocol.records import ROW, compute_checksum, unpack_rows
+from wedgeline.errors import ConfigurationError
+from wedgeline.protocol.records import ROW
+from wedgeline.protocol.tables import IndexArray, RecordArray, get_offsets, verify_payloads, view_table
 from wedgeline.storage import files, layout
+from wedgeline.storage.index import create_locations, expand_segment_index
 from wedgeline.storage.layout import ALIGNMENT, EntryHeader, Extent, SegmentIndex
-from wedgeline.storage.segment import Segment, write_trailer
+from wedgeline.storage.segment import COPY_KEY_SIZE, Segment, get_copy_keys, write_trailer
 
 logger = logging.getLogger(__name__)
 
 _READ_AHEAD_SIZE = 64 << 10
 _SEARCH_SIZE = 1 << 20
+_QUARANTINE_BIAS = 1 << 62
 _ENTRY_MAGIC_WORD = int.from_bytes(layout.ENTRY_MAGIC, "little")
+
+
+class RecoveredPage(NamedTuple):
+    """The records of one segment that belong to one page of an index."""
+
+    origin: int
+    locations: RecordArray
+    sequences: IndexArray  # Negative for a quarantined record.
 
 
 class SegmentRecovery:
@@ -33,21 +51,71 @@ class SegmentRecovery:
         self._window_offset = 0
         self._window = self._buffer[:0]
         self._has_read_error = False
+        self._is_suspect = False  # Every record of the segment is quarantined.
+        self._quarantined_keys: list[npt.NDArray[np.uint64]] = []
+        self._dropped_keys: npt.NDArray[np.uint64] = np.empty(0, np.uint64)
+        self.highest_sequence = 0
 
-    def recover_index(self, segment: Segment) -> SegmentIndex:
-        """Return the segment's records, all of them durable, and set its `used_bytes`."""
-        with files.open_descriptor(segment.path, os.O_RDWR | os.O_DIRECT) as self._descriptor:
-            segment.used_bytes = self._file_size = os.fstat(self._descriptor).st_size
-            self._window, self._has_read_error = self._buffer[:0], False
+    def recover_segment(self, segment: Segment, file_names: Container[str]) -> tuple[list[RecoveredPage], int, bool]:
+        """Return the records that were not dropped, the size of the file, and whether no read error may hide any."""
+        self._window = self._buffer[:0]
+        self._file_size = 0
+        self._has_read_error = self._is_suspect = False
+        self._quarantined_keys = [self._load_list(segment.quarantined_path, file_names)]
+        self._dropped_keys = self._load_list(segment.dropped_path, file_names)
+        try:
+            index = self._recover_index(segment)
+        except (ConfigurationError, PermissionError) as error:
+            raise ConfigurationError(f"segment {segment.path}: {error}") from None
+        except OSError as error:
+            logger.error("cannot open a segment", extra={"path": str(segment.path), "error": str(error)})
+            return [], self._file_size, False
+        self.highest_sequence = max(self.highest_sequence, int(index.extents["sequence"].max(initial=0)))
+        quarantined_keys = np.concatenate(self._quarantined_keys)
+        segment.may_have_quarantined |= self._is_suspect or len(quarantined_keys) > 0
+        if len(self._dropped_keys):
+            segment.has_drops = segment.is_dirty = True
+        pages = []
+        for origin, locations, sequences in expand_segment_index(segment.segment_id, index):
+            if segment.may_have_quarantined:
+                sequences[np.isin(get_copy_keys(locations), quarantined_keys) | self._is_suspect] -= _QUARANTINE_BIAS
+            if len(self._dropped_keys):
+                is_kept = np.isin(get_copy_keys(locations), self._dropped_keys, invert=True)
+                pages.append(RecoveredPage(origin, locations.compress(is_kept), sequences[is_kept]))
+            else:
+                pages.append(RecoveredPage(origin, locations, sequences))
+        return [page for page in pages if len(page.locations)], self._file_size, not self._has_read_error
+
+    def _load_list(self, path: Path, file_names: Container[str]) -> npt.NDArray[np.uint64]:
+        try:
+            data = files.read_file(path) if path.name in file_names else b""
+        except OSError as error:  # Any record may have been dropped and freed, so each must prove itself in a read.
+            logger.error("cannot read a list of records", extra={"path": str(path), "error": str(error)})
+            self._is_suspect = True
+            data = b""
+        return np.frombuffer(data, "<u8", len(data) // COPY_KEY_SIZE)
+
+    def _recover_index(self, segment: Segment) -> SegmentIndex:
+        with files.open_descriptor(segment.path, os.O_RDONLY | os.O_DIRECT) as self._descriptor:
+            self._file_size = os.fstat(self._descriptor).st_size
             # An index lists only entries that were synced before it was written.
             index = self._read_sealed_index(segment.nonce)
             if index is not None:
+                self._has_read_error = False
+                trailer_size = layout.align_up(index.extents.nbytes + index.rows.nbytes + layout.FOOTER_SIZE)
+                segment.set_entries(index, self._file_size - trailer_size)
                 return index
-            files.sync_file(self._descriptor)
             extents, end_offset = self._scan_entries(segment)
-            if not self._has_read_error:  # Otherwise the file is left as it is: a later start may read more of it.
-                segment.used_bytes = write_trailer(self._descriptor, segment.nonce, extents, end_offset)
-            return layout.build_index(extents)
+        if segment.directory.problem is None:
+            try:
+                with files.open_descriptor(segment.path, os.O_WRONLY | os.O_DIRECT) as descriptor:
+                    files.sync_file(descriptor)
+                    if not self._has_read_error:
+                        self._file_size = write_trailer(descriptor, segment.nonce, extents, end_offset)
+            except OSError as error:
+                segment.directory.stop_writes(error)
+                self._is_suspect |= error.errno not in files.READ_ONLY_ERRNOS
+        return layout.build_index(extents)
 
     def _read(self, offset: int, size: int) -> memoryview:
         """Return the range, or less of it at the end of the file or on a read error. Valid until the next call."""
@@ -64,9 +132,7 @@ class SegmentRecovery:
         self._window_offset, self._window = offset, self._buffer[:0]
         try:
             self._window = files.read_range(self._descriptor, offset, size, self._buffer)
-        except OSError as error:
-            if error.errno in files.RESOURCE_ERRNOS:
-                raise
+        except OSError:
             self._has_read_error = True
             return False
         return True
@@ -96,11 +162,14 @@ class SegmentRecovery:
             synced_offset = max(synced_offset, header.synced_offset)
             skipped_bytes += offset - end_offset
             offset = end_offset = offset + layout.get_entry_size(record_count, layout.get_payload_size(header.table))
+        segment.set_entries(layout.build_index(extents), min(end_offset, self._file_size))
         intact = [extent for extent in extents if extent.payload_offset <= synced_offset]
         for extent in extents[len(intact) :]:
             intact += self._verify_extent(extent)
         logger.log(
-            logging.WARNING if skipped_bytes or self._has_read_error else logging.INFO,
+            logging.WARNING
+            if (skipped_bytes and not len(self._dropped_keys)) or self._has_read_error
+            else logging.INFO,
             "scanned a segment without a valid index",
             extra={"path": str(segment.path), "skipped_bytes": skipped_bytes, "has_read_error": self._has_read_error},
         )
@@ -123,10 +192,19 @@ class SegmentRecovery:
             offset += _SEARCH_SIZE
         return self._file_size
 
-    def _verify_extent(self, extent: Extent) -> Iterator[Extent]:
-        """Yield an extent for each record whose payload matches its checksum."""
-        offset = extent.payload_offset
-        for number, size, checksum in unpack_rows(extent.table):
-            if compute_checksum(self._read(offset, size)) == checksum:
-                yield extent._replace(payload_offset=offset, table=ROW.pack(number, size, checksum))
-            offset += size
+    def _verify_extent(self, extent: Extent) -> list[Extent]:
+        """Return `extent`, or if it is torn, an extent for each record whose payload matches its checksum."""
+        rows = view_table(extent.table)
+        offsets, size = get_offsets(rows), layout.get_payload_size(extent.table)
+        data = self._read(extent.payload_offset, size)
+        copy_keys = get_copy_keys(create_locations(rows, 0, offsets + extent.payload_offset))
+        if len(data) < min(size, self._file_size - extent.payload_offset):  # A read error.
+            self._quarantined_keys.append(copy_keys)
+            return [extent]
+        is_valid = verify_payloads(rows, data, offsets)
+        if (is_valid | np.isin(copy_keys, self._dropped_keys)).all():
+            return [extent]
+        return [
+            extent._replace(payload_offset=extent.payload_offset + int(offsets[index]), table=rows[index].tobytes())
+            for index in np.flatnonzero(is_valid)
+        ]

@@ -1,23 +1,27 @@
-"""Segment files: their names, how they are appended to and sealed, and their lists of dropped records."""
+"""Segment files: their names, appending, sealing, and the lists of dropped and quarantined records."""
 
-import errno
 import os
 import re
 import secrets
-import struct
 import time
-from collections.abc import Iterable, Sequence
+from array import array
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+import numpy.typing as npt
+
 from wedgeline.protocol.records import ROW, Series
+from wedgeline.protocol.tables import RecordArray
 from wedgeline.storage import files, layout
 from wedgeline.storage.directory import DataDirectory
 from wedgeline.storage.layout import EntryHeader, Extent
 
 # journal/segment-store.md has the measurements behind these values.
 SEGMENT_SIZE = 1 << 30
+MIN_SEGMENT_COUNT = 32  # Of a full directory. A small disk gets smaller segments.
 MAX_SEGMENT_ENTRY_COUNT = 8192  # Bounds the reads that recover an open segment.
 MAX_SEGMENT_RECORD_COUNT = 1 << 18  # Bounds the size of an index.
 MIN_PREALLOCATION = 256 << 10
@@ -25,8 +29,9 @@ MAX_PREALLOCATION = 128 << 20
 
 SEGMENT_SUFFIX = ".segment"
 DROPPED_SUFFIX = ".dropped"
+QUARANTINED_SUFFIX = ".quarantined"
 _SEGMENT_NAME = re.compile(r"([0-9a-f]{16})-([0-9a-f]{16})" + re.escape(SEGMENT_SUFFIX))
-_DROPPED_RECORD = struct.Struct("<II")  # number, payload offset
+COPY_KEY_SIZE = 8
 
 
 @dataclass(eq=False, slots=True)
@@ -35,8 +40,18 @@ class Segment:
     directory: DataDirectory
     collection_id: int
     nonce: int = field(default_factory=lambda: secrets.randbits(64))
-    used_bytes: int = 0
+    file_size: int = 0  # Without preallocation, and with the trailer that an open segment will get.
+    hole_size: int = 0
+    end_offset: int = 0  # Where the indexed entries end.
+    header_ranges: "array[int]" = field(default_factory=lambda: array("I"))  # Start and end of each entry's header.
+    holes: set[tuple[int, int]] = field(default_factory=set)  # (start, end)
     page_keys: set[tuple[int, int]] = field(default_factory=set)  # The index pages that may refer to this segment.
+    unsaved_drops: bytearray = field(default_factory=bytearray)  # Copy keys. Guarded by the lock of the catalog.
+    is_open: bool = False
+    is_recovered: bool = True  # False while read errors may hide records of the file from the index.
+    is_dirty: bool = False  # The lists or the holes on disk may differ from the catalog.
+    has_drops: bool = False
+    may_have_quarantined: bool = False
     path: Path = field(init=False)
 
     def __post_init__(self) -> None:
@@ -47,22 +62,62 @@ class Segment:
     def dropped_path(self) -> Path:
         return self.path.with_suffix(DROPPED_SUFFIX)
 
-    def save_dropped_records(self, records: Iterable[tuple[int, int]]) -> None:
-        """Durably add (number, payload offset) pairs to the list of corrupt records."""
-        data = b"".join([_DROPPED_RECORD.pack(*record) for record in records])
+    @property
+    def quarantined_path(self) -> Path:
+        return self.path.with_suffix(QUARANTINED_SUFFIX)
+
+    @property
+    def used_bytes(self) -> int:
+        return self.file_size - self.hole_size
+
+    def resize(self, file_size: int | None = None, hole_size: int | None = None) -> None:
+        """Change either size, and the directory's count of used bytes with it."""
+        previous_used_bytes = self.used_bytes
+        self.file_size = self.file_size if file_size is None else file_size
+        self.hole_size = self.hole_size if hole_size is None else hole_size
+        self.directory.add_used_bytes(self.used_bytes - previous_used_bytes)
+
+    def set_entries(self, index: layout.SegmentIndex, end_offset: int) -> None:
+        self.header_ranges = array("I", layout.get_header_ranges(index).tobytes())
+        self.end_offset = end_offset
+
+    def add_entries(self, extents: Sequence[Extent]) -> None:
+        for _, _, payload_offset, table in extents:
+            self.header_ranges.extend(
+                (payload_offset - layout.get_payload_offset(len(table) // ROW.size), payload_offset)
+            )
+        self.end_offset = layout.align_up(extents[-1].payload_offset + layout.get_payload_size(extents[-1].table))
+
+    def save_dropped_records(self, copy_keys: bytes) -> None:
+        """Durably add `copy_keys` to the list of dropped records."""
         with files.open_descriptor(self.dropped_path, os.O_WRONLY | os.O_CREAT) as descriptor:
             size = os.fstat(descriptor).st_size
-            files.write_all(descriptor, [memoryview(data)], size - size % _DROPPED_RECORD.size)
+            files.write_all(descriptor, [memoryview(copy_keys)], size - size % COPY_KEY_SIZE)
             files.sync_file(descriptor)
         files.sync_directory(self.directory.path)
 
-    def load_dropped_records(self) -> bytes:
-        data = self.dropped_path.read_bytes()
-        return data[: len(data) - len(data) % _DROPPED_RECORD.size]
+    def save_quarantined_records(self, copy_keys: bytes) -> None:
+        """Replace the list of quarantined records. It is not synced: without it, the next read finds them again."""
+        if not copy_keys:
+            self.quarantined_path.unlink(missing_ok=True)
+            return
+        with files.open_descriptor(self.quarantined_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as descriptor:
+            files.write_all(descriptor, [memoryview(copy_keys)], 0)
 
-    def delete_files(self) -> None:
-        self.dropped_path.unlink(missing_ok=True)  # First, so that a crash leaves no list without its segment.
-        self.path.unlink(missing_ok=True)
+
+def get_copy_keys(locations: RecordArray) -> npt.NDArray[np.uint64]:
+    """Return what identifies each copy in the lists of its segment: a u32 number and a u32 payload offset."""
+    return np.column_stack([locations["number"], locations["offset"]]).view("<u8").ravel()
+
+
+def delete_segment_files(segments: Sequence[Segment]) -> None:
+    """Durably delete `segments` of one directory. The lists go last, or a crash would undo their drops."""
+    for segment in segments:
+        segment.path.unlink(missing_ok=True)
+    files.sync_directory(segments[0].directory.path)
+    for segment in segments:
+        segment.dropped_path.unlink(missing_ok=True)
+        segment.quarantined_path.unlink(missing_ok=True)
 
 
 def parse_segment_name(name: str) -> tuple[int, int] | None:
@@ -113,6 +168,7 @@ class SegmentWriter:
         self._record_count = 0
         self._end_offset = 0
         self._allocated_size = 0
+        self._size_limit = min(SEGMENT_SIZE, segment.directory.total_bytes // MIN_SEGMENT_COUNT)
         self._descriptor = os.open(segment.path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_DIRECT, files.FILE_MODE)
 
     @property
@@ -122,7 +178,7 @@ class SegmentWriter:
     @property
     def is_full(self) -> bool:
         return (
-            self._end_offset >= SEGMENT_SIZE
+            self._end_offset >= self._size_limit
             or len(self._extents) >= MAX_SEGMENT_ENTRY_COUNT
             or self._record_count >= MAX_SEGMENT_RECORD_COUNT
         )
@@ -150,17 +206,11 @@ class SegmentWriter:
         return written
 
     def _preallocate(self, required_size: int) -> None:
-        extra_size = min(max(required_size, MIN_PREALLOCATION), MAX_PREALLOCATION, SEGMENT_SIZE - required_size)
+        extra_size = min(max(required_size, MIN_PREALLOCATION), MAX_PREALLOCATION, self._size_limit - required_size)
         size = required_size + extra_size - self._end_offset
         if extra_size <= 0 or not self.segment.directory.can_preallocate(size):
             return
-        try:
-            os.posix_fallocate(self._descriptor, self._end_offset, size)
-        except OSError as error:
-            # Preallocation is optional: the write itself decides whether there is space.
-            # On a file system without fallocate, the emulation in glibc fails with EINVAL or EBADF.
-            if error.errno not in {*files.NO_SPACE_ERRNOS, errno.EOPNOTSUPP, errno.EINVAL, errno.EBADF}:
-                raise
+        files.preallocate(self._descriptor, self._end_offset, size)  # The write itself decides whether there is space.
         self._allocated_size = self._end_offset + size
 
     def seal(self) -> int:

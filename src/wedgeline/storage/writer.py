@@ -1,8 +1,8 @@
 """Group commit.
 
-A lane is one thread with its own open segment for each collection. It takes a group of appends from its queue, writes
-them with one call, syncs, indexes them, and only then completes them. So what a segment has acknowledged is always a
-contiguous, synced prefix. Lanes that share a queue overlap one group's write with another's fdatasync.
+Each writer thread has its own open segment for each collection. It takes a group of appends from its queue, writes them
+with one call, syncs, indexes them, and only then completes them. So what a segment has acknowledged is always a
+contiguous, synced prefix. Threads that share a queue overlap one group's write with another's fdatasync.
 """
 
 import errno
@@ -23,19 +23,19 @@ from wedgeline.storage.segment import Entry, Segment, SegmentWriter
 logger = logging.getLogger(__name__)
 
 # journal/segment-store.md has the measurements behind these values.
-BULK_LANE_COUNT = 2
+BULK_THREAD_COUNT = 2
 MAX_GROUP_SIZE = 16 << 20
 MAX_GROUP_ENTRY_COUNT = 256  # Below IOV_MAX.
 MAX_EXPRESS_ENTRY_SIZE = 4 << 20
-MAX_OPEN_SEGMENT_COUNT = 64  # For each lane.
+MAX_OPEN_SEGMENT_COUNT = 64  # For each thread.
 IDLE_SEAL_SECONDS = 30.0
 _MAINTENANCE_SECONDS = 1.0
 
 
 class EntryLocation(NamedTuple):
     disk_id: str
-    segment_id: int
-    offset: int  # Of the entry's first byte in the segment file.
+    segment_id: int | None = None  # None for a repeated write, whose records may lie in other entries.
+    offset: int = 0  # Of the entry's first byte in the segment file.
 
 
 DoneCallback = Callable[[EntryLocation | StorageError], None]
@@ -86,7 +86,7 @@ class _AppendQueue:
             self._condition.notify_all()
 
 
-class _Lane:
+class _WriterThread:
     def __init__(self, directory: DataDirectory, catalog: Catalog, queue: _AppendQueue) -> None:
         self._directory = directory
         self._catalog = catalog
@@ -99,7 +99,7 @@ class _Lane:
             was_closed = self._queue.is_closed
             if group := self._queue.take_group(_MAINTENANCE_SECONDS if self._writers else None):
                 self._commit_group(*group)
-                del group  # The buffers must not stay referenced while the lane waits.
+                del group  # The buffers must not stay referenced while the thread waits.
             elif was_closed:
                 break
             if (now := time.monotonic()) >= maintenance_time:
@@ -135,6 +135,7 @@ class _Lane:
             writer = self._writers[collection] = self._writers.pop(collection)
         else:
             segment = Segment(self._catalog.allocate_segment_id(), self._directory, collection.collection_id)
+            segment.is_open = True
             writer = self._writers[collection] = SegmentWriter(segment)
             self._catalog.add_segment(collection, segment)
         written = writer.write_entries(entries)
@@ -166,13 +167,16 @@ class _Lane:
         try:
             if writer.is_empty:
                 self._catalog.remove_empty_segment(writer.segment)
-                writer.segment.delete_files()
+                writer.segment.path.unlink(missing_ok=True)
             elif not collection.is_deleted and self._directory.problem is None:
-                self._catalog.set_sealed_size(writer.segment, writer.seal())
+                self._catalog.resize_segment(writer.segment, writer.seal())
         except OSError as error:
             handle_write_error(self._catalog, self._directory, error)
         with suppress(OSError):  # Everything that was acknowledged has been synced.
             writer.close()
+        writer.segment.is_open = False
+        if writer.segment.has_drops:  # It is deleted if none of its records is left.
+            writer.segment.is_dirty = True
 
 
 def handle_write_error(catalog: Catalog, directory: DataDirectory, error: OSError) -> StorageError:
@@ -189,29 +193,35 @@ def handle_write_error(catalog: Catalog, directory: DataDirectory, error: OSErro
 
 
 class DirectoryWriter:
-    """The lanes of one directory. Small objects have an express lane, so that they never queue behind frames."""
+    """The writer threads of one directory.
+
+    Small objects have a thread of their own, so that they never queue behind frames. So have repair copies: they are
+    the likeliest to be dropped again, and then leave whole segments to delete.
+    """
 
     def __init__(self, directory: DataDirectory, catalog: Catalog) -> None:
         self.directory = directory
         self._bulk_queue = _AppendQueue()
         self._express_queue = _AppendQueue()
+        self._repair_queue = _AppendQueue()
         self._threads = [
-            threading.Thread(target=_Lane(directory, catalog, queue).run, name="storage-lane", daemon=True)
-            for queue in [self._express_queue] + [self._bulk_queue] * BULK_LANE_COUNT
+            threading.Thread(target=_WriterThread(directory, catalog, queue).run, name="storage-writer", daemon=True)
+            for queue in [self._express_queue, self._repair_queue] + [self._bulk_queue] * BULK_THREAD_COUNT
         ]
         for thread in self._threads:
             thread.start()
 
-    def submit_append(self, collection: Collection, append: Append, is_urgent: bool) -> None:
+    def submit_append(self, collection: Collection, append: Append, is_repair: bool) -> None:
         """Queue an append whose space is reserved."""
-        is_express = is_urgent and len(append.entry.buffer) <= MAX_EXPRESS_ENTRY_SIZE
-        if not (self._express_queue if is_express else self._bulk_queue).put_append(collection, append):
+        is_express = not append.entry.series.holds_frames and len(append.entry.buffer) <= MAX_EXPRESS_ENTRY_SIZE
+        queue = self._repair_queue if is_repair else self._express_queue if is_express else self._bulk_queue
+        if not queue.put_append(collection, append):
             self.directory.release_space(append.entry.used_bytes)
             append.on_done(StorageError("the store is closed"))
 
     def close(self) -> None:
         """Complete the queued appends and seal every segment."""
-        self._bulk_queue.close()
-        self._express_queue.close()
+        for queue in (self._bulk_queue, self._express_queue, self._repair_queue):
+            queue.close()
         for thread in self._threads:
             thread.join()

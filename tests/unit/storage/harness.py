@@ -4,20 +4,24 @@ import os
 import random
 import shutil
 import threading
-from collections import defaultdict
+from collections import defaultdict, namedtuple
 from concurrent.futures import Future
 
 from pyroaring import BitMap
 
 from wedgeline.errors import StorageError
-from wedgeline.protocol.records import Series, compute_checksum, pack_rows, unpack_rows
+from wedgeline.protocol.records import Series, compute_checksum, pack_rows
+from wedgeline.protocol.tables import view_table
 from wedgeline.storage import files, layout
-from wedgeline.storage.store import Store
+from wedgeline.storage.index import LOCATION_DTYPE
+from wedgeline.storage.store import ReadPlan, Store
 
 FRAMES = Series(7, 1 << 32 | 1)
 OBJECTS = Series(7, 1)
 TIMEOUT = 60
 STALE_BYTE = b"\xa5"
+
+Location = namedtuple("Location", LOCATION_DTYPE.names)
 
 
 def create_records(numbers, size=5000):
@@ -70,6 +74,8 @@ class RecordingStore(Store):
     """`reported` is the inventory as a subscriber of `on_change` sees it."""
 
     def __init__(self, *directories, result_reserve=0, capacity=None):
+        for directory in directories:
+            directory.mkdir(exist_ok=True)
         super().__init__(directories, result_reserve=result_reserve, capacity=capacity, on_change=self._apply_change)
         self.directory = directories[0]
         self.reported = defaultdict(BitMap, self.get_inventory())
@@ -98,15 +104,33 @@ class RecordingStore(Store):
             raise outcome
         return outcome
 
+    def locate_inventory(self, series):
+        table = self.describe(series, self.get_inventory().get(series, BitMap()), 1 << 30)
+        return self.locate(*series, view_table(table))
+
     def get_locations(self, series):
-        rows = unpack_rows(self.describe(series, self.get_inventory().get(series, BitMap()), 1 << 30))
-        return {row[0]: location for row, location in zip(rows, self.locate(*series, rows), strict=True)}
+        return {location[0]: Location(*location) for location in self.locate_inventory(series).tolist()}
+
+    def read_locations(self, locations):
+        """Return the valid payloads by number."""
+        plan = ReadPlan(locations)
+        buffer = files.allocate_buffer(plan.buffer_size + 1)
+        offsets, is_valid = self.read(plan, buffer)
+        return {
+            number: bytes(buffer[offset : offset + size])
+            for (number, size, *_), offset in zip(locations[is_valid].tolist(), offsets[is_valid], strict=True)
+        }
+
+    def request_records(self, series, records):
+        """Read as a client does, which knows the rows and ignores the inventory."""
+        return self.read_locations(self.locate(*series, view_table(pack_rows(get_rows(records)))))
 
     def read_records(self, series):
-        locations = self.get_locations(series)
-        largest_size = max((location.size for location in locations.values()), default=0)
-        buffer = files.allocate_buffer(files.get_read_buffer_size(largest_size))
-        return {number: bytes(self.read(*location[:3], buffer)) for number, location in locations.items()}
+        """Read the inventory, all of which must be valid."""
+        locations = self.locate_inventory(series)
+        records = self.read_locations(locations)
+        assert list(records) == locations["number"].tolist()
+        return records
 
     def copy_open_directory(self, destination):
         """Return what a killed process would leave."""

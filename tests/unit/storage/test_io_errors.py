@@ -111,7 +111,7 @@ def test_file_system_without_direct_io_is_refused(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("size", [5000, 5 << 20])
-def test_scan_drops_corrupt_record_durably_and_append_repairs_it(store, size):
+def test_scan_quarantines_corrupt_record_durably_and_append_repairs_it(store, size):
     records = create_records(range(3), size)
     store.write_records(FRAMES, records)
     flip_bit(get_segment_paths(store.directory)[0], store.get_locations(FRAMES)[1].offset + size - 1)
@@ -127,12 +127,14 @@ def test_scan_drops_corrupt_record_durably_and_append_repairs_it(store, size):
         assert reopened.read_records(FRAMES) == records
 
 
-def test_drop_of_replaced_location_is_ignored(store):
-    store.write_records(FRAMES, {0: b"a"})
-    old_location = store.get_locations(FRAMES)[0]
-    store.write_records(FRAMES, {0: b"a"})
-    store.drop_corrupt(FRAMES, 0, old_location)
-    assert (store.read_records(FRAMES), store.corrupt_record_count) == ({0: b"a"}, 0)
+def test_failed_read_of_replaced_location_is_ignored(store):
+    records = create_records([0], 20_000)
+    store.write_records(FRAMES, records)
+    old_locations = store.locate_inventory(FRAMES)
+    store.drop_records(FRAMES, BitMap([0]), store.disk_ids)
+    store.write_records(FRAMES, records)
+    assert store.read_locations(old_locations) == {}
+    assert (store.read_records(FRAMES), store.corrupt_record_count) == (records, 0)
 
 
 def test_bad_block_loses_only_its_record(store, tmp_path, monkeypatch):

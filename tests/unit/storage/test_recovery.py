@@ -51,7 +51,7 @@ class Sample(NamedTuple):
     def recover_numbers(self, data):
         """Return the numbers that survive a start and a scan. Their bytes are right, and a restart keeps them."""
         self.path.write_bytes(data)
-        self.path.with_suffix(".dropped").unlink(missing_ok=True)
+        self.path.with_suffix(".quarantined").unlink(missing_ok=True)
         with RecordingStore(self.path.parent) as store:
             list(store.scan(OBJECTS.collection_id))
             records = store.read_records(OBJECTS)

@@ -27,6 +27,7 @@ from wedgeline.errors import ConfigurationError, DiskFullError, StorageError
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series, pack_rows
+from wedgeline.protocol.tables import view_table
 from wedgeline.storage import files, layout, segment, writer
 from wedgeline.storage.store import EntryLocation
 
@@ -82,12 +83,13 @@ def test_locate_matches_origin_size_and_checksum(store):
     rows = [*get_rows({0: b"a"}), *get_rows({0: b"b", 1: b"c", 2: b"d"})]
     rows += [(0, 2, rows[0][2]), (0, 1, 0)]
 
-    def get_origins(collection_id, origin):
-        return [location and location.origin for location in store.locate(collection_id, origin, rows)]
+    def locate_rows(collection_id, origin):
+        return [location[:3] for location in store.locate(collection_id, origin, view_table(pack_rows(rows))).tolist()]
 
-    assert get_origins(7, None) == [FRAMES.origin, other_session.origin, other_session.origin, None, None, None]
-    assert get_origins(*OBJECTS) == [None, None, None, OBJECTS.origin, None, None]
-    assert get_origins(8, None) == [None] * 6
+    assert locate_rows(7, None) == rows[:3]
+    assert locate_rows(*other_session) == rows[1:3]
+    assert locate_rows(*OBJECTS) == rows[3:4]
+    assert locate_rows(8, None) == []
 
 
 def test_describe_returns_first_held_numbers(store):
@@ -131,8 +133,8 @@ def test_nothing_is_visible_before_fdatasync_returns(store, monkeypatch):
 
 
 def test_object_overtakes_frame_backlog_which_commits_in_groups(store, monkeypatch):
-    gate = SyncGate(monkeypatch, writer.BULK_LANE_COUNT)
-    for number in range(writer.BULK_LANE_COUNT):
+    gate = SyncGate(monkeypatch, writer.BULK_THREAD_COUNT)
+    for number in range(writer.BULK_THREAD_COUNT):
         store.submit_records(FRAMES, {number: b"blocked"})
         gate.wait_for_call()
     backlog = [store.submit_records(FRAMES, {number: b"queued"}) for number in range(10, 110)]
@@ -158,13 +160,13 @@ def test_reserve_is_for_results_only(tmp_path):
         assert store.get_space() == (0, 500_000, None)
         store.write_records(FRAMES, create_records([0], 400_000))
         records = create_records([1], 400_000)
-        for series, options in ((FRAMES, {}), (OBJECTS, {"may_use_reserve": False})):
+        for series, options in ((FRAMES, {}), (OBJECTS, {"is_repair": True})):
             with pytest.raises(DiskFullError, match="result_reserve"):
                 store.write_records(series, records, **options)
         store.write_records(OBJECTS, records)
         assert store.get_space().free_bytes == 0
         with pytest.raises(DiskFullError):
-            store.write_records(OBJECTS, records)
+            store.write_records(OBJECTS, create_records([2], 400_000))
     with RecordingStore(tmp_path, capacity=1_000_000, result_reserve=500_000) as store:
         assert store.get_space().used_bytes == sum(path.stat().st_size for path in get_segment_paths(tmp_path))
         store.delete_collection(FRAMES.collection_id)
@@ -222,7 +224,7 @@ def test_delete_during_append_and_scan_leaves_nothing(store, monkeypatch):
     store.write_records(FRAMES, create_records(range(3), 3 << 20))
     scan = store.scan(FRAMES.collection_id)
     assert next(scan).valid == BitMap([0])
-    location = store.get_locations(FRAMES)[1]
+    locations = store.locate_inventory(FRAMES)
     gate = SyncGate(monkeypatch)
     future = store.submit_records(FRAMES, {9: b"late"})
     gate.wait_for_call()
@@ -230,8 +232,7 @@ def test_delete_during_append_and_scan_leaves_nothing(store, monkeypatch):
     gate.release.set()
     assert "deleted" in str(future.result(TIMEOUT))
     assert list(scan) == []
-    with pytest.raises(StorageError, match="deleted"):
-        store.read(*location[:3], files.allocate_buffer(4 << 20))
+    assert store.read_locations(locations) == {}
     assert not store.get_inventory() and not get_segment_paths(store.directory)
     wait_until(lambda: count_open_segments(store.directory) == 0)
 

@@ -3,8 +3,8 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.support import wait_until
-from wedgeline.receiver.cache import RecentEntries
-from wedgeline.storage.store import EntryLocation, Location
+from wedgeline.receiver.cache import RecentEntries, Span
+from wedgeline.storage.store import EntryLocation
 from wedgeline.transport.buffer_pool import PAGE_SIZE, BufferPool
 
 
@@ -45,7 +45,7 @@ def test_cache_yields_to_ingest_and_readers_pin_at_most_a_quarter():
         cache.add_entry(EntryLocation("disk", 1, index * PAGE_SIZE), buffer)
         buffer.release()
     pinned = set()
-    views = cache.pin_records([Location(1, index * PAGE_SIZE + 9, 3, 0, 0) for index in range(8)], pinned)
+    views = cache.pin_spans([Span(1, index * PAGE_SIZE + 9, 3) for index in range(8)], pinned)
     for buffer in [pool.allocate(PAGE_SIZE) for _ in range(6)]:
         buffer.view[:] = b"\xff" * PAGE_SIZE
     assert [view and bytes(view) for view in views] == [b"\0\0\0", b"\1\1\1", *[None] * 6]

@@ -1,0 +1,110 @@
+"""Makes drops and quarantines durable, and returns the space of dropped records. See journal/dropping-records.md.
+
+A closed segment without records is deleted. In any other, the blocks between the remaining records become holes.
+Neither step copies a record or needs free space, so both work on a full disk and at the full ingest rate.
+"""
+
+import errno
+import os
+import threading
+from collections import defaultdict
+from collections.abc import Iterable
+
+import numpy as np
+
+from wedgeline.errors import StorageError
+from wedgeline.protocol.tables import RecordArray
+from wedgeline.storage import files
+from wedgeline.storage.catalog import Catalog
+from wedgeline.storage.index import join_locations
+from wedgeline.storage.layout import ALIGNMENT
+from wedgeline.storage.segment import Segment, delete_segment_files, get_copy_keys
+from wedgeline.storage.writer import handle_write_error
+
+
+class Reclaimer:
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self.lock = threading.Lock()  # Held while a segment's lists are written or its files are deleted.
+
+    def flush_segments(self, segments: Iterable[Segment]) -> StorageError | None:
+        """Bring the files of `segments` up to date with the catalog. A segment that fails stays dirty."""
+        failure = None
+        for segment in segments:
+            with self.lock:
+                if segment.is_dirty and not segment.directory.problem and self._catalog.get_segment(segment.segment_id):
+                    segment.is_dirty = False
+                    try:
+                        self._flush_segment(segment)
+                    except OSError as error:
+                        segment.is_dirty = True
+                        failure = handle_write_error(self._catalog, segment.directory, error)
+        return failure
+
+    def delete_segments(self, segments: Iterable[Segment]) -> None:
+        """Delete the files of `segments`, which have left the catalog."""
+        by_directory = defaultdict(list)
+        for segment in segments:
+            if not segment.directory.problem:
+                by_directory[segment.directory].append(segment)
+        with self.lock:
+            for directory, directory_segments in by_directory.items():
+                try:
+                    delete_segment_files(directory_segments)
+                except OSError as error:
+                    handle_write_error(self._catalog, directory, error)
+
+    def _flush_segment(self, segment: Segment) -> None:
+        # The order matters. Every entry below `end_offset` was indexed before `records` is taken, and every copy that
+        # `records` lacks was in `unsaved_drops`, or already saved, before `drops` is taken.
+        is_open, end_offset = segment.is_open, segment.end_offset
+        records = self._catalog.get_segment_locations(segment)
+        drops = self._catalog.get_unsaved_drops(segment)
+        if not records and not is_open and segment.is_recovered:
+            delete_segment_files([segment])
+            self._catalog.remove_empty_segment(segment)
+            return
+        if drops:
+            self._save_drops(segment, drops)
+        if segment.is_recovered and segment.has_drops:
+            self._punch_holes(segment, find_holes(segment, join_locations(records.values()), end_offset))
+        if segment.may_have_quarantined:
+            quarantined = join_locations(self._catalog.select_quarantined(*entry) for entry in records.items())
+            segment.save_quarantined_records(get_copy_keys(quarantined).tobytes())
+
+    def _save_drops(self, segment: Segment, drops: bytes) -> None:
+        try:
+            segment.save_dropped_records(drops)
+        except OSError as error:
+            if error.errno not in files.NO_SPACE_ERRNOS or isinstance(error, files.SyncError):
+                raise
+            segment.directory.release_ballast()
+            segment.save_dropped_records(drops)
+        self._catalog.mark_drops_saved(segment, len(drops))
+
+    def _punch_holes(self, segment: Segment, holes: set[tuple[int, int]]) -> None:
+        if holes != segment.holes:
+            try:
+                with files.open_descriptor(segment.path, os.O_WRONLY) as descriptor:
+                    for start, end in holes - segment.holes:
+                        files.punch_hole(descriptor, start, end - start)
+            except OSError as error:
+                if error.errno not in (errno.EOPNOTSUPP, errno.ENOENT):
+                    raise
+                return  # The space returns when the segment is deleted.
+            segment.holes = holes
+            self._catalog.resize_segment(segment, hole_size=sum(end - start for start, end in holes))
+
+
+def find_holes(segment: Segment, locations: RecordArray, end_offset: int) -> set[tuple[int, int]]:
+    """Return the aligned ranges below `end_offset` that hold no payload of `locations`, nor the header of its entry."""
+    offsets = locations["offset"].astype(np.int64)
+    headers = np.frombuffer(segment.header_ranges.tobytes(), np.uint32).reshape(-1, 2).astype(np.int64)
+    headers = headers[np.unique(headers[:, 1].searchsorted(offsets[offsets <= end_offset], side="right") - 1)]
+    starts = np.concatenate([[0, end_offset], offsets, headers[:, 0]])
+    ends = np.concatenate([[0, 1 << 32], offsets + locations["size"], headers[:, 1]])
+    order = starts.argsort()
+    hole_starts = -(-np.maximum.accumulate(ends[order])[:-1] // ALIGNMENT) * ALIGNMENT
+    hole_ends = starts[order][1:] // ALIGNMENT * ALIGNMENT
+    is_hole = hole_starts < hole_ends
+    return set(zip(hole_starts[is_hole].tolist(), hole_ends[is_hole].tolist(), strict=True))
