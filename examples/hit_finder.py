@@ -17,7 +17,7 @@ from pathlib import Path
 
 import numpy as np
 
-__version__ = "1"  # Part of the fingerprint: change it when the results change.
+__version__ = "2"  # Part of the fingerprint: change it when the results change.
 
 DEFAULT_SETTINGS = {"signal_to_noise": 6.0, "min_counts": 10, "min_peaks": 15}
 TILE_SIZE = 16  # The background is the mean of a square of this many pixels a side.
@@ -33,10 +33,10 @@ def estimate_background(counts, is_valid):
     return sums / np.maximum(pixel_counts, 1)
 
 
-def find_peaks(image, signal_to_noise, min_counts):
+def find_peaks(image, is_valid, signal_to_noise, min_counts):
     """Return the rows and columns of the local maxima that stand out from the Poisson noise of the background."""
-    is_valid = (image >= 0) & (image < np.iinfo(image.dtype).max - 1)  # The two largest values mark bad pixels.
-    counts = np.where(is_valid, image, 0)
+    image, is_valid = (array.reshape(-1, image.shape[-1]) for array in (image, is_valid))  # Joins a stack of modules.
+    counts = np.where(is_valid & (image > 0), image, 0)
     background = estimate_background(counts, is_valid)
     rows, columns = np.nonzero(counts >= min_counts)
     values, local_background = counts[rows, columns], background[rows // TILE_SIZE, columns // TILE_SIZE]
@@ -48,8 +48,8 @@ def find_peaks(image, signal_to_noise, min_counts):
     return rows[is_peak], columns[is_peak]
 
 
-def describe_frame(frame_number, image, settings):
-    rows, _ = find_peaks(image, settings["signal_to_noise"], settings["min_counts"])
+def describe_frame(frame_number, image, is_valid, settings):
+    rows, _ = find_peaks(image, is_valid, settings["signal_to_noise"], settings["min_counts"])
     return {"frame": frame_number, "peak_count": len(rows), "is_hit": len(rows) >= settings["min_peaks"]}
 
 
@@ -59,9 +59,24 @@ def encode_lines(records):
 
 def find_hits(wedge):
     settings = {**DEFAULT_SETTINGS, **wedge.metadata}
-    records = [describe_frame(frame.number, frame.to_array(), settings) for frame in wedge.iter_frames()]
+    records = []
+    for frame in wedge.iter_frames():
+        image = frame.to_array()
+        records.append(describe_frame(frame.number, image, wedge.find_valid_pixels(image), settings))
     wedge.counters["hits"] += sum(record["is_hit"] for record in records)
     return encode_lines(records)
+
+
+def find_valid_pixels(image, detector):
+    """Apply the rules of NXmx. `detector` is the NXdetector group."""
+    is_valid = (detector["pixel_mask"][()] == 0) & np.isfinite(image)
+    if "underload_value" in detector:
+        is_valid &= image >= detector["underload_value"][()]
+    if "saturation_value" in detector:
+        is_valid &= image <= detector["saturation_value"][()]
+    if image.dtype.kind == "u":
+        is_valid &= image < np.iinfo(image.dtype).max - 1  # The two largest values mark bad pixels.
+    return is_valid
 
 
 def process_list_file(list_path, output_path):
@@ -73,7 +88,9 @@ def process_list_file(list_path, output_path):
         file_name, index = line.rsplit(" //", 1)
         with h5py.File(file_name) as file:
             frame_number = int(file["/entry/frames"].attrs["first_frame"]) + int(index)
-            records.append(describe_frame(frame_number, file["/entry/data/data"][int(index)], DEFAULT_SETTINGS))
+            image = file["/entry/data/data"][int(index)]
+            is_valid = find_valid_pixels(image, file["/entry/instrument/detector"])
+        records.append(describe_frame(frame_number, image, is_valid, DEFAULT_SETTINGS))
     Path(output_path).write_bytes(encode_lines(records))
 
 

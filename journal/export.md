@@ -86,6 +86,24 @@ resumed, which rewrote no wedge file, and both master files were read with a lim
 
 The time fell because an open now decodes 104 + 128 mappings instead of 13,200. That makes reopening a practical way to read any run.
 
+## Sources that dxtbx can count
+
+dxtbx 3.30 counts the available images by following each source of `/entry/data/data`, and raises an error for a source in
+the master file that is not an external link. The intermediate datasets are such sources.
+
+| Option | Verdict |
+|---|---|
+| Map the wedge files directly, or through external links | An absent file reads as masked images again (the table above) |
+| Move the intermediate datasets to a second file | The same, when that file is absent: copying only the master file is the usual mistake |
+| Name the master file itself instead of `.` | A renamed master file reads as masked images throughout |
+| A source name that ends in `%%` | **Chosen** |
+
+HDF5 treats a source name as a format string and opens `NAME%`, while `H5Pget_virtual_dsetname` returns `NAME%%`. The first
+is a soft link to the intermediate dataset, the second an external link to the same images. This rests on dxtbx taking the
+name literally. Up to 128 wedges, each has its own source, so the count sees a deleted file. Above that, wedges share
+sources to keep an open cheap, the link leads to the intermediate dataset, and the count is that of the last export. The
+first masked frame is left unmapped, because dxtbx counts a file's chunks and would place a hole at the end of its wedge.
+
 ## Speed
 
 All figures are from a 32-core VM with one disk, while other jobs ran (load average 18 to 107). The disk's own rate moved

@@ -11,8 +11,14 @@ dim0 = %
 dim1 = ss
 dim2 = fs
 
-; Masked pixels hold the largest value of the data type. This also covers 32-bit data below 65534 counts.
+; The detector's pixel mask, which it may not have applied to the images.
+mask0_data = /entry/instrument/detector/pixel_mask
+mask0_badbits = 0xFFFFFFFF
+
+; The two largest values of a type mark invalid pixels. CrystFEL cannot read a limit from the file, so set this one to
+; /entry/instrument/detector/saturation_value, above all for 8-bit images. The placeholder {geometry} does that for you.
 flag_morethan = 65533
+flag_lessthan = 0
 
 panel0/min_fs = 0
 panel0/max_fs = 4147

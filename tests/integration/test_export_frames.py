@@ -5,7 +5,6 @@ import random
 import resource
 import signal
 import subprocess
-import sys
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -355,9 +354,3 @@ def test_lost_frames_are_listed_and_exported_copies_of_them_are_kept(create_clus
             export_run(cluster, run, tmp_path / name, "--allow-incomplete", expected_status=3)
     assert restore_frames(tmp_path / "late").keys() == frames.keys() - lost_frames
     assert restore_frames(tmp_path / "early").keys() == frames.keys() - (lost_frames - set(range(6)))
-
-
-def test_missing_extra_is_one_line():
-    program = "import sys; sys.modules['h5py'] = None; from wedgeline.cli.main import main; main()"
-    process = subprocess.run([sys.executable, "-c", program, "export", "frames", "a", "b"], capture_output=True)
-    assert process.stderr == b"error: h5py is not installed: run pip install 'wedgeline[hdf5]'\n"

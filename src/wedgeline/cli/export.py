@@ -9,6 +9,7 @@ import wedgeline
 from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, ConnectTimeout, JsonFlag, print_json
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
+from wedgeline.cli.terminal import escape_text
 from wedgeline.client.run import format_gaps
 from wedgeline.export.directory import export_attachments
 from wedgeline.export.intervals import format_intervals
@@ -125,7 +126,7 @@ def write_frames(
     jobs
         The number of wedges in progress at once. The default is 8, or twice the number of cores if that is lower.
     """
-    from wedgeline.export.frames import export_frames  # Needs the hdf5 extra.
+    from wedgeline.export.frames import export_frames  # Imports h5py, which takes 0.1 s.
 
     wedge_partition = parse_partition(partition)
     with wedgeline.connect(cluster, connect_timeout) as client, show_progress("wedges") as report_progress:
@@ -152,10 +153,12 @@ def _print_frame_export(export: "FrameExport") -> None:
     if export.other_format_frames:
         print(
             f"frames {format_intervals(export.other_format_frames)} are exported, but masked in /entry/data/data: "
-            "they are not images with the channels of the first image"
+            "they are not decodable images with the channels of the other images"
         )
     if export.missing_start_fields:
         print(f"the start message lacks {', '.join(export.missing_start_fields)}; NXmx readers need these fields")
+    for warning in export.warnings:
+        print(escape_text(warning))
     if export.has_images and export.wedge_file_count + SPARE_DESCRIPTOR_COUNT > USUAL_DESCRIPTOR_LIMIT:
         print(
             "a reader that keeps /entry/data/data open gets an error once it runs out of file descriptors; reopen the "

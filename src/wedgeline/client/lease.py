@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from wedgeline.client.validation import encode_hit_frames, get_byte_view, validate_counters
-from wedgeline.errors import InvalidRequestError, RunNotFoundError, StaleTokenError
+from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundError, StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
 from wedgeline.protocol.records import ROW, ObjectPointer, Payload, unpack_rows
@@ -24,10 +24,20 @@ class Frame(msgspec.Struct, frozen=True, gc=False):
     payload: bytes
 
     def to_array(self, channel: str | None = None) -> "NDArray[Any]":
-        """Decode a Stream V2 image: the named channel, or the first one."""
-        from wedgeline.formats.stream_v2 import decode_image  # Needs the optional dependencies.
+        """Return the pixels of an image, unchanged, as a new array: the named channel, or the first one."""
+        from wedgeline.formats.stream_v2 import decode_image  # Imports NumPy, which opaque frames do not need.
 
         return decode_image(self.payload, channel)
+
+    @property
+    def metadata(self) -> Any:
+        """The `metadata` of `send_image`, or the `user_data` of a detector's image. Otherwise an empty dict."""
+        from wedgeline.formats.stream_v2 import parse_image
+
+        try:
+            return parse_image(self.payload).metadata
+        except ProtocolError:
+            return {}
 
 
 def iter_table_frames(

@@ -51,6 +51,7 @@ class FrameExport(msgspec.Struct, kw_only=True):
     other_format_frames: list[tuple[int, int]]
     lost_attachments: list[str]
     missing_start_fields: list[str]
+    warnings: list[str]
 
 
 class _WedgeQueue:
@@ -178,6 +179,7 @@ def export_frames(
         other_format_frames=list_intervals(master.other_format_frames),
         lost_attachments=lost_attachments,
         missing_start_fields=list_missing_fields(start) if master.channels else [],
+        warnings=master.warnings,
     )
 
 

@@ -3,7 +3,9 @@
 It describes the files that are in the directory, not the run, so it is true at any moment of a live or split export.
 """
 
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
 
 import numpy as np
 from pyroaring import BitMap
@@ -11,16 +13,18 @@ from pyroaring import BitMap
 from wedgeline.export.directory import ExportDirectory
 from wedgeline.export.summary import WedgeSummary, get_file_version, read_summary
 from wedgeline.export.virtual_dataset import WEDGES_PATH, get_link_path, write_virtual_dataset
-from wedgeline.formats.hdf5 import h5py
-from wedgeline.formats.nxmx import DETECTOR_PATH, Channel, create_group, replace_nul, write_entry, write_field
-from wedgeline.formats.stream_v2 import StartMessage, get_filter
+from wedgeline.formats.frame_metadata import METADATA_PATH, write_metadata
+from wedgeline.formats.hdf5 import create_file, create_group, h5py, replace_nul, write_field
+from wedgeline.formats.nxmx import Channel, get_array_types, write_entry, write_times
+from wedgeline.formats.nxmx_warnings import list_warnings
+from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import FRAMES_PATH
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.protocol.status import Gap, RunStatus
 from wedgeline.storage.fenced_file import Staging, update_file
 
 NOT_EXPORTED_REASON = "not exported yet"
-OTHER_FORMAT_REASON = "exported, but not an image with the channels of the run's first image"
+OTHER_FORMAT_REASON = "exported, but not a decodable image with the channels of the other images"
 GAP_DTYPE = np.dtype([("first_frame", "<u4"), ("last_frame", "<u4"), ("reason", h5py.string_dtype())])
 
 
@@ -32,6 +36,7 @@ class MasterContents:
     gaps: list[Gap]  # Frames that are in no file because the cluster cannot provide them.
     unexported_frames: BitMap  # Saved, but in no file.
     other_format_frames: BitMap  # In a wedge file, but masked in the image datasets.
+    warnings: list[str] = field(default_factory=list)  # Values that stop a reader, and metadata that the file lacks.
 
 
 def get_frame_extent(status: RunStatus) -> int:
@@ -61,17 +66,29 @@ class MasterWriter:
     def _replace_master(self, status: RunStatus, staging: Staging) -> MasterContents:
         self._scan_wedge_files()
         contents = self._describe_contents(status)
-        with h5py.File(staging.get_temporary_path(self._directory.master_path), "w", locking=False) as file:
+        with create_file(staging.get_temporary_path(self._directory.master_path)) as file:
             self._link_wedge_files(create_group(file, WEDGES_PATH, "NXcollection"))
-            wedge_frames = self._list_image_wedges(contents)
-            for channel_index, channel in enumerate(contents.channels):
-                write_virtual_dataset(file, channel_index, channel, contents.frame_count, wedge_frames)
-            write_entry(file, status.name, contents.channels, self._start)
-            if self._start and contents.channels:
-                _write_calibration(file[DETECTOR_PATH], contents.channels[0], self._start)
+            if contents.channels:
+                self._write_images(file, contents, status)
+            write_entry(file, status.name, contents.channels, self._start, is_master=True)
             self._write_frame_lists(create_group(file, FRAMES_PATH, "NXcollection"), contents, status)
         staging.publish_file(self._directory.master_path)
         return contents
+
+    def _write_images(self, file: h5py.File, contents: MasterContents, status: RunStatus) -> None:
+        """Write the image datasets with their times and metadata, and fill `contents.warnings`."""
+        wedge_frames, master_name = self._list_image_wedges(contents), self._directory.master_path.name
+        masked_frames = get_gap_frames(contents.gaps) | contents.unexported_frames | contents.other_format_frames
+        for index, channel in enumerate(contents.channels):
+            write_virtual_dataset(file, master_name, index, channel, contents.frame_count, wedge_frames, masked_frames)
+        write_times(file, self._start, range(contents.frame_count), datetime.fromtimestamp(status.creation_time, UTC))
+        contents.warnings.extend(list_warnings(contents.channels, self._start))
+        tables = {summary.frame_numbers.start: summary.metadata for summary in self._summaries.values()}
+        if omitted_keys := write_metadata(file, contents.frame_count, tables):
+            contents.warnings.append(
+                f"the image metadata {', '.join(omitted_keys):.500} exceeds a limit of {METADATA_PATH}; "
+                "it is whole only in the frames of the wedge files"
+            )
 
     def _scan_wedge_files(self) -> None:
         known_summaries, self._summaries = self._summaries, {}
@@ -85,11 +102,14 @@ class MasterWriter:
 
     def _describe_contents(self, status: RunStatus) -> MasterContents:
         summaries = self._summaries.values()
-        channels = next((summary.channels for summary in summaries if summary.channels), [])
+        image_counts: Counter[tuple[Channel, ...]] = Counter()
+        for summary in summaries:
+            image_counts[tuple(summary.channels)] += len(summary.image_frames)
+        channels = list(max(+image_counts, key=image_counts.__getitem__, default=()))
         frames, image_frames = BitMap(), BitMap()
         for summary in summaries:
             frames |= summary.frames
-            if _get_array_types(summary.channels) == _get_array_types(channels):
+            if get_array_types(summary.channels) == get_array_types(channels):
                 image_frames |= summary.image_frames
         frame_count = max(get_frame_extent(status), frames.max() + 1 if frames else 0)
         absent_frames = frames.flip(0, frame_count)
@@ -112,7 +132,7 @@ class MasterWriter:
         return {
             wedge_index: range(summary.frame_numbers.start, min(summary.frame_numbers.stop, contents.frame_count))
             for wedge_index, summary in self._summaries.items()
-            if _get_array_types(summary.channels) == _get_array_types(contents.channels)
+            if get_array_types(summary.channels) == get_array_types(contents.channels)
         }
 
     def _write_frame_lists(self, group: h5py.Group, contents: MasterContents, status: RunStatus) -> None:
@@ -128,16 +148,3 @@ class MasterWriter:
         write_field(group, "wedge_size", status.wedge_size)
         write_field(group, "is_finished", status.is_finished)
         write_field(group, "finish_reason", status.finish_reason)
-
-
-def _get_array_types(channels: list[Channel]) -> list[tuple[str, tuple[int, int], str]]:
-    """Wedge files with different compression can share one virtual dataset."""
-    return [(channel.name, channel.shape, channel.dtype) for channel in channels]
-
-
-def _write_calibration(detector: h5py.Group, channel: Channel, start: StartMessage) -> None:
-    for name, arrays in (("pixel_mask", start.pixel_mask), ("flatfield", start.flatfield)):
-        if (pixels := arrays.get(channel.name)) and pixels.shape == channel.shape:
-            options = get_filter(pixels.compression)
-            dataset = detector.create_dataset(name, pixels.shape, pixels.dtype, chunks=pixels.shape, **options)
-            dataset.id.write_direct_chunk((0, 0), pixels.chunk)

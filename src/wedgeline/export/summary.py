@@ -5,6 +5,7 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
+from wedgeline.formats.frame_metadata import MetadataTable
 from wedgeline.formats.nxmx import Channel
 from wedgeline.formats.wedge_file import WedgeContents, read_contents
 
@@ -18,6 +19,7 @@ class WedgeSummary:
     channels: list[Channel]
     frames: BitMap
     image_frames: BitMap
+    metadata: MetadataTable
 
 
 def get_file_version(path: Path) -> FileVersion:
@@ -32,6 +34,7 @@ def create_summary(file_version: FileVersion, contents: WedgeContents) -> WedgeS
         contents.channels,
         BitMap(contents.index["number"].tolist()),
         BitMap(contents.image_frame_numbers),
+        contents.metadata,
     )
 
 

@@ -90,3 +90,14 @@ def decode_cbor(view: memoryview) -> Any:
     if reader.offset != len(view):
         raise ProtocolError(f"invalid CBOR: the first item has {reader.offset} bytes, the message has {len(view)}")
     return item
+
+
+def convert_to_builtins(item: Any) -> Any:
+    """Return a copy of a decoded `item` with `bytes` for each byte string, and the content of each tag for the tag."""
+    if isinstance(item, Tag):
+        return convert_to_builtins(item.value)
+    if isinstance(item, dict):
+        return {key: convert_to_builtins(value) for key, value in item.items()}
+    if isinstance(item, list):
+        return [convert_to_builtins(value) for value in item]
+    return bytes(item) if isinstance(item, memoryview) else item

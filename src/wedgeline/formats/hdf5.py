@@ -1,12 +1,15 @@
-"""Imports h5py with working bitshuffle and LZ4 filters, and reports a missing extra in one line."""
+"""Imports h5py with working bitshuffle and LZ4 filters, and has the helpers that every HDF5 writer uses."""
 
-from wedgeline.errors import ConfigurationError
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
 
-try:
-    import h5py
-    import hdf5plugin
-except ImportError as error:
-    raise ConfigurationError(f"{error.name} is not installed: run pip install 'wedgeline[hdf5]'") from None
+import h5py
+import hdf5plugin
+
+from wedgeline.errors import StorageError
 
 # hdf5plugin skips a filter that HDF5 finds in HDF5_PLUGIN_PATH. That copy is not linked to h5py's HDF5 library, and
 # creating a dataset with it fails.
@@ -14,4 +17,36 @@ for _filter_name in ("bshuf", "lz4"):
     if not hdf5plugin.get_config().registered_filters.get(_filter_name, "").startswith(hdf5plugin.PLUGIN_PATH):
         hdf5plugin.register(_filter_name)
 
-__all__ = ["h5py", "hdf5plugin"]
+__all__ = ["create_file", "create_group", "escape_name", "h5py", "hdf5plugin", "replace_nul", "write_field"]
+
+
+@contextmanager
+def create_file(path: Path) -> Iterator[h5py.File]:
+    """Create or truncate `path`. A write error, which h5py reports as one of two types, becomes a `StorageError`."""
+    try:
+        with h5py.File(path, "w", rdcc_nbytes=0, locking=False) as file:
+            yield file
+    except (OSError, RuntimeError) as error:
+        raise StorageError(f"could not write {path}: {' '.join(str(error).split())}") from None
+
+
+def create_group(parent: h5py.Group, name: str, nexus_class: str) -> h5py.Group:
+    group = parent.require_group(name)
+    group.attrs["NX_class"] = nexus_class
+    return group
+
+
+def write_field(group: h5py.Group, name: str, value: Any, units: str | None = None, **attributes: Any) -> None:
+    """Write nothing for None: an absent field is better than an invented value."""
+    if value is not None:
+        dataset = group.create_dataset(name, data=replace_nul(value) if isinstance(value, str) else value)
+        dataset.attrs.update(attributes | ({"units": units} if units else {}))
+
+
+def replace_nul(text: str) -> str:
+    return text.replace("\0", "\ufffd")  # An HDF5 string cannot hold NUL.
+
+
+def escape_name(text: str) -> str:
+    """Return a link name without `/` or `.` that no other `text` gives."""
+    return quote(text, safe="").replace(".", "%2E") or "%"

@@ -1,19 +1,24 @@
-"""The NXmx entry that wedge files and master files share: names, image datasets and the instrument."""
+"""The NXmx entry that wedge files and master files share: names, image datasets, times, sample and instrument."""
 
+import contextlib
 import functools
 import io
 from collections.abc import Mapping
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from wedgeline.errors import ProtocolError
-from wedgeline.formats.hdf5 import h5py
-from wedgeline.formats.stream_v2 import START_ATTACHMENT, Compression, StartMessage, parse_start
+from wedgeline.formats.cbor import convert_to_builtins
+from wedgeline.formats.compression import Compression
+from wedgeline.formats.hdf5 import create_group, escape_name, h5py, replace_nul, write_field
+from wedgeline.formats.nxmx_detector import write_calibration, write_detector
+from wedgeline.formats.stream_v2 import ARRAY_FIELDS, START_ATTACHMENT, StartMessage, parse_cached_start
 
 DATA_PATH = "/entry/data/data"
-DETECTOR_PATH = "/entry/instrument/detector"
+UNKNOWN_NAME = "unknown"  # NXmx requires the names of the instrument and the source, which few detectors send.
 # Without these fields of the start message, a reader cannot build a model of the experiment.
 REQUIRED_START_FIELDS = (
     "incident_wavelength",
@@ -29,7 +34,7 @@ REQUIRED_START_FIELDS = (
 
 class Channel(msgspec.Struct, frozen=True):
     name: str
-    shape: tuple[int, int]
+    shape: tuple[int, ...]
     dtype: str
     compression: Compression | None
 
@@ -40,6 +45,11 @@ class Channel(msgspec.Struct, frozen=True):
         return dtype.type(np.nan if dtype.kind == "f" else np.iinfo(dtype).max)
 
 
+def get_array_types(channels: list[Channel]) -> tuple[tuple[str, tuple[int, ...], str], ...]:
+    """Images with equal results can share datasets, whatever their compression."""
+    return tuple((channel.name, channel.shape, channel.dtype) for channel in channels)
+
+
 def get_channel_path(channel_index: int) -> str:
     return DATA_PATH if channel_index == 0 else f"/entry/channels/channel_{channel_index}"
 
@@ -47,29 +57,23 @@ def get_channel_path(channel_index: int) -> str:
 def load_start_message(attachments: Mapping[str, bytes]) -> StartMessage | None:
     """Return None if the run has no valid start message."""
     try:
-        return parse_start(attachments[START_ATTACHMENT]) if START_ATTACHMENT in attachments else None
+        return parse_cached_start(attachments[START_ATTACHMENT]) if START_ATTACHMENT in attachments else None
     except ProtocolError:
         return None
 
 
 def list_missing_fields(start: StartMessage | None) -> list[str]:
-    return [name for name in REQUIRED_START_FIELDS if start is None or getattr(start, name) is None]
+    """Return the required fields that are absent or unusable. `modules` replaces the beam center."""
+    return [
+        name
+        for name in REQUIRED_START_FIELDS
+        if start is None or (getattr(start, name) is None and not (start.modules and name.startswith("beam_center")))
+    ]
 
 
-def create_group(parent: h5py.Group, name: str, nexus_class: str) -> h5py.Group:
-    group = parent.require_group(name)
-    group.attrs["NX_class"] = nexus_class
-    return group
-
-
-def write_field(group: h5py.Group, name: str, value: Any, units: str | None = None, **attributes: Any) -> None:
-    """Write nothing for None: an absent field is better than an invented value."""
-    if value is not None:
-        dataset = group.create_dataset(name, data=replace_nul(value) if isinstance(value, str) else value)
-        dataset.attrs.update(attributes | ({"units": units} if units else {}))
-
-
-def write_entry(file: h5py.File, run_name: str, channels: list[Channel], start: StartMessage | None) -> None:
+def write_entry(
+    file: h5py.File, run_name: str, channels: list[Channel], start: StartMessage | None, is_master: bool = False
+) -> None:
     """Describe the image datasets, which exist at `get_channel_path`. A file without images is not marked as NXmx."""
     entry = create_group(file, "entry", "NXentry")
     write_field(entry, "title", run_name)
@@ -82,91 +86,64 @@ def write_entry(file: h5py.File, run_name: str, channels: list[Channel], start: 
         create_group(entry, "channels", "NXcollection")
     for channel_index, channel in enumerate(channels):
         file[get_channel_path(channel_index)].attrs["channel"] = replace_nul(channel.name)
-    if start is not None:
-        write_field(entry, "start_time", start.arm_date and start.arm_date.isoformat())
-    with h5py.File(io.BytesIO(_create_template(run_name, channels[0], start)), "r") as template:
+    with h5py.File(io.BytesIO(_create_template(run_name, tuple(channels), start, is_master)), "r") as template:
         for name in template:
             template.copy(name, entry)
 
 
-def replace_nul(text: str) -> str:
-    return text.replace("\0", "\ufffd")  # An HDF5 string cannot hold NUL.
+def write_times(file: h5py.File, start: StartMessage | None, frame_numbers: range, default_date: datetime) -> None:
+    """Write the times of `frame_numbers`. Frame 0 is at `arm_date`, or at `default_date` if that is unknown."""
+    date = (start and start.arm_date) or default_date
+    frame_time = (start and start.frame_time) or 0
+    for name, frame_number in (("start_time", frame_numbers.start), ("end_time_estimated", frame_numbers.stop)):
+        frame_date = default_date
+        with contextlib.suppress(OverflowError):
+            frame_date = (date + timedelta(seconds=frame_number * frame_time)).astimezone(UTC)
+        write_field(file["entry"], name, frame_date.isoformat().replace("+00:00", "Z"))
 
 
-@functools.lru_cache(maxsize=1)
-def _create_template(run_name: str, channel: Channel, start: StartMessage | None) -> bytes:
+@functools.lru_cache(maxsize=2)
+def _create_template(
+    run_name: str, channels: tuple[Channel, ...], start: StartMessage | None, is_master: bool
+) -> bytes:
     """Return an HDF5 file with the groups that all files of a run share. Copying them is faster than writing them."""
     buffer = io.BytesIO()
     with h5py.File(buffer, "w") as file:
-        _write_experiment(file, run_name, channel, start)
+        _write_experiment(file, run_name, channels, start or StartMessage.create_empty(), is_master)
     return buffer.getvalue()
 
 
-def _write_experiment(entry: h5py.Group, run_name: str, channel: Channel, start: StartMessage | None) -> None:
-    sample = create_group(entry, "sample", "NXsample")
-    write_field(sample, "name", run_name)
-    write_field(sample, "depends_on", ".")  # Still images: no goniometer.
+def _write_experiment(
+    entry: h5py.Group, run_name: str, channels: tuple[Channel, ...], start: StartMessage, is_master: bool
+) -> None:
+    _write_sample(create_group(entry, "sample", "NXsample"), run_name, start)
+    write_field(create_group(entry, "source", "NXsource"), "name", start.source_name or UNKNOWN_NAME)
     instrument = create_group(entry, "instrument", "NXinstrument")
+    write_field(instrument, "name", start.instrument_name or UNKNOWN_NAME)
+    write_field(instrument, "time_zone", start.arm_date and start.arm_date.isoformat()[-len("+00:00") :])
     beam = create_group(instrument, "beam", "NXbeam")
+    write_field(beam, "incident_wavelength", start.incident_wavelength, "angstrom")
+    write_field(beam, "incident_energy", start.incident_energy, "eV")
     detector = create_group(instrument, "detector", "NXdetector")
-    module = create_group(detector, "module", "NXdetector_module")
-    write_field(module, "data_origin", (0, 0))
-    write_field(module, "data_size", channel.shape)
-    dtype = np.dtype(channel.dtype)
-    if dtype.kind == "u":  # With these, dxtbx turns the mask value into -1 and distrusts it.
-        write_field(detector, "bit_depth_image", 8 * dtype.itemsize)
-        write_field(detector, "bit_depth_readout", 8 * dtype.itemsize)
-        write_field(detector, "underload_value", 0)
-    if start is not None:
-        write_field(beam, "incident_wavelength", start.incident_wavelength, "angstrom")
-        write_field(beam, "incident_energy", start.incident_energy, "eV")
-        _write_detector(detector, channel, start)
-        _write_geometry(detector, module, start)
+    write_detector(detector, channels[0].shape, np.dtype(channels[0].dtype), start)
+    for channel_index, channel in enumerate(channels):
+        group = detector
+        if channel_index > 0:
+            group = create_group(detector, f"{escape_name(channel.name)}_channel", "NXdetector_channel")
+        write_calibration(group, channel.name, channel.shape, start, is_master)
+    if is_master and start.fields:
+        with contextlib.suppress(ProtocolError):
+            write_field(detector, "countrate_correction_lookup_table", start.load_lookup_table())
+        note = create_group(entry, "start_message", "NXnote")
+        fields = {name: value for name, value in start.fields.items() if name not in ARRAY_FIELDS}
+        write_field(note, "type", "application/json")
+        write_field(note, "data", msgspec.json.encode(convert_to_builtins(fields)).decode())
 
 
-def _write_detector(detector: h5py.Group, channel: Channel, start: StartMessage) -> None:
-    for name, value, units in (
-        ("description", start.detector_description, None),
-        ("serial_number", start.detector_serial_number, None),
-        ("sensor_material", start.sensor_material, None),
-        ("sensor_thickness", start.sensor_thickness, "m"),
-        ("count_time", start.count_time, "s"),
-        ("frame_time", start.frame_time, "s"),
-        ("beam_center_x", start.beam_center_x, "pixel"),
-        ("beam_center_y", start.beam_center_y, "pixel"),
-        ("x_pixel_size", start.pixel_size_x, "m"),
-        ("y_pixel_size", start.pixel_size_y, "m"),
-        ("saturation_value", start.saturation_value, None),
-        ("threshold_energy", start.threshold_energy.get(channel.name), "eV"),
-        ("countrate_correction_applied", start.countrate_correction_enabled, None),
-        ("flatfield_applied", start.flatfield_enabled, None),
-        ("pixel_mask_applied", start.pixel_mask_enabled, None),
-        ("virtual_pixel_interpolation_applied", start.virtual_pixel_interpolation_enabled, None),
-    ):
-        write_field(detector, name, value, units)
-
-
-def _write_geometry(detector: h5py.Group, module: h5py.Group, start: StartMessage) -> None:
-    """Place a flat detector normal to the beam. In NeXus coordinates z is the beam, y is up and x is to the left."""
-    if (
-        start.detector_translation is None
-        or start.beam_center_x is None
-        or start.beam_center_y is None
-        or start.pixel_size_x is None
-        or start.pixel_size_y is None
-    ):
-        return
-    distance = abs(start.detector_translation[2])  # Real detectors send a negative z for a downstream position.
-    corner = (start.beam_center_x * start.pixel_size_x, start.beam_center_y * start.pixel_size_y, 0.0)
-    transformations = create_group(detector, "transformations", "NXtransformations")
-    distance_path, offset_path = f"{DETECTOR_PATH}/transformations/distance", f"{DETECTOR_PATH}/module/module_offset"
-    write_field(detector, "distance", distance, "m")
-    write_field(detector, "depends_on", distance_path)
-    for group, name, length, vector, offset, depends_on in (
-        (transformations, "distance", distance, (0.0, 0.0, 1.0), (0.0, 0.0, 0.0), "."),
-        (module, "module_offset", 0.0, (1.0, 0.0, 0.0), corner, distance_path),
-        (module, "fast_pixel_direction", start.pixel_size_x, (-1.0, 0.0, 0.0), (0.0, 0.0, 0.0), offset_path),
-        (module, "slow_pixel_direction", start.pixel_size_y, (0.0, -1.0, 0.0), (0.0, 0.0, 0.0), offset_path),
-    ):
-        attributes = {"vector": vector, "offset": offset, "offset_units": "m", "depends_on": depends_on}
-        write_field(group, name, length, "m", transformation_type="translation", **attributes)
+def _write_sample(sample: h5py.Group, run_name: str, start: StartMessage) -> None:
+    write_field(sample, "name", run_name)
+    write_field(sample, "depends_on", ".")  # Still images. Stream V2 gives a goniometer axis no direction.
+    for axis_name, axis in start.goniometer.items():
+        goniometer = create_group(sample, "goniometer", "NXcollection")
+        write_field(goniometer, f"{escape_name(axis_name)}_start", axis.start, "deg")
+        write_field(goniometer, f"{escape_name(axis_name)}_increment", axis.increment, "deg")

@@ -1,45 +1,32 @@
-"""DECTRIS Stream V2 messages. Parsing copies no pixel bytes and needs no optional dependency.
+"""DECTRIS Stream V2 messages, the one stored representation of images. Parsing copies no pixel bytes.
 
-A stored frame is one whole image message, and the start message is the attachment `START_ATTACHMENT`.
-Every function raises `ProtocolError` for a malformed message.
+A stored frame is one whole image message, and the start message is the attachment `START_ATTACHMENT`. They come from a
+detector, or from `ImageFormat`. Every function raises `ProtocolError` for a malformed message.
 """
 
 import contextlib
-import io
-import math
-import struct
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import datetime
-from functools import cached_property
-from typing import TYPE_CHECKING, Annotated, Any, Literal, NamedTuple, TypeAlias, TypeGuard, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, TypeVar
 
 import msgspec
-import numpy as np
 
 from wedgeline.errors import InvalidRequestError, ProtocolError
-from wedgeline.formats.cbor import Tag, decode_cbor
+from wedgeline.formats.cbor import Tag, convert_to_builtins, decode_cbor
+from wedgeline.formats.geometry import Finite, Module, Positive, Unsigned, Vector, resolve_modules
+from wedgeline.formats.pixels import PixelData, is_unsigned, parse_pixel_data, parse_typed_array
 from wedgeline.protocol.records import Payload
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 START_ATTACHMENT = "start.cbor"
-MAX_ARRAY_SIZE = 1 << 30  # Bytes after decompression.
-MAX_BLOCK_SIZE = 2**31 - 1
 MAX_UNIQUE_ID_LENGTH = 1024
-ARRAY_TAG = 40
 SELF_DESCRIBED_TAG = 55799
-COMPRESSION_TAG = 56500
-DTYPES: dict[int, np.dtype[Any]] = {  # RFC 8746 typed arrays, little-endian.
-    tag: np.dtype(name)
-    for tag, name in {64: "u1", 69: "<u2", 70: "<u4", 72: "i1", 77: "<i2", 78: "<i4", 85: "<f4", 86: "<f8"}.items()
-}
-_CHUNK_HEADER = struct.Struct(">QI")  # Uncompressed size and block size, in bytes.
-_BLOCK_HEADER = struct.Struct(">I")  # Compressed size of the block.
+ARRAY_FIELDS = ("pixel_mask", "flatfield", "countrate_correction_lookup_table")
 
-Compression: TypeAlias = Literal["bslz4", "lz4"]
-Unsigned: TypeAlias = Annotated[int, msgspec.Meta(ge=0)]
 _T = TypeVar("_T")
 
 
@@ -50,93 +37,92 @@ class SeriesKey(NamedTuple):
     series_id: int | None
 
 
-@dataclass(frozen=True)
-class PixelData:
-    """One two-dimensional array. `chunk` is a view of the message, and is a valid HDF5 chunk for `get_filter`."""
-
-    shape: tuple[int, int]  # Rows, columns.
-    dtype: np.dtype[Any]
-    compression: Compression | None
-    chunk: memoryview
-
-    def to_array(self) -> "NDArray[Any]":
-        """Return the pixels as a new, writable array."""
-        if self.compression is None:
-            return np.frombuffer(self.chunk, self.dtype).reshape(self.shape).copy()
-        self.validate_chunk()
-        from wedgeline.formats.hdf5 import h5py  # Needs the optional dependencies.
-
-        options = get_filter(self.compression)
-        with h5py.File(io.BytesIO(), "w") as file:
-            dataset = file.create_dataset("data", self.shape, self.dtype, chunks=self.shape, **options)
-            dataset.id.write_direct_chunk((0, 0), self.chunk)
-            dataset.id.close()  # An open dataset can ignore the filter of a chunk that was written directly.
-            try:
-                array: NDArray[Any] = file["data"][()]
-            except OSError:
-                raise ProtocolError(f"the {self.compression} data of the image is corrupt") from None
-        return array
-
-    def validate_chunk(self) -> None:
-        """Check that every compressed block lies inside `chunk`, which the HDF5 filters assume."""
-        if self.compression is None:
-            return
-        size, block_size = _CHUNK_HEADER.unpack_from(self.chunk)
-        # Bitshuffle compresses groups of 8 elements, and stores the remainder as it is.
-        group_size = 8 * self.dtype.itemsize if self.compression == "bslz4" else 1
-        if not 0 < block_size <= MAX_BLOCK_SIZE or block_size % group_size:
-            raise ProtocolError(f"the {self.compression} data of the image has an invalid block size of {block_size}")
-        remainder = size % group_size
-        offset = _CHUNK_HEADER.size
-        for _ in range(math.ceil((size - remainder) / block_size)):
-            if offset + _BLOCK_HEADER.size > len(self.chunk):
-                raise ProtocolError(f"the {self.compression} data of the image is truncated")
-            offset += _BLOCK_HEADER.size + _BLOCK_HEADER.unpack_from(self.chunk, offset)[0]
-        if offset + remainder > len(self.chunk):
-            raise ProtocolError(f"the {self.compression} data of the image is truncated")
-
-
 class GoniometerAxis(msgspec.Struct, frozen=True):
-    start: float | None = None
-    increment: float | None = None
+    start: Finite | None = None
+    increment: Finite | None = None
 
 
 class StartMessage(msgspec.Struct, frozen=True, eq=False):
-    """A field that is absent, or whose value has an unexpected type, is None or empty. `fields` has every raw value.
+    """A field that is absent, or has an unexpected type or range, is None or empty. `fields` has every raw value.
 
     Instances are compared and hashed by identity, so that they can be cache keys.
     """
 
     series: SeriesKey
     fields: dict[str, Any]
+    unusable_fields: dict[str, str]  # The optional fields below whose values were refused, with the reason.
     pixel_mask: dict[str, PixelData]  # By channel. A nonzero pixel is masked.
     flatfield: dict[str, PixelData]
     threshold_energy: dict[str, float]  # eV.
-    arm_date: datetime | None = None
-    beam_center_x: float | None = None  # Pixels.
-    beam_center_y: float | None = None
+    arm_date: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
+    beam_center_x: Finite | None = None  # Pixels.
+    beam_center_y: Finite | None = None
     channels: list[str] = []
-    count_time: float | None = None  # Seconds.
+    count_time: Positive | None = None  # Seconds.
     countrate_correction_enabled: bool | None = None
     detector_description: str | None = None
     detector_serial_number: str | None = None
-    detector_translation: tuple[float, float, float] | None = None  # Meters.
+    detector_translation: Vector | None = None  # Meters.
     flatfield_enabled: bool | None = None
-    frame_time: float | None = None
+    frame_time: Positive | None = None
     goniometer: dict[str, GoniometerAxis] = {}
     image_dtype: str | None = None
     image_size_x: Unsigned | None = None
     image_size_y: Unsigned | None = None
-    incident_energy: float | None = None  # eV.
-    incident_wavelength: float | None = None  # Angstroms.
+    incident_energy: Positive | None = None  # eV.
+    incident_wavelength: Positive | None = None  # Angstroms.
     number_of_images: Unsigned | None = None
     pixel_mask_enabled: bool | None = None
-    pixel_size_x: float | None = None  # Meters.
-    pixel_size_y: float | None = None
-    saturation_value: Unsigned | None = None
+    pixel_size_x: Positive | None = None  # Meters.
+    pixel_size_y: Positive | None = None
+    saturation_value: Annotated[int, msgspec.Meta(gt=0)] | Positive | None = None
     sensor_material: str | None = None
-    sensor_thickness: float | None = None  # Meters.
+    sensor_thickness: Positive | None = None  # Meters.
     virtual_pixel_interpolation_enabled: bool | None = None
+    # Extensions of the DECTRIS format.
+    error_value: int | None = None
+    instrument_name: str | None = None
+    modules: list[Module] = []
+    source_name: str | None = None
+    underload_value: Annotated[int, msgspec.Meta(ge=-(2**63))] | Finite | None = None
+
+    @classmethod
+    def create_empty(cls) -> "StartMessage":
+        return cls(SeriesKey(None, None), {}, {}, {}, {}, {})
+
+    @property
+    def distance(self) -> float | None:
+        """Meters. Real detectors send a negative z for a downstream position."""
+        return self.detector_translation and abs(self.detector_translation[2])
+
+    def get_modules(self, shape: tuple[int, ...]) -> list[Module]:
+        """Return the modules, or none if a field is missing. Raises `InvalidRequestError` unless they fit `shape`."""
+        if self.distance is None or self.pixel_size_x is None or self.pixel_size_y is None:
+            return []
+        if self.modules:
+            return resolve_modules(self.modules, shape)
+        if self.beam_center_x is None or self.beam_center_y is None:
+            return []
+        corner = (self.beam_center_x * self.pixel_size_x, self.beam_center_y * self.pixel_size_y, 0.0)
+        return resolve_modules([Module(corner)], shape)
+
+    def load_array(self, field_name: str, channel: str, shape: tuple[int, ...]) -> "NDArray[Any]":
+        """Decode the entry of `channel` in `pixel_mask` or `flatfield`, which must have `shape`."""
+        items = self.fields.get(field_name)
+        try:
+            pixels = parse_pixel_data(channel, items.get(channel) if isinstance(items, dict) else None)
+            if pixels.shape != shape:
+                raise ProtocolError(f"channel {channel!r:.100} has the shape {pixels.shape}, expected {shape}")
+            return pixels.to_array()
+        except ProtocolError as error:
+            raise ProtocolError(f"{field_name} of the start message is unusable: {error}") from None
+
+    def load_lookup_table(self) -> "NDArray[Any] | None":
+        name = "countrate_correction_lookup_table"
+        try:
+            return None if self.fields.get(name) is None else parse_typed_array(name, self.fields[name]).to_array()
+        except ProtocolError:
+            raise ProtocolError(f"{name} of the start message is not a valid typed array") from None
 
 
 @dataclass(frozen=True)
@@ -145,10 +131,16 @@ class ImageMessage:
     image_id: int
     fields: dict[str, Any] = field(repr=False)
 
-    @cached_property
+    @property
+    def metadata(self) -> Any:
+        """The image's `user_data`, or an empty dict if it has none."""
+        user_data = self.fields.get("user_data")
+        return {} if user_data is None else convert_to_builtins(user_data)
+
+    @functools.cached_property
     def channels(self) -> dict[str, PixelData]:
         """In the order of the message; never empty. Parsed on use, so that the gateway stores unknown encodings too."""
-        return {name: _parse_pixel_data(name, item) for name, item in self.fields["data"].items()}
+        return {name: parse_pixel_data(name, item) for name, item in self.fields["data"].items()}
 
     def get_channel(self, channel: str | None = None) -> PixelData:
         """Return the named channel, or the first one for None."""
@@ -167,45 +159,6 @@ class EndMessage:
 _OPTIONAL_START_FIELDS = {info.name: info.type for info in msgspec.structs.fields(StartMessage) if not info.required}
 
 
-def get_filter(compression: Compression | None) -> dict[str, Any]:
-    """Return the arguments of h5py's `create_dataset` under which `PixelData.chunk` is a valid chunk."""
-    from wedgeline.formats.hdf5 import hdf5plugin  # Needs the optional dependencies.
-
-    if compression is None:
-        return {}
-    return dict(hdf5plugin.Bitshuffle(cname="lz4") if compression == "bslz4" else hdf5plugin.LZ4())
-
-
-def _is_unsigned(item: object) -> TypeGuard[int]:
-    return type(item) is int and item >= 0  # `isinstance` would accept a boolean.
-
-
-def _parse_pixel_data(name: str, item: object) -> PixelData:
-    match item:
-        case Tag(40, [[row_count, column_count], Tag(type_tag, content)]) if (
-            type_tag in DTYPES and _is_unsigned(row_count) and _is_unsigned(column_count)
-        ):
-            dtype = DTYPES[type_tag]
-        case _:
-            raise ProtocolError(f"channel {name!r:.100} is not a two-dimensional array of a supported type")
-    compression: Compression | None
-    match content:
-        case memoryview() as chunk:
-            compression, size = None, len(chunk)
-        case Tag(56500, ["bslz4" | "lz4" as compression, modifier, memoryview() as chunk]) if len(
-            chunk
-        ) >= _CHUNK_HEADER.size and (compression == "lz4" or modifier == dtype.itemsize):
-            size = _CHUNK_HEADER.unpack_from(chunk)[0]
-        case _:
-            raise ProtocolError(f"channel {name!r:.100} is not raw, bslz4 or lz4 data of type {dtype}")
-    if min(row_count, column_count) < 1 or size != row_count * column_count * dtype.itemsize or size > MAX_ARRAY_SIZE:
-        raise ProtocolError(
-            f"channel {name!r:.100} has {size} bytes, expected {row_count} x {column_count} pixels of type {dtype} "
-            f"and at most {MAX_ARRAY_SIZE} bytes"
-        )
-    return PixelData((row_count, column_count), dtype, compression, chunk)
-
-
 def _parse_channel_map(item: object, parse_entry: Callable[[str, object], _T]) -> dict[str, _T]:
     """Omit each channel whose entry is malformed."""
     entries = {}
@@ -216,18 +169,22 @@ def _parse_channel_map(item: object, parse_entry: Callable[[str, object], _T]) -
 
 
 def _parse_start_fields(series: SeriesKey, fields: dict[str, Any]) -> StartMessage:
-    values = {}
+    values, unusable_fields = {}, {}
     for name, field_type in _OPTIONAL_START_FIELDS.items():
-        value = fields.get(name)
-        try:
-            values[name] = msgspec.convert(value.value if isinstance(value, Tag) else value, field_type)
-        except msgspec.ValidationError:
-            continue
+        if (value := fields.get(name)) is not None:
+            try:
+                values[name] = msgspec.convert(value.value if isinstance(value, Tag) else value, field_type)
+            except msgspec.ValidationError as error:
+                unusable_fields[name] = str(error)
+    if (translation := values.get("detector_translation")) and translation[2] == 0:
+        del values["detector_translation"]
+        unusable_fields["detector_translation"] = "Expected a nonzero z, which is the distance"
     return StartMessage(
         series,
         fields,
-        _parse_channel_map(fields.get("pixel_mask"), _parse_pixel_data),
-        _parse_channel_map(fields.get("flatfield"), _parse_pixel_data),
+        unusable_fields,
+        _parse_channel_map(fields.get("pixel_mask"), parse_pixel_data),
+        _parse_channel_map(fields.get("flatfield"), parse_pixel_data),
         _parse_channel_map(fields.get("threshold_energy"), lambda _, value: msgspec.convert(value, float)),
         **values,
     )
@@ -245,7 +202,7 @@ def parse_message(payload: Payload) -> StartMessage | ImageMessage | EndMessage:
     if len(series.series_unique_id or "") > MAX_UNIQUE_ID_LENGTH:
         raise ProtocolError(f"series_unique_id is longer than {MAX_UNIQUE_ID_LENGTH} characters")
     match fields:
-        case {"type": "image", "image_id": image_id, "data": dict(data)} if _is_unsigned(image_id) and data:
+        case {"type": "image", "image_id": image_id, "data": dict(data)} if is_unsigned(image_id) and data:
             return ImageMessage(series, image_id, fields)
         case {"type": "image"}:
             raise ProtocolError("the image message has no valid image_id or no data")
@@ -268,6 +225,12 @@ def _parse_as(payload: Payload, message_class: type[_T], type_name: str) -> _T:
 
 def parse_start(payload: Payload) -> StartMessage:
     return _parse_as(payload, StartMessage, "start")
+
+
+@functools.lru_cache(maxsize=2)
+def parse_cached_start(payload: bytes) -> StartMessage:
+    """Return one instance for equal payloads, so that what is derived from it is computed once for each run."""
+    return parse_start(payload)
 
 
 def parse_image(payload: Payload) -> ImageMessage:

@@ -1,29 +1,34 @@
 """One wedge as one HDF5 file, from which every frame can be restored byte for byte.
 
 The pixel bytes of a Stream V2 image become HDF5 chunks as they are, one for each channel. The rest of the message goes
-to `BYTES_PATH`. So does the whole of any other frame, including an image whose channels differ from those of the first
-image in the file. Image `i` of a dataset is frame `first_frame + i`, and an unwritten one reads as the mask value.
+to `BYTES_PATH`. So does the whole of any other frame, including an image that cannot be parsed or whose channels differ
+from those of the file. An image that differs only in compression is stored whole, and also recompressed into the image
+datasets. Image `i` of a dataset is frame `first_frame + i`, and an unwritten one reads as the mask value.
 
 | Dataset | Content |
 |---|---|
 | `/entry/frames/index` | One row of `INDEX_DTYPE` for each frame. `offset` is where its part of `bytes` starts |
-| `/entry/frames/chunk_offsets` | For each row and channel, the offset in the frame at which the chunk was cut out |
+| `/entry/frames/chunk_offsets` | For each row and channel, the offset at which the chunk was cut from the frame, or 0 |
 """
 
 import io
 import math
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
+from datetime import UTC, datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 import numpy as np
 
 from wedgeline.errors import ProtocolError
-from wedgeline.formats.hdf5 import h5py
-from wedgeline.formats.nxmx import Channel, create_group, get_channel_path, write_entry, write_field
-from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, get_filter, parse_image
+from wedgeline.formats.compression import get_address, get_filter
+from wedgeline.formats.frame_metadata import MetadataCollector, MetadataTable, read_metadata, write_metadata
+from wedgeline.formats.hdf5 import create_file, create_group, h5py, write_field
+from wedgeline.formats.nxmx import Channel, get_array_types, get_channel_path, write_entry, write_times
+from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, parse_image
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import ROW_FIELDS, Payload, Row, compute_checksum
 
@@ -37,6 +42,10 @@ INDEX_DTYPE = np.dtype([*ROW_FIELDS, ("offset", "<u8"), ("is_image", "u1")])
 TIME_FIELDS = ("start_time", "stop_time", "real_time")
 BYTES_CHUNK_SIZE = 256 << 10
 APPEND_SIZE = 1 << 20  # Smaller parts are joined, because each h5py call costs about 0.1 ms.
+# The channels of a file are the most common ones among its first frames, so that one odd image masks no other.
+MIN_SAMPLE_FRAME_COUNT = 3
+MIN_SAMPLE_SIZE = 32 << 20
+MAX_SAMPLE_FRAME_COUNT = 1000
 # What h5py and the decoding of an index raise for a truncated or overwritten file.
 _CORRUPTION_ERRORS = (OSError, RuntimeError, LookupError, ValueError, TypeError, msgspec.DecodeError)
 
@@ -47,11 +56,19 @@ class WedgeContents:
     frame_count: int  # The length of the image datasets, missing frames included.
     channels: list[Channel]  # Empty if no frame is an image.
     index: "NDArray[Any]"
+    metadata: MetadataTable = field(default_factory=MetadataTable)
 
     @property
     def image_frame_numbers(self) -> list[int]:
         numbers: list[int] = self.index["number"][self.index["is_image"] == 1].tolist()
         return numbers
+
+
+class _ParsedFrame(NamedTuple):
+    number: int
+    payload: bytes
+    image: ImageMessage | None  # None unless the frame is an image message.
+    channels: list[Channel]  # Empty unless every channel is well-formed.
 
 
 class _ByteAppender:
@@ -87,30 +104,34 @@ def write_wedge_file(
     path: Path, run_name: str, frame_numbers: range, frames: Iterable[tuple[int, bytes]], start: StartMessage | None
 ) -> WedgeContents:
     """Write `frames`, pairs of number and payload from `frame_numbers` in ascending order. Does not sync."""
-    channels: list[Channel] = []
+    channels, parsed_frames = _sample_channels(_parse_frame(*frame) for frame in frames)
     datasets: list[h5py.Dataset] = []
     rows, chunk_offsets, times = [], [], []
-    with h5py.File(path, "w", rdcc_nbytes=0, locking=False) as file:
+    collector = MetadataCollector(len(frame_numbers))
+    with create_file(path) as file:
         appender = _ByteAppender(file)
-        for number, payload in frames:
-            image, offsets = _locate_chunks(payload)
-            if image and not channels:
-                channels = _describe_channels(image)
+        for frame in parsed_frames:
+            number, payload, image, _ = frame
+            image_index = number - frame_numbers.start
+            if frame.channels and not datasets:
+                channels = channels or frame.channels
                 datasets = [_create_images(file, *entry, len(frame_numbers)) for entry in enumerate(channels)]
-            is_image = image is not None and _describe_channels(image) == channels
-            rows.append((number, len(payload), compute_checksum(payload), appender.size, is_image))
-            chunk_offsets.append(offsets if is_image else None)
+            cuts = _write_image(datasets, channels, image_index, frame)
+            rows.append((number, len(payload), compute_checksum(payload), appender.size, cuts is not None))
+            chunk_offsets.append([cut.start for cut in cuts or ()])
             times.append([_get_seconds(image, name) for name in TIME_FIELDS])
+            if image is not None:
+                collector.add_row(image_index, image.metadata)
             position = 0
-            if image and is_image:
-                for dataset, pixels, offset in zip(datasets, image.channels.values(), offsets, strict=True):
-                    dataset.id.write_direct_chunk((number - frame_numbers.start, 0, 0), pixels.chunk)
-                    appender.append(payload[position:offset])
-                    position = offset + len(pixels.chunk)
+            for cut in cuts or ():
+                appender.append(payload[position : cut.start])
+                position = cut.stop
             appender.append(payload[position:])
         appender.flush()
-        contents = WedgeContents(frame_numbers.start, len(frame_numbers), channels, np.array(rows, INDEX_DTYPE))
+        index = np.array(rows, INDEX_DTYPE)
+        contents = WedgeContents(frame_numbers.start, len(frame_numbers), channels, index, collector.create_table())
         write_entry(file, run_name, channels, start)
+        write_metadata(file, contents.frame_count, {0: contents.metadata})
         group = create_group(file, FRAMES_PATH, "NXcollection")
         group.attrs.update(
             format_version=FORMAT_VERSION,
@@ -121,6 +142,7 @@ def write_wedge_file(
         group["index"] = contents.index
         group["chunk_offsets"] = np.array([offsets or [0] * len(channels) for offsets in chunk_offsets], "<u4")
         if channels:
+            write_times(file, start, frame_numbers, datetime.now(UTC))
             for name, seconds in zip(TIME_FIELDS, zip(*times, strict=True), strict=True):
                 write_field(group, name, seconds, "s")
     return contents
@@ -130,7 +152,7 @@ def read_contents(path: Path) -> WedgeContents | None:
     """Return None if the file is absent or is not a readable wedge file."""
     try:
         with _open_file(path) as file:
-            return _read_contents(file)
+            return replace(_read_contents(file), metadata=read_metadata(file))
     except _CORRUPTION_ERRORS:
         return None
 
@@ -150,8 +172,8 @@ def iter_intact_views(source: Path | io.RawIOBase) -> Iterator[tuple[Row, memory
             buffer = np.empty(min(contents.index["size"].max(initial=0), MAX_FRAME_SIZE), "u1")
             chunk_offsets = file[FRAMES_PATH]["chunk_offsets"][()].tolist()
             for row, offsets in zip(contents.index.tolist(), chunk_offsets, strict=True):
-                number, size, checksum, remainder_offset, is_image = row
-                chunks = zip(datasets, offsets, strict=True) if is_image else ()
+                number, size, checksum, remainder_offset, _ = row
+                chunks = zip(datasets, offsets, strict=True) if any(offsets) else ()
                 try:
                     _restore_frame(buffer[:size], remainders, remainder_offset, number - contents.first_frame, chunks)
                 except _CORRUPTION_ERRORS:
@@ -171,7 +193,8 @@ def _read_contents(file: h5py.File) -> WedgeContents:
     if (version := group.attrs["format_version"]) != FORMAT_VERSION:
         raise ProtocolError(f"{file.filename} has format version {version}, expected {FORMAT_VERSION}")
     channels = msgspec.json.decode(group.attrs["channels"], type=list[Channel])
-    return WedgeContents(int(group.attrs["first_frame"]), int(group.attrs["frame_count"]), channels, group["index"][()])
+    first_frame, frame_count = int(group.attrs["first_frame"]), int(group.attrs["frame_count"])
+    return WedgeContents(first_frame, frame_count, channels, group["index"][()])
 
 
 def _restore_frame(
@@ -189,27 +212,61 @@ def _restore_frame(
             frame[part_offset : part_offset + size] = remainders[remainder_offset : remainder_offset + size]
             remainder_offset += size
         if dataset is not None:
-            position = offset + len(dataset.read_direct_chunk((image_index, 0, 0), out=frame[offset:])[1])
+            chunk_index = (image_index,) + (0,) * (dataset.rank - 1)
+            position = offset + len(dataset.read_direct_chunk(chunk_index, out=frame[offset:])[1])
 
 
-def _locate_chunks(payload: bytes) -> tuple[ImageMessage | None, list[int]]:
-    """Return the image and the offset of each channel's chunk in `payload`, or None for any other frame."""
+def _parse_frame(number: int, payload: bytes) -> _ParsedFrame:
+    image = None
     try:
         image = parse_image(payload)
+        for pixels in image.channels.values():
+            pixels.validate_chunk()
     except ProtocolError:
-        return None, []
-    base_address = _get_address(payload)
-    offsets = [_get_address(pixels.chunk) - base_address for pixels in image.channels.values()]
-    is_ordered_slices = offsets == sorted(offsets) and offsets[0] >= 0 and offsets[-1] < len(payload)
-    return (image, offsets) if is_ordered_slices else (None, [])
+        return _ParsedFrame(number, payload, image, [])
+    channels = [Channel(name, data.shape, data.dtype.str, data.compression) for name, data in image.channels.items()]
+    return _ParsedFrame(number, payload, image, channels)
 
 
-def _get_address(buffer: Payload) -> int:
-    return np.frombuffer(buffer, "u1").ctypes.data
+def _sample_channels(frames: Iterator[_ParsedFrame]) -> tuple[list[Channel], Iterator[_ParsedFrame]]:
+    """Return the most common channels among the first of `frames`, and an iterator over all of `frames`."""
+    sample: deque[_ParsedFrame] = deque()
+    size = 0
+    for frame in frames:
+        sample.append(frame)
+        size += len(frame.payload)
+        if len(sample) >= (MIN_SAMPLE_FRAME_COUNT if size >= MIN_SAMPLE_SIZE else MAX_SAMPLE_FRAME_COUNT):
+            break
+    counts = Counter(tuple(frame.channels) for frame in sample if frame.channels)
+
+    def iter_frames() -> Iterator[_ParsedFrame]:
+        while sample:
+            yield sample.popleft()
+        yield from frames
+
+    return list(max(counts, key=counts.__getitem__, default=())), iter_frames()
 
 
-def _describe_channels(image: ImageMessage) -> list[Channel]:
-    return [Channel(name, data.shape, data.dtype.str, data.compression) for name, data in image.channels.items()]
+def _write_image(
+    datasets: list[h5py.Dataset], channels: list[Channel], image_index: int, frame: _ParsedFrame
+) -> list[range] | None:
+    """Return the byte ranges of the payload that became chunks, or None if the image stays masked."""
+    if frame.image is None or not frame.channels or get_array_types(frame.channels) != get_array_types(channels):
+        return None
+    channel_pixels = frame.image.channels.values()
+    offsets = [get_address(pixels.chunk) - get_address(frame.payload) for pixels in channel_pixels]
+    is_ordered_slices = offsets == sorted(offsets) and offsets[0] > 0 and offsets[-1] < len(frame.payload)
+    if frame.channels == channels and is_ordered_slices:
+        for dataset, pixels in zip(datasets, channel_pixels, strict=True):
+            dataset.id.write_direct_chunk((image_index,) + (0,) * len(pixels.shape), pixels.chunk)
+        return [range(start, start + len(pixels.chunk)) for start, pixels in zip(offsets, channel_pixels, strict=True)]
+    try:
+        arrays = [pixels.to_array() for pixels in channel_pixels]
+    except ProtocolError:
+        return None
+    for dataset, array in zip(datasets, arrays, strict=True):
+        dataset[image_index] = array
+    return []
 
 
 def _create_images(file: h5py.File, channel_index: int, channel: Channel, frame_count: int) -> h5py.Dataset:

@@ -10,26 +10,21 @@ from functools import cached_property
 from typing import Any
 
 import numpy as np
+from cbor2 import CBORTag, dumps
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from wedgeline.errors import ConfigurationError, UnavailableError
+from wedgeline.formats.compression import Compression, get_filter
 from wedgeline.formats.hdf5 import h5py
-from wedgeline.formats.stream_v2 import (
-    ARRAY_TAG,
-    COMPRESSION_TAG,
-    DTYPES,
-    SELF_DESCRIBED_TAG,
-    Compression,
-    get_filter,
-)
+from wedgeline.formats.pixels import create_array_item
+from wedgeline.formats.stream_v2 import SELF_DESCRIBED_TAG
 from wedgeline.protocol.limits import validate_range
 
 try:
     import zmq
-    from cbor2 import CBORTag, dumps
 except ImportError as error:
-    raise ConfigurationError(f"{error.name} is not installed: run pip install 'wedgeline[gateway,hdf5]'") from None
+    raise ConfigurationError(f"{error.name} is not installed: run pip install 'wedgeline[gateway]'") from None
 
 DEFAULT_ENDPOINT = "tcp://127.0.0.1:31001"
 VARIANT_COUNT = 16  # Distinct blank images, and distinct hit images. Computing one takes longer than sending it.
@@ -39,20 +34,16 @@ _WAVELENGTH = 1.0
 _ENERGY = 12398.42 / _WAVELENGTH
 _TIME_BASE = 50_000_000
 _SPOT_PROFILE = np.exp(-(np.arange(-2, 3)[:, None] ** 2 + np.arange(-2, 3) ** 2) / 1.5)
-_TYPE_TAGS = {dtype: tag for tag, dtype in DTYPES.items()}
 
 
 def encode_array(array: NDArray[Any], compression: Compression | None) -> CBORTag:
-    """Return a two-dimensional array as the CBOR item that Stream V2 uses."""
-    content: bytes | CBORTag
+    """Return `array` as the CBOR item that a detector sends, compressed by the HDF5 filter with its block size."""
     if compression is None:
-        content = array.tobytes()
-    else:
-        with h5py.File(io.BytesIO(), "w") as file:
-            dataset = file.create_dataset("data", data=array, chunks=array.shape, **get_filter(compression))
-            _, chunk = dataset.id.read_direct_chunk((0, 0))
-        content = CBORTag(COMPRESSION_TAG, [compression, array.itemsize if compression == "bslz4" else 0, chunk])
-    return CBORTag(ARRAY_TAG, [list(array.shape), CBORTag(_TYPE_TAGS[array.dtype], content)])
+        return create_array_item(array.shape, array.dtype, None, array.tobytes())
+    with h5py.File(io.BytesIO(), "w") as file:
+        dataset = file.create_dataset("data", data=array, chunks=array.shape, **get_filter(compression))
+        _, chunk = dataset.id.read_direct_chunk((0,) * array.ndim)
+    return create_array_item(array.shape, array.dtype, compression, chunk)
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,3 @@
-import sys
-
 import cbor2
 import numpy as np
 import pytest
@@ -7,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.gateway import create_series, read_sample
-from wedgeline.errors import ConfigurationError, InvalidRequestError, ProtocolError
+from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.cbor import decode_cbor
 from wedgeline.formats.stream_v2 import EndMessage, decode_image, parse_image, parse_message, parse_start
 from wedgeline.synthetic.stream_v2 import encode_array
@@ -40,7 +38,7 @@ def test_malformed_cbor_is_a_protocol_error(encoded):
         decode_cbor(memoryview(encoded))
 
 
-@pytest.mark.parametrize("compression", ["bslz4", "lz4", None])
+@pytest.mark.parametrize("compression", ["bslz4", "bszstd", "lz4", None])
 @pytest.mark.parametrize("dtype", ["uint8", "uint16", "uint32"])
 def test_every_encoding_is_decoded(compression, dtype):
     series = create_series(1, shape=(101, 67), dtype=dtype, compression=compression, channels=("a", "b"), hit_rate=1)
@@ -60,7 +58,7 @@ def test_start_message_has_typed_optional_fields():
     assert parse_start(cbor2.dumps({"type": "start"})).series == (None, None)
 
 
-def test_errors_name_the_cause(monkeypatch):
+def test_errors_name_the_cause():
     for payload in (b"frame", SERIES.encode_end()):
         with pytest.raises(ProtocolError, match="not a Stream V2 image message"):
             decode_image(payload)
@@ -68,14 +66,9 @@ def test_errors_name_the_cause(monkeypatch):
         decode_image(SERIES.encode_image(0), "threshold_9")
     with pytest.raises(ProtocolError, match="not raw, bslz4 or lz4"):
         decode_image(encode_with_chunk(bytes(20), "zstd"))
-    payload = SERIES.encode_image(0)
-    monkeypatch.delitem(sys.modules, "wedgeline.formats.hdf5")
-    monkeypatch.setitem(sys.modules, "hdf5plugin", None)
-    with pytest.raises(ConfigurationError, match=r"wedgeline\[hdf5\]"):
-        decode_image(payload)
 
 
-@pytest.mark.parametrize("compression", ["bslz4", "lz4"])
+@pytest.mark.parametrize("compression", ["bslz4", "bszstd", "lz4"])
 def test_corrupt_chunk_is_a_protocol_error(compression):
     chunk = bytes(parse_image(create_series(1, compression=compression).encode_image(0)).get_channel().chunk)
     for corrupt_chunk in (chunk[:-1], chunk[:8] + bytes(4) + chunk[12:], chunk[:16] + b"\xff" * (len(chunk) - 16)):
@@ -134,7 +127,7 @@ def test_malformed_entry_of_one_channel_does_not_hide_the_others():
     assert (list(start.pixel_mask), start.threshold_energy) == (["b"], {"b": 6000.0})
 
 
-@pytest.mark.parametrize("compression", ["bslz4", "lz4"])
+@pytest.mark.parametrize("compression", ["bslz4", "bszstd", "lz4"])
 def test_block_size_can_exceed_the_image_size(compression):
     series = create_series(1, compression=compression)
     chunk = bytes(parse_image(series.encode_image(0)).get_channel().chunk)

@@ -6,6 +6,8 @@ import h5py
 import numpy as np
 import pytest
 
+from wedgeline.errors import StorageError
+from wedgeline.formats.pixels import create_array_item
 from wedgeline.formats.stream_v2 import decode_image, parse_image, parse_start
 from wedgeline.formats.wedge_file import (
     APPEND_SIZE,
@@ -18,13 +20,14 @@ from wedgeline.storage.disk_reader import DiskReader
 from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
 
 SHAPE = (32, 48)
+CHUNK_HEADER = (32 * 48 * 2).to_bytes(8) + (8192).to_bytes(4)
 
 
 def restore_frames(path):
     return dict(iter_intact_frames(path))
 
 
-@pytest.mark.parametrize("compression", ["bslz4", "lz4", None])
+@pytest.mark.parametrize("compression", ["bslz4", "bszstd", "lz4", None])
 @pytest.mark.parametrize("dtype", ["uint8", "uint16", "uint32"])
 def test_images_are_readable_and_restorable(tmp_path, dtype, compression):
     series = SyntheticSeries(15, SHAPE, 0.5, dtype=dtype, compression=compression, channels=("low", "a/b\0"))
@@ -66,6 +69,46 @@ def test_frames_that_differ_from_the_first_image_are_masked_and_restorable(tmp_p
     assert restore_frames(path) == dict(enumerate(payloads))
     with h5py.File(path) as file:
         assert [(image == 65535).all() for image in file["/entry/data/data"]] == [True, False, True, True, False]
+
+
+@pytest.mark.parametrize("odd_number", [0, 2])
+@pytest.mark.parametrize(
+    "item",
+    [
+        None,
+        encode_array(np.zeros((16, 16), "uint16"), "bslz4"),
+        create_array_item(SHAPE, np.dtype("uint16"), "unknown", bytes(100)),
+        create_array_item(SHAPE, np.dtype("uint16"), "bslz4", CHUNK_HEADER + b"\xff" * 100),
+        create_array_item(SHAPE, np.dtype("uint16"), "bszstd", CHUNK_HEADER + (4).to_bytes(4) + b"junk"),
+    ],
+)
+def test_undecodable_image_masks_no_other(tmp_path, item, odd_number):
+    series, path = SyntheticSeries(4, SHAPE), tmp_path / "wedge.h5"
+    frames = {number: series.encode_image(number) for number in range(4)}
+    frames[odd_number] = series.encode_image(odd_number, data={"threshold_1": item})
+    contents = write_wedge_file(path, "run", range(4), frames.items(), None)
+    assert contents.image_frame_numbers == [number for number in range(4) if number != odd_number]
+    assert restore_frames(path) == frames
+    with h5py.File(path) as file:
+        for number, image in enumerate(file["/entry/data/data"]):
+            assert (image == (65535 if number == odd_number else series.compute_image(number))).all()
+
+
+def test_images_with_different_compression_are_all_readable(tmp_path):
+    compressions, path = ["bszstd", "bslz4", None, "bslz4", "lz4"], tmp_path / "wedge.h5"
+    frames = {
+        number: SyntheticSeries(5, SHAPE, compression=compression).encode_image(number)
+        for number, compression in enumerate(compressions)
+    }
+    assert write_wedge_file(path, "run", range(5), frames.items(), None).image_frame_numbers == list(frames)
+    assert restore_frames(path) == frames
+    with h5py.File(path) as file:
+        np.testing.assert_array_equal(file["/entry/data/data"], list(map(decode_image, frames.values())))
+
+
+def test_write_error_names_the_path(tmp_path):
+    with pytest.raises(StorageError, match=f"could not write {tmp_path}/absent/wedge.h5: "):
+        write_wedge_file(tmp_path / "absent/wedge.h5", "run", range(1), [(0, b"frame")], None)
 
 
 def test_corrupt_frame_is_omitted_and_the_others_are_restored(tmp_path):

@@ -1,0 +1,134 @@
+"""The lossless codecs of detector images. A compressed array is one HDF5 chunk, in the format of its filter.
+
+A chunk is `CHUNK_HEADER`, then each block with its compressed size. Bitshuffle compresses groups of 8 elements, and
+appends the remaining elements unchanged.
+
+The codec is the bitshuffle C library in hdf5plugin's wheels, called through its public C API: one call for each image,
+without the GIL, into the caller's buffer. journal/images.md compares the alternatives.
+"""
+
+import ctypes
+import functools
+import struct
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
+
+import numpy as np
+
+from wedgeline.errors import ProtocolError
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+Compression: TypeAlias = Literal["bslz4", "bszstd", "lz4"]
+
+CHUNK_HEADER = struct.Struct(">QI")  # Uncompressed size and block size, in bytes.
+BLOCK_SIZE = 64 << 10  # Bytes. A repeated image must give the same chunk, so this value cannot change.
+MAX_BLOCK_SIZE = 2**31 - 1
+_BLOCK_HEADER = struct.Struct(">I")  # Compressed size of the block.
+
+
+@functools.cache
+def _load_library() -> ctypes.CDLL:
+    from wedgeline.formats.hdf5 import hdf5plugin  # Takes 0.1 s, which a process without images does not spend.
+
+    library = ctypes.CDLL(hdf5plugin.get_config().registered_filters["bshuf"])
+    library.bshuf_compress_lz4_bound.argtypes = [ctypes.c_size_t] * 3
+    library.bshuf_compress_lz4_bound.restype = ctypes.c_size_t
+    for function in (library.bshuf_compress_lz4, library.bshuf_decompress_lz4, library.bshuf_decompress_zstd):
+        function.argtypes = [ctypes.c_void_p] * 2 + [ctypes.c_size_t] * 3
+        function.restype = ctypes.c_int64
+    library.LZ4_decompress_safe.argtypes = [ctypes.c_void_p] * 2 + [ctypes.c_int] * 2
+    return library
+
+
+def get_filter(compression: Compression | None) -> dict[str, Any]:
+    """Return the arguments of h5py's `create_dataset` for chunks with `compression`."""
+    from wedgeline.formats.hdf5 import hdf5plugin
+
+    if compression is None:
+        return {}
+    if compression == "lz4":
+        return dict(hdf5plugin.LZ4())
+    return dict(hdf5plugin.Bitshuffle(cname="lz4" if compression == "bslz4" else "zstd"))
+
+
+def get_address(buffer: bytes | memoryview) -> int:
+    return np.frombuffer(buffer, "u1").ctypes.data
+
+
+def get_max_chunk_size(element_count: int, element_size: int) -> int:
+    """Return the size of the output buffer that `compress_array` requires."""
+    size: int = _load_library().bshuf_compress_lz4_bound(element_count, element_size, BLOCK_SIZE // element_size)
+    return CHUNK_HEADER.size + size
+
+
+def compress_array(array: "NDArray[Any]", output: memoryview) -> int:
+    """Write `array` to `output` as a bslz4 chunk, and return the size of the chunk."""
+    if len(output) < (required_size := get_max_chunk_size(array.size, array.itemsize)):
+        raise ValueError(f"output has {len(output)} bytes, expected at least {required_size}")
+    array = np.ascontiguousarray(array)
+    CHUNK_HEADER.pack_into(output, 0, array.nbytes, BLOCK_SIZE)
+    address = get_address(output) + CHUNK_HEADER.size
+    size: int = _load_library().bshuf_compress_lz4(
+        array.ctypes.data, address, array.size, array.itemsize, BLOCK_SIZE // array.itemsize
+    )
+    if size < 0:
+        raise MemoryError(f"bitshuffle failed with error code {size}")
+    return CHUNK_HEADER.size + size
+
+
+def list_block_offsets(chunk: memoryview, compression: Compression, element_size: int) -> list[int]:
+    """Return the offset of each block's header, and of the end of the last block.
+
+    Raises `ProtocolError` unless every block lies inside `chunk`, which the codec and the HDF5 filters assume.
+    """
+    size, block_size = CHUNK_HEADER.unpack_from(chunk)
+    group_size = 1 if compression == "lz4" else 8 * element_size
+    if not 0 < block_size <= MAX_BLOCK_SIZE or block_size % group_size:
+        raise ProtocolError(f"the {compression} data of the image has an invalid block size of {block_size}")
+    remainder = size % group_size
+    offset = CHUNK_HEADER.size
+    offsets = [offset]
+    unpack_header = _BLOCK_HEADER.unpack_from
+    try:
+        for _ in range(0, size - remainder, block_size):
+            (compressed_size,) = unpack_header(chunk, offset)
+            if not compressed_size:
+                raise ProtocolError(f"the {compression} data of the image has an empty block at offset {offset}")
+            offsets.append(offset := offset + _BLOCK_HEADER.size + compressed_size)
+    except struct.error:
+        offset = len(chunk) + 1
+    if offset + remainder > len(chunk):
+        raise ProtocolError(f"the {compression} data of the image is truncated")
+    return offsets
+
+
+def decompress_chunk(
+    chunk: memoryview, compression: Compression, shape: tuple[int, ...], dtype: np.dtype[Any]
+) -> "NDArray[Any]":
+    """Return a new array. The caller has checked that the size in the chunk's header is that of `shape` and `dtype`."""
+    offsets = list_block_offsets(chunk, compression, dtype.itemsize)
+    block_size = CHUNK_HEADER.unpack_from(chunk)[1]
+    array = np.empty(shape, dtype)
+    if compression == "lz4":
+        is_valid = _decompress_lz4_blocks(chunk, offsets, block_size, array.reshape(-1).view("u1").data)
+    else:
+        library = _load_library()
+        decompress = library.bshuf_decompress_lz4 if compression == "bslz4" else library.bshuf_decompress_zstd
+        address = get_address(chunk) + CHUNK_HEADER.size
+        is_valid = decompress(address, array.ctypes.data, array.size, dtype.itemsize, block_size // dtype.itemsize) >= 0
+    if not is_valid:
+        raise ProtocolError(f"the {compression} data of the image is corrupt")
+    return array
+
+
+def _decompress_lz4_blocks(chunk: memoryview, offsets: list[int], block_size: int, output: memoryview) -> bool:
+    decompress = _load_library().LZ4_decompress_safe
+    for index, end_offset in enumerate(offsets[1:]):
+        source = chunk[offsets[index] + _BLOCK_HEADER.size : end_offset]
+        target = output[index * block_size : (index + 1) * block_size]
+        if len(source) == len(target):  # The filter stores an incompressible block unchanged.
+            target[:] = source
+        elif decompress(get_address(source), get_address(target), len(source), len(target)) != len(target):
+            return False
+    return True

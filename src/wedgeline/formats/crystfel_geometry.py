@@ -1,0 +1,60 @@
+"""The CrystFEL geometry file of a run, for its wedge files and its master file."""
+
+import math
+
+import numpy as np
+
+from wedgeline.errors import InvalidRequestError
+from wedgeline.formats.geometry import Module, Vector
+from wedgeline.formats.nxmx import DATA_PATH, Channel, list_missing_fields
+from wedgeline.formats.nxmx_detector import DETECTOR_PATH
+from wedgeline.formats.pixel_validity import get_valid_range
+from wedgeline.formats.stream_v2 import StartMessage
+
+MAX_FLAG_VALUE = 2**31 - 256  # CrystFEL parses a flag value as a float, and stores it as a 32-bit integer.
+
+
+def format_geometry(channel: Channel, start: StartMessage | None) -> str:
+    """Return the text of the file. It takes one count as one photon."""
+    missing_fields = [name for name in list_missing_fields(start) if not name.startswith("sensor_")]
+    if start is None or start.pixel_size_x is None or missing_fields:
+        raise InvalidRequestError(f"the run has no usable {', '.join(missing_fields)}, which a geometry file needs")
+    if start.pixel_size_x != start.pixel_size_y:
+        raise InvalidRequestError("pixel_size_x and pixel_size_y differ, and CrystFEL needs square pixels")
+    lowest, highest = get_valid_range(start, np.dtype(channel.dtype))
+    lines = [
+        f"wavelength = {start.incident_wavelength!r} A",
+        f"clen = {start.distance!r} m",
+        f"res = {1 / start.pixel_size_x!r}",
+        "adu_per_photon = 1",
+        f"data = {DATA_PATH}",
+        f"mask0_data = {DETECTOR_PATH}/pixel_mask",
+        "mask0_badbits = 0xFFFFFFFF",
+        f"flag_lessthan = {math.ceil(max(lowest, -MAX_FLAG_VALUE))}",
+        f"flag_morethan = {math.floor(min(highest, MAX_FLAG_VALUE))}",
+    ]
+    for index, module in enumerate(start.get_modules(channel.shape)):
+        values = _describe_panel(module, start.pixel_size_x)
+        lines += ["", *(f"panel{index}/{key} = {value}" for key, value in values.items())]
+    return "\n".join(lines) + "\n"
+
+
+def _describe_panel(module: Module, pixel_size: float) -> dict[str, object]:
+    """CrystFEL's coordinates are those of NeXus, with x and y in pixels."""
+    assert module.data_origin is not None and module.data_size is not None
+    *stack_indexes, first_row, first_column = module.data_origin
+    return {f"dim{index}": dimension for index, dimension in enumerate(["%", *stack_indexes, "ss", "fs"])} | {
+        "min_ss": first_row,
+        "max_ss": first_row + module.data_size[-2] - 1,
+        "min_fs": first_column,
+        "max_fs": first_column + module.data_size[-1] - 1,
+        "corner_x": module.corner[0] / pixel_size,
+        "corner_y": module.corner[1] / pixel_size,
+        "coffset": module.corner[2],
+        "fs": _format_axis(module.fast_axis),
+        "ss": _format_axis(module.slow_axis),
+    }
+
+
+def _format_axis(axis: Vector) -> str:
+    return " ".join(f"{component:+.9f}{name}" for component, name in zip(axis, "xyz", strict=True))

@@ -1,0 +1,157 @@
+"""The metadata of each image (its `user_data`) as HDF5 datasets that are indexed like the images.
+
+`METADATA_PATH/KEY` has the values of one key, and `PRESENCE_PATH/KEY` is 1 for each image with a value. The keys of a
+nested map are joined with a dot. Booleans are 0 and 1, because CrystFEL cannot read an HDF5 enumeration. A key whose
+values do not fit one numeric type gives text, in which a value that is not a string is JSON.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import msgspec
+import numpy as np
+
+from wedgeline.formats.hdf5 import create_group, escape_name, h5py, replace_nul
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+METADATA_PATH = "/entry/metadata"
+PRESENCE_PATH = "/entry/frames/has_metadata"
+MAX_COLUMN_COUNT = 256
+MAX_VALUE_LENGTH = 1024  # Characters of a value as text. The writer of a master file holds every value in memory.
+MAX_KEY_LENGTH = 200
+ROWS_PER_CHUNK = 4096
+ROWS_PER_WRITE = 1 << 20
+_FILL_VALUES = {"u": 0, "i": 0, "f": np.nan, "O": ""}  # By kind of data type.
+
+
+class Column(NamedTuple):
+    values: "NDArray[Any]"
+    is_present: "NDArray[np.uint8]"
+
+
+@dataclass(frozen=True)
+class MetadataTable:
+    columns: dict[str, Column] = field(default_factory=dict)
+    omitted_keys: frozenset[str] = frozenset()  # They exceed a limit, so values of theirs are in the frames only.
+
+
+class MetadataCollector:
+    """Builds the table of one wedge file."""
+
+    def __init__(self, row_count: int) -> None:
+        self._values: dict[str, list[Any]] = defaultdict(lambda: [None] * row_count)
+        self._omitted_keys: set[str] = set()
+
+    def add_row(self, row_index: int, metadata: object) -> None:
+        for key, value in _flatten_map(metadata if isinstance(metadata, dict) else {"user_data": metadata}):
+            has_column = key in self._values or (len(self._values) < MAX_COLUMN_COUNT and len(key) <= MAX_KEY_LENGTH)
+            if has_column and len(_format_value(value)) <= MAX_VALUE_LENGTH:
+                self._values[key][row_index] = value
+            elif len(self._omitted_keys) < MAX_COLUMN_COUNT:
+                self._omitted_keys.add(key[:MAX_KEY_LENGTH])
+
+    def create_table(self) -> MetadataTable:
+        columns = {key: _create_column(values, _choose_dtype(values)) for key, values in self._values.items()}
+        return MetadataTable(columns, frozenset(self._omitted_keys))
+
+
+def write_metadata(file: h5py.File, row_count: int, tables: Mapping[int, MetadataTable]) -> list[str]:
+    """Write `tables`, whose keys are the ascending indexes of their first rows. Return the omitted metadata keys."""
+    columns: dict[str, dict[int, Column]] = defaultdict(dict)
+    omitted_keys: set[str] = set()
+    for first_row, table in tables.items():
+        omitted_keys |= table.omitted_keys
+        for key, column in table.columns.items():
+            columns[key][first_row] = column
+    omitted_keys.update(list(columns)[MAX_COLUMN_COUNT:])
+    if columns or omitted_keys:
+        create_group(file, METADATA_PATH, "NXcollection")
+        presence_group = create_group(file, PRESENCE_PATH, "NXcollection")
+        presence_group.attrs["omitted_keys"] = " ".join(sorted(omitted_keys)[:MAX_COLUMN_COUNT])
+    for key in list(columns)[:MAX_COLUMN_COUNT]:
+        _write_column(file, key, row_count, _unify_dtypes(columns[key]))
+    return sorted(omitted_keys)
+
+
+def read_metadata(file: h5py.File) -> MetadataTable:
+    if METADATA_PATH not in file:
+        return MetadataTable()
+    presence_group = file[PRESENCE_PATH]
+    columns = {
+        key: Column((dataset.asstr() if dataset.dtype.kind == "O" else dataset)[()], presence_group[key][()])
+        for key, dataset in file[METADATA_PATH].items()
+    }
+    return MetadataTable(columns, frozenset(presence_group.attrs["omitted_keys"].split()))
+
+
+def _flatten_map(entries: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
+    for key, value in entries.items():
+        if isinstance(value, dict):
+            yield from _flatten_map(value, f"{prefix}{escape_name(key)}.")
+        elif value is not None:
+            yield prefix + escape_name(key), value
+
+
+def _format_value(value: object) -> str:
+    return replace_nul(value) if isinstance(value, str) else msgspec.json.encode(value).decode()
+
+
+def _choose_dtype(values: Sequence[Any]) -> str:
+    """Return the first type that holds each of `values` exactly, None aside."""
+    values = [value for value in values if value is not None]
+    types = set(map(type, values))
+    if types <= {bool}:
+        return "u1"
+    if types <= {bool, int} and min(values) >= -(2**63) and max(values) < 2**63:
+        return "i8"
+    if types <= {bool, int} and min(values) >= 0:
+        return "u8"
+    is_exact = types <= {bool, int, float} and all(type(value) is float or float(value) == value for value in values)
+    return "f8" if is_exact else "O"
+
+
+def _create_column(values: Sequence[Any], dtype: str) -> Column:
+    return Column(
+        np.array(
+            [
+                _FILL_VALUES[dtype[0]] if value is None else _format_value(value) if dtype == "O" else value
+                for value in values
+            ],
+            dtype,
+        ),
+        np.array([value is not None for value in values], np.uint8),
+    )
+
+
+def _unify_dtypes(parts: dict[int, Column]) -> dict[int, Column]:
+    if len({part.values.dtype for part in parts.values()}) == 1:
+        return parts
+    lists = {
+        first_row: [value if is_present else None for value, is_present in zip(values.tolist(), presence, strict=True)]
+        for first_row, (values, presence) in parts.items()
+    }
+    dtype = _choose_dtype([value for values in lists.values() for value in values])
+    return {first_row: _create_column(values, dtype) for first_row, values in lists.items()}
+
+
+def _write_column(file: h5py.File, key: str, row_count: int, parts: dict[int, Column]) -> None:
+    batches: list[tuple[int, list[Column]]] = []  # Adjacent parts are joined, because each h5py call costs 0.1 ms.
+    end_row = None
+    for first_row, part in parts.items():
+        if first_row != end_row or first_row - batches[-1][0] >= ROWS_PER_WRITE:
+            batches.append((first_row, []))
+        batches[-1][1].append(part)
+        end_row = first_row + len(part.values)
+    for field_index, group_path in enumerate((METADATA_PATH, PRESENCE_PATH)):
+        dtype = batches[0][1][0][field_index].dtype
+        options = {"dtype": dtype, "fillvalue": _FILL_VALUES[dtype.kind]}
+        if dtype.kind == "O":
+            options = {"dtype": h5py.string_dtype()}
+        dataset = file[group_path].create_dataset(key, (row_count,), chunks=min(row_count, ROWS_PER_CHUNK), **options)
+        for first_row, batch in batches:
+            rows = np.concatenate([part[field_index] for part in batch])[: row_count - first_row]
+            dataset[first_row : first_row + len(rows)] = rows

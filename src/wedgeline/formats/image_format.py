@@ -1,0 +1,244 @@
+"""The format of the images that a program sends, and their encoding as Stream V2 messages.
+
+The format is stored as the run's start message, so readers cannot tell these images from a detector's. An image message
+is a pure function of the format, the frame number, the pixels and the metadata, so a repeat has the same bytes.
+"""
+
+import math
+import operator
+from collections.abc import Mapping
+from dataclasses import KW_ONLY, dataclass, field
+from datetime import UTC, datetime
+from typing import TYPE_CHECKING, Any, Literal
+
+import cbor2
+import msgspec
+import numpy as np
+
+from wedgeline.errors import InvalidRequestError
+from wedgeline.formats.compression import compress_array, get_max_chunk_size
+from wedgeline.formats.geometry import Geometry, resolve_modules
+from wedgeline.formats.pixel_validity import convert_mask
+from wedgeline.formats.pixels import MAX_MODULE_COUNT, TYPE_TAGS, create_array_item
+from wedgeline.formats.stream_v2 import StartMessage, parse_start
+from wedgeline.protocol.limits import MAX_METADATA_SIZE, validate_range
+
+if TYPE_CHECKING:
+    from numpy.typing import DTypeLike, NDArray
+
+CHANNEL_NAME = "default"
+MAX_IMAGE_SIZE = 250 << 20  # An incompressible image grows by 0.5%, and its message must still be a valid frame.
+MAX_METADATA_DEPTH = 32
+_OPTIONAL_FIELDS = ("saturation_value", "underload_value", "frame_time", "instrument_name", "source_name")
+_BYTES_HEAD = b"\x5a"  # A byte string whose size follows in `_SIZE_LENGTH` bytes.
+_SIZE_LENGTH = 4
+
+
+@dataclass(frozen=True, eq=False)
+class ImageFormat:
+    """What all images of a run share. NXmx readers such as DIALS need `geometry`."""
+
+    shape: tuple[int, ...]  # Rows and columns; or modules, rows and columns.
+    dtype: "DTypeLike"
+    compression: Literal["bslz4"] | None = "bslz4"
+    pixel_mask: "NDArray[Any] | None" = field(default=None, repr=False)  # A nonzero pixel is invalid.
+    geometry: Geometry | None = None
+    _: KW_ONLY
+    saturation_value: float | None = None  # The highest valid value.
+    underload_value: float | None = None  # The lowest valid value.
+    frame_time: float | None = None  # Seconds from one image to the next.
+    instrument_name: str | None = None
+    source_name: str | None = None
+
+    def __post_init__(self) -> None:
+        shape, dtype = _validate_shape(self.shape), _validate_dtype(self.dtype)
+        validate_range("the size of an image in bytes", math.prod(shape) * dtype.itemsize, 1, MAX_IMAGE_SIZE)
+        if self.compression not in ("bslz4", None):
+            raise InvalidRequestError(f"compression is {self.compression!r}, expected 'bslz4' or None")
+        values = {name: _convert_value(name, getattr(self, name)) for name in _OPTIONAL_FIELDS}
+        for name, reason in parse_start(cbor2.dumps({"type": "start", **values})).unusable_fields.items():
+            raise InvalidRequestError(f"{name} is {values[name]!r:.100}: {reason}")
+        values |= {"shape": shape, "dtype": dtype}
+        if self.pixel_mask is not None:
+            values["pixel_mask"] = _validate_mask(self.pixel_mask, shape)
+        if self.geometry is not None:
+            values["geometry"] = _validate_geometry(self.geometry, shape)
+        for name, value in values.items():
+            object.__setattr__(self, name, value)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, ImageFormat) and self._create_start_fields() == other._create_start_fields()
+
+    @classmethod
+    def from_start(cls, start: StartMessage) -> "ImageFormat | None":
+        """Return None unless `encode_start` wrote the message."""
+        stored_format = start.fields.get("image_format")
+        if not isinstance(stored_format, dict):
+            return None
+        mask = start.pixel_mask.get(CHANNEL_NAME)
+        optional_values = {name: getattr(start, name) for name in _OPTIONAL_FIELDS}
+        return cls(**stored_format, pixel_mask=mask.to_array() if mask else None, **optional_values)
+
+    def encode_start(self) -> bytes:
+        return cbor2.dumps({"type": "start", "arm_date": datetime.now(UTC), **self._create_start_fields()})
+
+    def _create_start_fields(self) -> dict[str, Any]:
+        dtype_name = np.dtype(self.dtype).name
+        fields = {
+            "channels": [CHANNEL_NAME],
+            "image_dtype": dtype_name,
+            "image_size_x": self.shape[-1],
+            "image_size_y": self.shape[-2],
+            "image_format": {
+                "shape": self.shape,
+                "dtype": dtype_name,
+                "compression": self.compression,
+                "geometry": msgspec.to_builtins(self.geometry),
+            },
+            **{name: getattr(self, name) for name in _OPTIONAL_FIELDS},
+        }
+        if (mask := self.pixel_mask) is not None:
+            buffer = np.empty(get_max_chunk_size(mask.size, mask.itemsize), "u1").data
+            item = create_array_item(mask.shape, mask.dtype, "bslz4", bytes(buffer[: compress_array(mask, buffer)]))
+            fields |= {"pixel_mask": {CHANNEL_NAME: item}, "pixel_mask_enabled": False}
+        if (geometry := self.geometry) is not None:
+            fields |= {
+                "incident_wavelength": geometry.wavelength,
+                "detector_translation": (0.0, 0.0, geometry.distance),
+                "pixel_size_x": geometry.pixel_size,
+                "pixel_size_y": geometry.pixel_size,
+                "sensor_material": geometry.sensor_material,
+                "sensor_thickness": geometry.sensor_thickness,
+                "beam_center_x": geometry.beam_center and geometry.beam_center[0],
+                "beam_center_y": geometry.beam_center and geometry.beam_center[1],
+                "modules": msgspec.to_builtins(geometry.modules) or None,
+            }
+        return {name: value for name, value in fields.items() if value is not None}
+
+
+class ImageEncoder:
+    """Thread-safe. A message is a header, which ends with the head of a byte string, and then the chunk of pixels."""
+
+    def __init__(self, image_format: ImageFormat) -> None:
+        self.shape, self.dtype = image_format.shape, np.dtype(image_format.dtype)
+        self.is_compressed = image_format.compression is not None
+        pixel_count = math.prod(self.shape)
+        self._max_chunk_size = pixel_count * self.dtype.itemsize
+        if self.is_compressed:
+            self._max_chunk_size = get_max_chunk_size(pixel_count, self.dtype.itemsize)
+        self._empty_data = {CHANNEL_NAME: create_array_item(self.shape, self.dtype, image_format.compression, b"")}
+
+    def validate_array(self, array: object) -> "NDArray[Any]":
+        if not isinstance(array, np.ndarray):
+            raise InvalidRequestError(f"the image is {type(array).__name__}, expected a NumPy array")
+        if isinstance(array, np.ma.MaskedArray):
+            raise InvalidRequestError("the image is a masked array, whose mask would be lost; pass array.filled(value)")
+        if array.shape != self.shape:
+            raise InvalidRequestError(f"the image has the shape {array.shape}, expected {self.shape}")
+        if array.dtype != self.dtype:
+            raise InvalidRequestError(f"the image has the dtype {array.dtype}, expected {self.dtype}")
+        return array
+
+    def encode_header(self, frame_number: int, metadata: Mapping[str, Any] | None) -> bytes:
+        fields: dict[str, Any] = {"type": "image", "image_id": frame_number}
+        if not isinstance(metadata, Mapping | None):
+            raise InvalidRequestError(f"metadata is {type(metadata).__name__}, expected a mapping")
+        if metadata:
+            fields["user_data"] = _convert_value("metadata", metadata)
+            validate_range("the size of metadata", len(cbor2.dumps(fields["user_data"])), 0, MAX_METADATA_SIZE)
+        return cbor2.dumps(fields | {"data": self._empty_data})[:-1] + _BYTES_HEAD
+
+    def get_max_message_size(self, header: bytes) -> int:
+        return len(header) + _SIZE_LENGTH + self._max_chunk_size
+
+    def write_message(self, header: bytes, array: "NDArray[Any]", output: memoryview) -> int:
+        """Write the message of a validated `array` to `output`, and return its size. Releases the GIL."""
+        offset = len(header) + _SIZE_LENGTH
+        if self.is_compressed:
+            size = compress_array(array, output[offset:])
+        else:
+            size = array.nbytes
+            np.copyto(np.frombuffer(output, self.dtype, array.size, offset).reshape(self.shape), array)
+        output[:offset] = header + size.to_bytes(_SIZE_LENGTH)
+        return offset + size
+
+    def encode_image(
+        self, frame_number: int, array: "NDArray[Any]", metadata: Mapping[str, Any] | None = None
+    ) -> bytes:
+        header = self.encode_header(frame_number, metadata)
+        output = np.empty(self.get_max_message_size(header), "u1").data
+        return bytes(output[: self.write_message(header, self.validate_array(array), output)])
+
+
+def _validate_shape(shape: tuple[int, ...]) -> tuple[int, ...]:
+    try:
+        sizes = tuple(map(operator.index, shape))
+    except TypeError:
+        sizes = ()
+    if len(sizes) not in (2, 3) or min(sizes) < 1:
+        raise InvalidRequestError(f"shape is {shape!r:.100}, expected (rows, columns) or (modules, rows, columns)")
+    validate_range("the number of modules", math.prod(sizes[:-2]), 1, MAX_MODULE_COUNT)
+    return sizes
+
+
+def _validate_dtype(dtype: "DTypeLike") -> np.dtype[Any]:
+    try:
+        if dtype is not None and np.dtype(dtype) in TYPE_TAGS:
+            return np.dtype(dtype)
+    except (TypeError, ValueError):
+        pass
+    raise InvalidRequestError(f"dtype is {dtype!r:.100}, expected little-endian {', '.join(map(str, TYPE_TAGS))}")
+
+
+def _validate_mask(pixel_mask: "NDArray[Any]", shape: tuple[int, ...]) -> "NDArray[np.uint32]":
+    mask = np.asarray(pixel_mask)
+    if mask.shape != shape or mask.dtype.kind not in "biu":
+        raise InvalidRequestError(
+            f"pixel_mask has the shape {mask.shape} and the dtype {mask.dtype}, "
+            f"expected {shape} and integers or booleans"
+        )
+    mask = convert_mask(mask)
+    mask.flags.writeable = False
+    return mask
+
+
+def _validate_geometry(geometry: Geometry, shape: tuple[int, ...]) -> Geometry:
+    try:
+        fields = msgspec.to_builtins(geometry, enc_hook=lambda value: _convert_value("geometry", value))
+        geometry = msgspec.convert(fields, Geometry)
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f"geometry is invalid: {error}") from None
+    if geometry.modules:
+        resolve_modules(geometry.modules, shape)
+    elif math.prod(shape[:-2]) > 1:
+        raise InvalidRequestError(f"geometry has no modules, expected {shape[0]} for the shape {shape}")
+    if (geometry.beam_center is None) != bool(geometry.modules):
+        raise InvalidRequestError("geometry must have exactly one of beam_center and modules")
+    return msgspec.structs.replace(geometry, modules=tuple(geometry.modules))
+
+
+def _convert_value(name: str, value: Any, depth: int = 0) -> Any:
+    """Return `value` in the types that decoding gives back, with the keys of each map in ascending order."""
+    if depth > MAX_METADATA_DEPTH:
+        raise InvalidRequestError(f"{name:.100} is nested more than {MAX_METADATA_DEPTH} levels deep")
+    if isinstance(value, np.generic | np.ndarray):
+        validate_range(f"the number of elements of {name}", value.size, 0, MAX_METADATA_SIZE)
+        value = value.tolist()
+    if isinstance(value, Mapping):
+        if not all(isinstance(key, str) for key in value):
+            raise InvalidRequestError(f"{name} has a key that is not a string")
+        return {
+            _convert_value(name, key): _convert_value(f"{name}[{key!r:.100}]", value[key], depth + 1)
+            for key in sorted(value)
+        }
+    if isinstance(value, list | tuple):
+        validate_range(f"the number of elements of {name}", len(value), 0, MAX_METADATA_SIZE)
+        return [_convert_value(name, element, depth + 1) for element in value]
+    if isinstance(value, int):
+        validate_range(name, value, -(2**63), 2**64 - 1)
+    elif isinstance(value, str):
+        if value != value.encode(errors="replace").decode():
+            raise InvalidRequestError(f"{name} has the text {value!r:.100}, which is not valid Unicode")
+    elif not isinstance(value, float | bytes | None):
+        raise InvalidRequestError(f"{name} is {type(value).__name__}, expected a number, text, bytes, list or mapping")
+    return value
