@@ -4,7 +4,9 @@
 2. A wedge has one accepted result. A stale token is refused, and tokens rise.
 3. After the faults end, every wedge whose frames are all saved completes.
 4. The watermark never falls, in real time across readers. A result has all its frames.
-5. Every frame that is not saved is reported as a gap.
+5. Every frame that is not saved is reported as a gap. An acknowledged frame is never denied, or listed as a final gap.
+
+Frames that a user excludes leave their wedge: each frame is in one accepted result, or is listed.
 
 Nothing here reads the state of a coordinator. A read is compared with what was known before it was sent.
 """
@@ -13,7 +15,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from wedgeline.protocol.records import unpack_rows
+from wedgeline.protocol.records import decode_bitmap, unpack_rows
 
 RECOVERY_SECONDS = 15.0  # After the last fault, a frame that has waited this long must have been acknowledged.
 
@@ -34,6 +36,12 @@ class RunHistory:
     results: dict = field(default_factory=dict)  # Pointers, by wedge index.
     commit_order: list = field(default_factory=list)
     latest_tokens: dict = field(default_factory=dict)  # By wedge index.
+    excludable: set = field(default_factory=set)  # Frames whose exclusion may have been requested.
+    excluded: set = field(default_factory=set)  # The registry has said so.
+
+    def get_wedge_numbers(self, wedge_index, frame_count):
+        numbers = range(wedge_index * self.info.wedge_size, (wedge_index + 1) * self.info.wedge_size)
+        return {number for number in numbers if frame_count is None or number < frame_count}
 
 
 class KnownState(NamedTuple):
@@ -42,7 +50,12 @@ class KnownState(NamedTuple):
     acknowledged: frozenset
     saved: frozenset
     failed: frozenset
+    excluded: frozenset
     is_finished: bool
+
+
+def collect_numbers(gaps):
+    return {number for gap in gaps for number in range(gap.first_frame, gap.last_frame + 1)}
 
 
 class History:
@@ -56,6 +69,7 @@ class History:
         self._replicated_rows = set()  # (collection id, row), once one address of it was synced in two domains.
         self._acknowledged_origins = {}  # The latest session, by (collection id, row).
         self._grants, self._submissions, self._stale_tokens = {}, {}, set()
+        self._granted_frames = {}  # By token.
 
     # Runs
 
@@ -130,6 +144,24 @@ class History:
             waited_seconds = submit_time + timeout - max(submit_time, self.healing_time)
             assert waited_seconds < RECOVERY_SECONDS, f"liveness: {name} got no acknowledgment for {row} after healing"
 
+    def check_frame_table(self, run, known, numbers, rows):
+        self.record_saved_rows(run, rows)
+        denied = sorted((known.acknowledged | known.saved).intersection(numbers) - {row[0] for row in rows})
+        assert not denied, f"promise 1: a read says that the acknowledged frames {denied} are not saved"
+
+    # Exclusions
+
+    def record_exclusion_request(self, run, numbers):
+        self.runs[run.run_id].excludable.update(numbers)
+
+    def record_exclusion(self, run, numbers):
+        history = self.runs[run.run_id]
+        history.excluded.update(numbers)
+        unrequested = sorted(history.excluded - history.excludable)
+        assert not unrequested, f"promise 4: the frames {unrequested} are excluded without a request"
+        for wedge_index in history.results:
+            self._check_winner(run.run_id, wedge_index)
+
     # Leases
 
     def record_grant(self, run, grant, token_floor):
@@ -142,10 +174,14 @@ class History:
         rows = unpack_rows(grant.table)
         self.record_saved_rows(run, rows)
         first_frame = grant.wedge_index * run.wedge_size
-        is_consecutive = [row[0] for row in rows] == list(range(first_frame, first_frame + len(rows)))
+        excluded = list(decode_bitmap(grant.excluded_frames)) if grant.excluded_frames else []
+        self.record_exclusion(run, excluded)
+        self._granted_frames[token] = {row[0] for row in rows}
+        numbers = sorted([row[0] for row in rows] + excluded)
+        is_consecutive = numbers == list(range(first_frame, first_frame + len(numbers)))
         assert rows and is_consecutive, f"promise 4: wedge {grant.wedge_index} is granted with the frames {rows}"
-        if len(rows) != run.wedge_size:
-            self._record_frame_count(run, first_frame + len(rows))
+        if len(numbers) != run.wedge_size:
+            self._record_frame_count(run, first_frame + len(numbers))
         latest_tokens = self.runs[run.run_id].latest_tokens
         latest_tokens[grant.wedge_index] = max(latest_tokens.get(grant.wedge_index, 0), token)
         self._check_winner(*wedge)
@@ -180,12 +216,16 @@ class History:
             token, latest_token = pointer.object_id, run.latest_tokens[wedge_index]
             assert token not in self._stale_tokens, f"promise 2: token {token} is both stale and accepted"
             assert token == latest_token, f"promise 2: token {token} is accepted, and token {latest_token} is granted"
+            excluded = sorted(self._granted_frames[token] & run.excluded)
+            assert not excluded, f"promise 2: the excluded frames {excluded} are in the result of token {token}"
 
     # Reads
 
     def get_known_state(self, run):
         history, frame_set = self.runs[run.run_id], self.frame_sets[run.frame_set_id]
-        sets = map(frozenset, (history.results, frame_set.acknowledged, frame_set.saved, frame_set.failed))
+        sets = map(
+            frozenset, (history.results, frame_set.acknowledged, frame_set.saved, frame_set.failed, history.excluded)
+        )
         return KnownState(history.watermark, *sets, frame_set.frame_count is not None)
 
     def _record_frame_count(self, run, frame_count):
@@ -202,13 +242,25 @@ class History:
         assert watermark not in known.completed_wedges, f"promise 4: the watermark stops at the result {watermark}"
         history.watermark = max(history.watermark, watermark)
         submitted = {self._grants[token] for token in self._submissions}
-        is_covered = all((run.run_id, index) in submitted for index in range(watermark))
+        excluded = collect_numbers(status.excluded_frames)
+        self.record_exclusion(run, excluded)
+        unlisted = [
+            number for number in known.excluded - excluded if not status.is_finished or number < status.frame_count
+        ]
+        assert not unlisted, f"promise 5: the excluded frames {unlisted} are not listed"
+        is_covered = all(
+            (run.run_id, index) in submitted or history.get_wedge_numbers(index, status.frame_count) <= excluded
+            for index in range(watermark)
+        )
+        assert watermark <= status.wedge_count, f"promise 4: the watermark {watermark} is past the last wedge"
         assert is_covered, f"promise 4: the watermark {watermark} is past a wedge without a commit"
         assert status.completed_wedge_count >= len(known.completed_wedges), "promise 2: status omits a result"
         assert status.is_finished or not known.is_finished, "promise 4: a finished run is open again"
         if status.is_finished:
             self._record_frame_count(run, status.frame_count)
-        gaps = {number for gap in status.gaps for number in range(gap.first_frame, gap.last_frame + 1)}
+        gaps = collect_numbers(status.gaps)
+        denied = sorted(known.acknowledged & collect_numbers(gap for gap in status.gaps if not gap.is_pending))
+        assert not denied, f"promise 1: the acknowledged frames {denied} are listed as final gaps"
         extent = status.saved_frame_count + len(gaps)
         saved = set(range(extent)) - gaps
         assert len(saved) == status.saved_frame_count, f"promise 5: the gaps {gaps} are not the unsaved frames"
@@ -220,16 +272,30 @@ class History:
         missing = (known.saved | known.acknowledged if status.is_drained else known.saved) - saved
         assert not missing, f"promise 1: status says that the frames {sorted(missing)} are not saved"
         below_watermark = set(range(min(watermark * run.wedge_size, extent)))
-        assert below_watermark <= saved, f"promise 4: the watermark {watermark} is past a gap"
+        assert below_watermark <= saved | excluded, f"promise 4: the watermark {watermark} is past a gap"
         frame_set.saved |= saved
 
     def check_results(self, run, known, results):
+        history, frame_count = self.runs[run.run_id], self.frame_sets[run.frame_set_id].frame_count
         for result in results:
             self.record_result(result.wedge_index, result.pointer)
+            excluded = set(decode_bitmap(result.excluded_frames)) if result.excluded_frames else set()
+            self.record_exclusion(run, excluded)
+            unlisted = (
+                history.get_wedge_numbers(result.wedge_index, frame_count)
+                - excluded
+                - self._granted_frames[result.pointer.object_id]
+            )
+            assert not unlisted, f"promise 5: the frames {sorted(unlisted)} are neither in their result nor listed"
         indexes, commit_order = [result.wedge_index for result in results], self.runs[run.run_id].commit_order
         assert len(set(indexes)) == len(indexes), f"promise 2: a wedge is listed twice in {indexes}"
         assert [result.cursor for result in results] == list(range(1, len(results) + 1)), "promise 2: a cursor skips"
-        missing = (known.completed_wedges | set(range(known.watermark))) - set(indexes)
+        passed = {
+            index
+            for index in range(known.watermark)
+            if history.get_wedge_numbers(index, frame_count) - history.excluded
+        }
+        missing = (known.completed_wedges | passed) - set(indexes)
         assert not missing, f"promise 2: the accepted results of the wedges {sorted(missing)} are not listed"
         commit_order += indexes[len(commit_order) :]
         assert commit_order[: len(indexes)] == indexes, f"promise 2: the commit order changed to {indexes}"

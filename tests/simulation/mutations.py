@@ -101,3 +101,16 @@ def advance_watermark_past_holes(monkeypatch):
 def omit_last_gap(monkeypatch):
     list_gaps = queries.list_gaps
     monkeypatch.setattr(queries, "list_gaps", lambda *arguments: list_gaps(*arguments)[:-1])
+
+
+def read_without_awaiting_reports(monkeypatch):
+    monkeypatch.setattr(queries, "request_frame_reports", lambda *_: [])
+
+
+def exclude_without_revoking(monkeypatch):
+    reset_wedges = Scheduler.reset_wedges
+
+    def reset_unleased_wedges(self, run, wedge_indexes, skipped, reason):
+        reset_wedges(self, run, wedge_indexes - (run.leased - skipped), skipped, reason)
+
+    monkeypatch.setattr(Scheduler, "reset_wedges", reset_unleased_wedges)

@@ -246,7 +246,7 @@ class Sender(Process):
         self._saved_frames, self._lost_frames = decode_bitmap(opened.saved_frames), decode_bitmap(opened.lost_frames)
         self.history.check_opened_session(expected_frames, self._saved_frames)
         reply = yield from self._registry.call_until_answered(
-            control.GetFrameTable(self.run.run_id, 0, MAX_FRAME_COUNT)
+            control.GetFrameTable(self.run.run_id, 0, MAX_FRAME_COUNT, awaits_reports=False)
         )
         self.history.record_saved_rows(self.run, rows := unpack_rows(reply.table))
         self._pinned_rows = {row[0]: row for row in rows if row[0] in self._saved_frames}

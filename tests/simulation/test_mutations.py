@@ -22,6 +22,8 @@ SEED_LIMIT = 2000  # Most mutations are caught within 50 seeds.
         (mutations.skip_persisting_results, "a successor loads|promise [24]"),
         (mutations.answer_before_confirmation, "halted, although the store lost nothing|promise"),
         (mutations.never_revoke_leases, "liveness"),
+        (mutations.read_without_awaiting_reports, "promise 1"),
+        (mutations.exclude_without_revoking, "promise 2"),
         (mutations.advance_watermark_past_holes, "promise 4"),
         (mutations.omit_last_gap, "promise [15]"),
     ],

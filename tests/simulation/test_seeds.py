@@ -11,7 +11,9 @@ from tests.simulation.world import World
 SEEDS_PER_TEST = 100
 EXPECTED_EVENTS = [
     "check: reload",
+    "check: result with excluded frames",
     "check: run with gaps",
+    "check: skipped wedge",
     "fault: empty disk",
     "fault: old disk",
     "fault: partition, one-way",
@@ -32,6 +34,7 @@ EXPECTED_EVENTS = [
     "sender: conflicting frame refused",
     "sender: frame resent",
     "sender: session reopened",
+    "user: finish pending",
     "worker: commit refused",
     "worker: commit repeated",
 ]

@@ -112,7 +112,9 @@ class Reader(Process):
             if runs := self.history.list_live_runs():
                 run = self.random.choice(runs)
                 with self.tolerate_deletion(run):
-                    yield from self.read_status(run) if self.scheduler.draw_chance(0.6) else self.read_results(run)
+                    yield from self.random.choice(
+                        [self.read_status, self.read_status, self.read_results, self.read_frames]
+                    )(run)
 
     @contextlib.contextmanager
     def tolerate_deletion(self, run):
@@ -126,6 +128,15 @@ class Reader(Process):
         reply = yield from self.registry.call_until_answered(control.GetRunStatus(run.run_id, GAP_LIMIT, wait_seconds))
         self.history.check_status(run, known, reply.status)
         return reply.status
+
+    def read_frames(self, run):
+        known = self.history.get_known_state(run)
+        first_frame = self.random.choice([0, max(known.acknowledged, default=0)])
+        numbers = range(first_frame, first_frame + self.random.choice([1, 20]))
+        reply = yield from self.registry.call_until_answered(
+            control.GetFrameTable(run.run_id, first_frame, len(numbers))
+        )
+        self.history.check_frame_table(run, known, numbers, unpack_rows(reply.table))
 
     def read_results(self, run):
         known, results = self.history.get_known_state(run), []

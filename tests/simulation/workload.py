@@ -1,12 +1,14 @@
 """The user: creates runs, starts senders, finishes, fills gaps, reprocesses and deletes."""
 
+from pyroaring import BitMap
+
 from tests.simulation import records
 from tests.simulation.sender import Sender, create_row
 from tests.simulation.worker import PROCESSOR, Reader
-from wedgeline.errors import UnavailableError
+from wedgeline.errors import InvalidRequestError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
-from wedgeline.protocol.records import ObjectPointer
+from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 
 POLL_INTERVAL = 0.3
 
@@ -15,6 +17,8 @@ class User(Reader):
     def __init__(self, world, name):
         super().__init__(world, name)
         self.is_done = False
+        self._partition_count = 1
+        self._controlled_run_count = 0
         self._frame_count = self.random.randint(5, 18)
         self.start_task(self._run_script())
 
@@ -22,6 +26,7 @@ class User(Reader):
         draw_chance = self.scheduler.draw_chance
         runs = [run := (yield from self._create_run(None))]
         count, block_size = self.random.choice([1, 1, 2, 3]), self.random.choice([1, 4])
+        self._partition_count = count
         for index in range(count):
             self._start_sender(run, Partition(index, count, block_size))
         if draw_chance(0.1):
@@ -33,6 +38,8 @@ class User(Reader):
         if runs:
             yield from self._finish_run(runs[0])
             yield from self._revisit_runs(runs)
+        while self._controlled_run_count:
+            yield POLL_INTERVAL
         self.is_done = True
 
     def _finish_run(self, run):
@@ -40,12 +47,47 @@ class User(Reader):
             yield self.random.uniform(0, 3)
             self.record_event("user: finish during ingest")
         else:
-            while any(sender.is_alive and sender.run.frame_set_id == run.frame_set_id for sender in self.world.senders):
+            while self._has_sender(run):
                 yield POLL_INTERVAL
         frame_count = self.random.choice([None, self._frame_count])
         yield from self.registry.call_until_answered(control.FinishRun(run.run_id, frame_count))
-        status = yield from self.read_status(run)
-        assert status.is_finished, "promise 4: the run is open after FinishRun"
+        while not (status := (yield from self.read_status(run))).is_finished:
+            assert status.is_finish_pending and self._partition_count > 1, "promise 4: the run is open after FinishRun"
+            self.record_event("user: finish pending")
+            yield POLL_INTERVAL
+            if not self._has_sender(run):  # One may have crashed.
+                request = control.FinishRun(run.run_id, None, stopped_early=True)
+                yield from self.registry.call_until_answered(request)
+        if self.scheduler.draw_chance(0.2):
+            yield from self._exclude_frames(run, None)
+
+    def _has_sender(self, run):
+        return any(sender.is_alive and sender.run.frame_set_id == run.frame_set_id for sender in self.world.senders)
+
+    def _exclude_frames(self, run, numbers):
+        """`numbers` None excludes the gaps."""
+        self.history.record_exclusion_request(run, numbers or range(self._frame_count))
+        request = control.ExcludeFrames(run.run_id, numbers and BitMap(numbers).serialize(), self.random.choice("ab"))
+        try:
+            reply = yield from self.registry.call_until_answered(request)
+        except InvalidRequestError as error:
+            self.record_event("user: exclusion refused", error)
+        else:
+            self.record_event("user: frames excluded", list(decode_bitmap(reply.frames)))
+            self.history.record_exclusion(run, decode_bitmap(reply.frames))
+
+    def _control_run(self, run):
+        for _ in range(self.random.randint(1, 3)):
+            yield self.random.uniform(0, 1.5)
+            first_frame = self.random.randrange(self._frame_count)
+            numbers = range(first_frame, first_frame + self.random.choice([1, 1, 6]))
+            with self.tolerate_deletion(run):
+                if self.scheduler.draw_chance(0.2):
+                    yield from self.registry.call_until_answered(control.SetPaused(run.run_id, True))
+                yield from self._exclude_frames(run, self.random.choice([numbers, numbers, None]))
+        with self.tolerate_deletion(run):
+            yield from self.registry.call_until_answered(control.SetPaused(run.run_id, False))
+        self._controlled_run_count -= 1
 
     def _revisit_runs(self, runs):
         for _ in range(self.random.choice([0, 0, 1, 2])):
@@ -83,6 +125,9 @@ class User(Reader):
         run = yield from self.registry.call_until_answered(control.CreateRun(reservation.run_id, name, *fields))
         self.history.record_run(run)
         self.record_event("user: run created", run)
+        if self.scheduler.draw_chance(0.25):
+            self._controlled_run_count += 1
+            self.start_task(self._control_run(run))
         return run
 
     def _delete_run(self, run):

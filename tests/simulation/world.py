@@ -3,7 +3,7 @@
 from tests.simulation import records
 from tests.simulation.coordinator import Coordinator
 from tests.simulation.faults import FaultInjector
-from tests.simulation.history import History
+from tests.simulation.history import History, collect_numbers
 from tests.simulation.network import Network
 from tests.simulation.receiver import Receiver, ReceiverHost
 from tests.simulation.scheduler import Scheduler
@@ -121,7 +121,12 @@ class Auditor(Reader):
             range(status.frame_count)[start : start + run.wedge_size]
             for start in range(0, status.frame_count, run.wedge_size)
         ]
-        expected = [index for index, numbers in enumerate(wedges) if saved.issuperset(numbers)]
+        excluded = collect_numbers(status.excluded_frames)
+        expected = [index for index, numbers in enumerate(wedges) if set() < set(numbers) - excluded <= saved]
+        if any(result.excluded_frames for result in results):
+            self.record_event("check: result with excluded frames")
+        if status.skipped_wedge_count:
+            self.record_event("check: skipped wedge")
         completed = sorted(result.wedge_index for result in results)
         assert completed == expected, f"promise 3: {run.name} has results for {completed}, expected {expected}"
         assert status.counters.get("hits", 0) == len(results), f"promise 2: the counters are {status.counters}"

@@ -1,4 +1,4 @@
-"""`wedgeline run`: list, finish, reprocess, prioritize and delete runs."""
+"""`wedgeline run`: list and control runs."""
 
 import multiprocessing
 from collections.abc import Sequence
@@ -10,13 +10,14 @@ from cyclopts import App, Parameter
 
 from wedgeline.cli.assignments import parse_assignments, read_attachments
 from wedgeline.cli.common import DEFAULT_TIMEOUT, ClusterFile, JsonFlag, Timeout, print_json
+from wedgeline.cli.frame_numbers import parse_frame_numbers
 from wedgeline.cli.status import GAP_LIMIT, get_exit_status
 from wedgeline.cli.terminal import escape_text, format_time, print_table
 from wedgeline.client.client import Client
-from wedgeline.client.run import Run
+from wedgeline.client.run import Run, format_gaps
 from wedgeline.config import load_config
 from wedgeline.dashboard.summary import assess_run, count_failed_frames, format_count
-from wedgeline.errors import RunNotFoundError
+from wedgeline.errors import InvalidRequestError, RunNotFoundError
 from wedgeline.protocol.status import RunStatus
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
 from wedgeline.units import format_size
@@ -54,7 +55,7 @@ def list_runs(*, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, clu
             f"{status.completed_wedge_count:,}/{status.wedge_count:,}",
             "yes" if status.is_exported and status.saved_frame_count else "no",
             str(status.priority),
-            status.processor,
+            status.processor or "-",
         )
         for status in statuses
     ]
@@ -67,6 +68,7 @@ def finish_run(
     run: str,
     *,
     frame_count: Annotated[int | None, Parameter(alias="--frames")] = None,
+    stopped_early: bool = False,
     reason: str | None = None,
     json: JsonFlag = False,
     timeout: Timeout = DEFAULT_TIMEOUT,
@@ -80,20 +82,107 @@ def finish_run(
         The name of the run.
     frame_count
         The number of frames that the detector took. It cannot be changed later.
-        Default: one more than the highest frame that was saved or that failed.
+        Default: one more than the highest frame that was sent, or the expected frame count if that is higher.
+    stopped_early
+        The expected frames after the highest one that was sent were never taken, so they are not gaps.
     reason
         Why the run ended.
     """
     with Client(load_config(cluster)) as client:
         named_run = client.get_run(run, timeout)
-        named_run.finish(frame_count, reason, max(timeout, SLOW_REQUEST_TIMEOUT))  # It may have to seal a session.
+        # It may have to seal a session.
+        named_run.finish(frame_count, reason, max(timeout, SLOW_REQUEST_TIMEOUT), stopped_early)
         status = named_run.get_status(GAP_LIMIT, timeout)
     if json:
         print_json(status)
     else:
-        missing = f"; {status.missing_frame_count:,} missing, see `wedgeline gaps {run}`" if status.gap_count else ""
-        print(f"run {run} is finished with {format_count(status.frame_count or 0, 'frame')}{missing}")
+        print(_describe_finish(status))
     return get_exit_status(status)
+
+
+def _describe_finish(status: RunStatus) -> str:
+    if status.frame_count is None:
+        return (
+            f"run {status.name} will be finished when the sender of each partition has closed "
+            f"({status.sender_count} open); if one will not return, repeat this with --frame-count or --stopped-early"
+        )
+    text = f"run {status.name} is finished with {format_count(status.frame_count, 'frame')}"
+    if status.saved_frame_count < (status.expected_frame_count or 0):
+        text += f"; {status.saved_frame_count:,} of the {status.expected_frame_count:,} expected are saved"
+    if status.gap_count:
+        text += f"; {status.missing_frame_count:,} missing, see `wedgeline gaps {status.name}`"
+    return text
+
+
+@app.command(name="exclude")
+def exclude_frames(
+    run: str,
+    *,
+    gaps: bool = False,
+    frames: str | None = None,
+    reason: str | None = None,
+    json: JsonFlag = False,
+    timeout: Timeout = DEFAULT_TIMEOUT,
+    cluster: ClusterFile = None,
+) -> None:
+    """Process wedges without some of their frames. This is permanent, and applies only to wedges without a result.
+
+    Parameters
+    ----------
+    run
+        The name of the run.
+    gaps
+        Exclude every missing frame, except those that an open sender may still save.
+    frames
+        Exclude these frame numbers and inclusive ranges, such as 3,50-52.
+    reason
+        Why the frames are excluded.
+    """
+    if not gaps and frames is None:
+        raise InvalidRequestError("pass --gaps, or --frames with a list such as 3,50-52")
+    frame_numbers = None if frames is None else parse_frame_numbers("--frames", frames)
+    with Client(load_config(cluster)) as client:
+        named_run = client.get_run(run, timeout)
+        if frame_numbers is not None:
+            named_run.exclude_frames(frame_numbers, reason or "excluded by number", timeout)
+        if gaps:
+            named_run.exclude_gaps(reason or "missing", max(timeout, SLOW_REQUEST_TIMEOUT))
+        status = named_run.get_status(GAP_LIMIT, timeout)
+    if json:
+        print_json(status)
+        return
+    ranges = f": {format_gaps(status.excluded_frames)}" if status.excluded_frames else ""
+    print(f"run {run} has {format_count(status.excluded_frame_count, 'excluded frame')}{ranges}")
+    if gaps and status.pending_frame_count:
+        print(f"an open sender may still save {format_count(status.pending_frame_count, 'missing frame')}")
+
+
+@app.command(name="pause")
+def pause_run(run: str, *, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
+    """Stop granting the wedges of a run. Ingest continues, and wedges in progress are completed.
+
+    Parameters
+    ----------
+    run
+        The name of the run.
+    """
+    with Client(load_config(cluster)) as client:
+        client.get_run(run, timeout).pause(timeout)
+    print(f"run {run} is paused until `wedgeline run resume {run}`")
+
+
+@app.command(name="resume")
+def resume_run(run: str, *, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
+    """Grant the wedges of a paused run again.
+
+    Parameters
+    ----------
+    run
+        The name of the run.
+    """
+    with Client(load_config(cluster)) as client:
+        client.get_run(run, timeout).resume(timeout)
+    print(f"run {run} is resumed")
 
 
 def _parse_metadata_value(text: str) -> Any:
@@ -144,7 +233,7 @@ def reprocess_run(
         print_json(status)
         return
     frames = format_count(status.saved_frame_count, "frame")
-    print(f"run {new} shares the {frames} of run {run}, and waits for processor {escape_text(status.processor)}")
+    print(f"run {new} shares the {frames} of run {run}, and waits for processor {escape_text(str(status.processor))}")
     for name in new_run.attachments:
         origin = "inherited" if name not in attachments else "replaced" if name in source.attachments else "added"
         print(f"attachment {name}: {origin}")

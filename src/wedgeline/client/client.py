@@ -60,14 +60,19 @@ class Client:
     def create_run(
         self,
         name: str,
-        processor: str,
+        processor: str | None,
         wedge_size: int = DEFAULT_WEDGE_SIZE,
         metadata: Mapping[str, Any] | None = None,
         attachments: Mapping[str, Payload] | None = None,
         expected_frame_count: int | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
+        exist_ok: bool = False,
     ) -> Run:
-        """Create an open run. `metadata` is JSON data; larger or binary data belongs in `attachments`."""
+        """Create an open run. `metadata` is JSON data; larger or binary data belongs in `attachments`.
+
+        With `processor` None, the frames are only stored. With `exist_ok`, an existing run that has the same name and
+        parameters is returned, so each of several senders can make the same call.
+        """
         return create_run(
             self.registry,
             self.records,
@@ -78,6 +83,7 @@ class Client:
             attachments or {},
             expected_frame_count,
             source_run_id=None,
+            exist_ok=exist_ok,
             timeout=timeout,
         )
 

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -11,7 +11,7 @@ from wedgeline.client.validation import encode_hit_frames, get_byte_view, valida
 from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundError, StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
-from wedgeline.protocol.records import ROW, ObjectPointer, Payload, unpack_rows
+from wedgeline.protocol.records import ROW, ObjectPointer, Payload, decode_bitmap, unpack_rows
 from wedgeline.rpc.record_client import RETRY_DELAY, RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 
@@ -50,9 +50,15 @@ def iter_table_frames(
         yield Frame(number, payload)
 
 
-def get_frame_numbers(grant: control.Grant) -> range:
-    first_frame = ROW.unpack_from(grant.table)[0]
-    return range(first_frame, first_frame + len(grant.table) // ROW.size)
+def get_frame_numbers(grant: control.Grant) -> Sequence[int]:
+    """Return a range, unless frames in the middle of the wedge are excluded."""
+    first_frame, last_frame = ROW.unpack_from(grant.table)[0], ROW.unpack_from(grant.table, -ROW.size)[0]
+    numbers = range(first_frame, last_frame + 1)
+    return numbers if len(numbers) * ROW.size == len(grant.table) else [row[0] for row in unpack_rows(grant.table)]
+
+
+def decode_frame_numbers(bitmap: bytes | None) -> list[int]:
+    return [] if bitmap is None else list(decode_bitmap(bitmap))
 
 
 class Lease:
@@ -67,6 +73,7 @@ class Lease:
         self.wedge_index = grant.wedge_index
         self.token = grant.token
         self.frame_numbers = get_frame_numbers(grant)
+        self.excluded_frames = decode_frame_numbers(grant.excluded_frames)
         self._commit_lock = threading.Lock()
         self._pointer: ObjectPointer | None = None
         self._is_stored = False

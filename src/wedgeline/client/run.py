@@ -9,20 +9,21 @@ from typing import Any
 import msgspec
 
 from wedgeline.client.export_audit import ExportAudit, FileMapper
-from wedgeline.client.lease import Frame, iter_table_frames
+from wedgeline.client.lease import Frame, decode_frame_numbers, iter_table_frames
 from wedgeline.client.sender import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
-from wedgeline.client.validation import get_byte_view
+from wedgeline.client.validation import encode_frame_numbers, get_byte_view
 from wedgeline.errors import (
     IncompleteRunError,
     InvalidRequestError,
     PreconditionError,
+    RunExistsError,
     RunNotFoundError,
     UnavailableError,
 )
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.limits import validate_name, validate_range
 from wedgeline.protocol.placement import Partition
-from wedgeline.protocol.records import Payload, decode_bitmap, format_ranges
+from wedgeline.protocol.records import Payload, compute_checksum, decode_bitmap, format_ranges
 from wedgeline.protocol.status import Gap, RunStatus
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
@@ -46,13 +47,14 @@ def create_run(
     registry: RegistryClient,
     records: RecordClient,
     name: str,
-    processor: str,
+    processor: str | None,
     wedge_size: int,
     metadata: Mapping[str, Any],
     attachments: Mapping[str, Payload],
     expected_frame_count: int | None,
     source_run_id: int | None,
     timeout: float | None,
+    exist_ok: bool = False,
 ) -> "Run":
     """Reserve ids, store the attachments under them, and only then make the run visible."""
     validate_name("run name", name)
@@ -67,16 +69,32 @@ def create_run(
     for key, view in views.items():
         validate_name("attachment name", key)
         validate_range(f"the size of attachment {key}", len(view), 0, limits.MAX_OBJECT_SIZE)
-    reservation = registry.call(control.ReserveRun(name, len(views)), control.RunReservation, timeout)
-    run_id = reservation.run_id
-    pointers = {
-        key: records.write_object(run_id, object_id, view, reservation.primaries, timeout or DEFAULT_TIMEOUT)
-        for (key, view), object_id in zip(views.items(), reservation.object_ids, strict=True)
-    }
-    request = control.CreateRun(
-        run_id, name, processor, wedge_size, metadata_json, pointers, expected_frame_count, source_run_id
-    )
-    return Run(registry, records, registry.call(request, control.RunInfo, timeout))
+    try:
+        reservation = registry.call(control.ReserveRun(name, len(views)), control.RunReservation, timeout)
+        run_id = reservation.run_id
+        pointers = {
+            key: records.write_object(run_id, object_id, view, reservation.primaries, timeout or DEFAULT_TIMEOUT)
+            for (key, view), object_id in zip(views.items(), reservation.object_ids, strict=True)
+        }
+        request = control.CreateRun(
+            run_id, name, processor, wedge_size, metadata_json, pointers, expected_frame_count, source_run_id
+        )
+        return Run(registry, records, registry.call(request, control.RunInfo, timeout))
+    except RunExistsError:
+        if not exist_ok:
+            raise
+    run = Run(registry, records, registry.call(control.GetRun(name), control.RunInfo, timeout))
+    checksums = {key: (len(view), compute_checksum(view)) for key, view in views.items()}
+    for parameter, is_equal in (
+        ("processor", run.processor == processor),
+        ("wedge_size", run.wedge_size == wedge_size),
+        ("metadata", run.metadata == msgspec.json.decode(metadata_json)),
+        ("attachments", {key: pointer.row[1:] for key, pointer in run.info.attachments.items()} == checksums),
+        ("expected_frame_count", run.info.expected_frame_count == expected_frame_count),
+    ):
+        if not is_equal:
+            raise RunExistsError(f"run {name} already exists, and differs in {parameter}; choose another name")
+    return run
 
 
 class Attachments(Mapping[str, bytes]):
@@ -127,22 +145,61 @@ class Run:
         return Sender(self._registry, self.info, partition or Partition(), buffer_bytes, on_overflow, timeout)
 
     def finish(
-        self, frame_count: int | None = None, reason: str | None = None, timeout: float | None = DEFAULT_TIMEOUT
+        self,
+        frame_count: int | None = None,
+        reason: str | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
+        stopped_early: bool = False,
     ) -> None:
-        """Close the run. The default `frame_count` is one more than the highest frame that was saved or that failed."""
+        """Fix the frame count. If senders of partitions have yet to close, that happens after the last of them.
+
+        The default `frame_count` covers every frame that is saved, has failed or is in the buffer of a sender. It is
+        at least `expected_frame_count`, unless `stopped_early` states that the remaining frames were never taken.
+        """
         if frame_count is not None:
             validate_range("frame_count", frame_count, 0, limits.MAX_FRAME_COUNT)
-        self._registry.call(control.FinishRun(self.info.run_id, frame_count, reason), control.Done, timeout)
+        request = control.FinishRun(self.info.run_id, frame_count, reason, bool(stopped_early))
+        self._registry.call(request, control.Done, timeout)
+
+    def exclude_frames(
+        self, frame_numbers: Iterable[int], reason: str, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> None:
+        """Process the wedges of these frames without them. Permanent, and refused if one of the wedges has a result."""
+        self._request_exclusion(encode_frame_numbers("frame_numbers", frame_numbers), reason, timeout)
+
+    def exclude_gaps(self, reason: str, timeout: float | None = DEFAULT_TIMEOUT) -> int:
+        """Exclude every gap that is not pending, and return the number of their frames."""
+        return len(decode_bitmap(self._request_exclusion(None, reason, timeout).frames))
+
+    def _request_exclusion(self, frames: bytes | None, reason: str, timeout: float | None) -> control.ExcludedFrames:
+        if not isinstance(reason, str):
+            raise InvalidRequestError(f"reason is {type(reason).__name__}, expected a string")
+        validate_range("the length of reason", len(reason), 0, limits.MAX_TEXT_LENGTH)
+        request = control.ExcludeFrames(self.info.run_id, frames, reason)
+        return self._registry.call(request, control.ExcludedFrames, timeout)
+
+    def pause(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Grant no further wedge until `resume`. Ingest continues, and open leases can still commit."""
+        self._registry.call(control.SetPaused(self.info.run_id, True), control.Done, timeout)
+
+    def resume(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        self._registry.call(control.SetPaused(self.info.run_id, False), control.Done, timeout)
 
     def get_status(self, gap_limit: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> RunStatus:
-        """Return the status with every gap and lost frame, or with the first `gap_limit` ranges of each."""
+        """Return the status with every gap, lost frame and excluded frame, or `gap_limit` ranges of each."""
         page_size = PAGE_SIZE if gap_limit is None else min(gap_limit, PAGE_SIZE)
         request = control.GetRunStatus(self.info.run_id, page_size)
         status = self._registry.call(request, control.RunStatusReply, timeout).status
-        for gaps, is_lost in ((status.gaps, False), (status.lost_frames, True)):
+        for gaps in (status.gaps, status.lost_frames, status.excluded_frames):
             last_page_size = len(gaps)
             while last_page_size == PAGE_SIZE and (gap_limit is None or len(gaps) < gap_limit):
-                page_request = control.GetGaps(self.info.run_id, gaps[-1].last_frame + 1, PAGE_SIZE, is_lost)
+                page_request = control.GetGaps(
+                    self.info.run_id,
+                    gaps[-1].last_frame + 1,
+                    PAGE_SIZE,
+                    is_lost=gaps is status.lost_frames,
+                    is_excluded=gaps is status.excluded_frames,
+                )
                 page = self._registry.call(page_request, control.GapList, timeout).gaps
                 gaps += page
                 last_page_size = len(page)
@@ -165,8 +222,10 @@ class Run:
                     f"{status.wedge_count} wedges are done, {status.failing_wedge_count} are failing, "
                     f"{status.worker_count} workers serve it, and it is {'' if status.is_finished else 'not '}finished"
                 )
-        if status.gaps and not allow_gaps:
-            raise IncompleteRunError(f"run {self.name} lacks frames {format_gaps(status.gaps)}; send them again")
+        if status.blocking_frame_count and not allow_gaps:
+            raise IncompleteRunError(
+                f"run {self.name} lacks frames {format_gaps(status.gaps)}; send them again, or exclude them"
+            )
         return self.get_status() if status.gap_count > len(status.gaps) else status
 
     def get_result(self, wedge_index: int, timeout: float = DEFAULT_TIMEOUT) -> Result | None:
@@ -190,7 +249,7 @@ class Run:
         for entry, payload in zip(entries, payloads, strict=True):
             token = entry.pointer.object_id
             hit_frames = None if entry.hit_frames is None else list(decode_bitmap(entry.hit_frames))
-            excluded_frames = list(decode_bitmap(entry.excluded_frames)) if entry.excluded_frames else []
+            excluded_frames = decode_frame_numbers(entry.excluded_frames)
             yield Result(
                 entry.wedge_index,
                 token,
@@ -211,12 +270,14 @@ class Run:
         """Yield the saved frames among the consecutive `frame_numbers`, in order."""
         validate_range("frame number", frame_numbers.start, 0, limits.MAX_FRAME_COUNT)
         validate_range("the step of frame_numbers", frame_numbers.step, 1, 1)
+        awaits_reports = True
         for first_frame in frame_numbers[::PAGE_SIZE]:
             request = control.GetFrameTable(
-                self.info.run_id, first_frame, min(frame_numbers.stop - first_frame, PAGE_SIZE)
+                self.info.run_id, first_frame, min(frame_numbers.stop - first_frame, PAGE_SIZE), awaits_reports
             )
-            table = self._registry.call(request, control.FrameTable, timeout).table
-            yield from iter_table_frames(self._records, self.info, table, BULK_READ_PRIORITY, timeout)
+            page = self._registry.call(request, control.FrameTable, timeout)
+            awaits_reports &= not page.has_all_reports
+            yield from iter_table_frames(self._records, self.info, page.table, BULK_READ_PRIORITY, timeout)
 
     def get_wedge_history(self, wedge_index: int, timeout: float = DEFAULT_TIMEOUT) -> control.WedgeHistory:
         request = control.GetWedgeHistory(self.info.run_id, wedge_index)
@@ -236,6 +297,8 @@ class Run:
         timeout: float = DEFAULT_TIMEOUT,
     ) -> "Run":
         """Create a run over the same frames. `metadata` and `attachments` add to and override those of this run."""
+        if not (processor or self.processor):
+            raise InvalidRequestError(f"run {self.name} has no processor to inherit; name one for run {name!s:.200}")
         inherited = {key: self.attachments[key] for key in self.attachments if key not in (attachments or {})}
         return create_run(
             self._registry,

@@ -89,7 +89,7 @@ class SenderSession:
 
     def load_page(self, page_index: int) -> None:
         """Fetch and cache the rows of the saved frames in one page."""
-        request = control.GetFrameTable(self._run.run_id, page_index * PAGE_FRAME_COUNT, PAGE_FRAME_COUNT)
+        request = control.GetFrameTable(self._run.run_id, page_index * PAGE_FRAME_COUNT, PAGE_FRAME_COUNT, False)
         page = {
             row[0]: row for row in unpack_rows(self._registry.call(request, control.FrameTable, self._timeout).table)
         }

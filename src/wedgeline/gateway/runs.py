@@ -151,7 +151,7 @@ def finish_run(run: Run, reason: str) -> None:
         reason += f"; saved {saved_count} of {expected_count} expected frames"
     if START_ATTACHMENT not in run.attachments:
         reason += "; the start message is missing"
-    run.finish(reason=reason, timeout=None)
+    run.finish(reason=reason, timeout=None, stopped_early=True)
     status = run.get_status(0, NO_TIMEOUT)
     logger.log(
         logging.WARNING if status.missing_frame_count or saved_count != expected_count else logging.INFO,

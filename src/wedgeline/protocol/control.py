@@ -71,7 +71,7 @@ class RunInfo(Message, frozen=True):
     run_id: int
     frame_set_id: int  # Shared by a run and the runs that reprocess it.
     name: str
-    processor: str
+    processor: str | None  # None if the frames are only stored.
     wedge_size: int
     primaries: list[str]  # For `Placement`, of both frames and objects.
     metadata_json: bytes
@@ -100,7 +100,7 @@ class CreateRun(Message, frozen=True):
 
     run_id: Identifier
     name: str
-    processor: Key
+    processor: Key | None
     wedge_size: Count
     metadata_json: bytes
     attachments: dict[str, ObjectPointer]
@@ -127,13 +127,36 @@ class RunList(Message, frozen=True):
 class FinishRun(Message, frozen=True):
     """Reply: `Done`, after every session has ended or been sealed and the frame count is fixed.
 
-    `frame_count` None means one more than the highest frame that is saved or was reported as failed.
-    A count that excludes a saved frame, or that differs from one fixed earlier, is an `InvalidRequestError`.
+    If senders of partitions have yet to close, the reply comes at once, and the count is fixed after the last of them.
+
+    `frame_count` None covers each frame that is saved, failed or buffered, and the expected ones unless
+    `stopped_early`. A count that excludes a saved or buffered frame, or that differs from an earlier one, is an
+    `InvalidRequestError`.
     """
 
     run_id: Identifier
     frame_count: Count | None
     reason: Text | None = None
+    stopped_early: bool = False
+
+
+class ExcludeFrames(Message, frozen=True):
+    """Reply: `ExcludedFrames`, or `PreconditionError` if a frame is in a wedge that has a result."""
+
+    run_id: Identifier
+    frames: bytes | None  # Roaring bitmap. None: every gap that is not pending.
+    reason: Text
+
+
+class ExcludedFrames(Message, frozen=True):
+    frames: bytes  # Roaring bitmap of the frames that the request named.
+
+
+class SetPaused(Message, frozen=True):
+    """Reply: `Done`. A paused run grants nothing. Its open leases stay valid."""
+
+    run_id: Identifier
+    is_paused: bool
 
 
 class SetPriority(Message, frozen=True):
@@ -278,16 +301,21 @@ class ReportReceipt(Message, frozen=True):
 
 
 class GetFrameTable(Message, frozen=True):
-    """Reply: `FrameTable`, with the saved frames among `frame_count` (at most 100,000) from `first_frame`."""
+    """Reply: `FrameTable`, with the saved frames among `frame_count` (at most 100,000) from `first_frame`.
+
+    With `awaits_reports`, it parks until it can include each frame that was acknowledged before the request.
+    """
 
     run_id: Identifier
     first_frame: Count
     frame_count: Count
+    awaits_reports: bool = True
 
 
 class FrameTable(Message, frozen=True):
     table: bytes
     stripe_size: StripeSize | None = None
+    has_all_reports: bool = False  # Every sender has reported since the request, so further pages need not wait.
 
 
 # Leases
@@ -320,6 +348,7 @@ class Grant(Message, frozen=True):
     failure_count: int  # Earlier attempts on this wedge that failed, expired or lost their worker.
     table: bytes  # The frames of the wedge, in order.
     stripe_size: StripeSize | None = None
+    excluded_frames: bytes | None = None  # Roaring bitmap of the numbers of the wedge that `table` omits.
 
 
 class NoWork(Message, frozen=True):
@@ -379,6 +408,7 @@ class GetGaps(Message, frozen=True):
     first_frame: Count
     limit: Count
     is_lost: bool = False
+    is_excluded: bool = False  # List the excluded frames instead.
 
 
 class GapList(Message, frozen=True):
@@ -537,6 +567,8 @@ AdminRequest = (
     ReserveRun
     | CreateRun
     | FinishRun
+    | ExcludeFrames
+    | SetPaused
     | SetPriority
     | RecordExport
     | PlanDeletion
@@ -556,6 +588,7 @@ Reply = (
     | RunInfo
     | RunReservation
     | RunList
+    | ExcludedFrames
     | SessionOpened
     | ReportReceipt
     | FrameTable

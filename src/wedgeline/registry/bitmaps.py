@@ -71,6 +71,14 @@ def find_full_blocks(numbers: BitMap, block_size: int) -> BitMap:
     return convert_to_bitmap(convert_to_array(_select_periodic(starts, block_size, 0, 1)) // block_size)
 
 
+def find_overlapping_blocks(numbers: BitMap, block_size: int) -> BitMap:
+    """Return `number // block_size` for each of `numbers`."""
+    block_count = numbers.max() // block_size + 1 if numbers else 0
+    return create_range(0, block_count) - find_full_blocks(
+        create_range(0, block_count * block_size) - numbers, block_size
+    )
+
+
 def _select_periodic(numbers: BitMap, period: int, offset: int, length: int) -> BitMap:
     """Return the `numbers` whose remainder modulo `period` is among the `length` values from `offset` on."""
     start, stop = numbers.min() // period * period + offset, numbers.max() + 1

@@ -52,12 +52,15 @@ def _check_frame_set(machine: StateMachine, frame_set: FrameSet) -> None:
 
 def _check_run(machine: StateMachine, run: Run) -> None:
     frame_set = run.frame_set
-    full = frame_set.find_full_wedges(run.info.wedge_size, 0, frame_set.extent)
+    empty = frame_set.find_covered_wedges(run.excluded, run.info.wedge_size)
+    full = frame_set.find_covered_wedges(frame_set.saved | run.excluded, run.info.wedge_size) - empty
     assert run.full == full, "exactly the wedges whose frames are all saved are released"
+    assert run.skipped <= empty, "only wedges whose frames are all excluded are skipped"
     wedge_indexes = sorted([*run.ready, *run.waiting, *run.leased, *run.completed])
-    assert wedge_indexes == list(full), "each released wedge is in exactly one state"
-    assert bitmaps.create_range(0, run.watermark) <= run.completed, "each wedge below the watermark has a result"
-    assert run.watermark not in run.completed, "the watermark stops only at a hole"
+    assert wedge_indexes == (list(full) if run.info.processor else []), "each released wedge is in exactly one state"
+    passed = run.completed | run.skipped
+    assert bitmaps.create_range(0, run.watermark) <= passed, "each wedge below the watermark has a result"
+    assert run.watermark not in passed, "the watermark stops only at a hole"
     packed_count = sum(part.entry_count for part in run.parts)
     cursors = [wedge.result.cursor for wedge in run.committed if wedge.result]
     assert cursors == list(range(packed_count + 1, len(run.completed) + 1)), "each result has the next cursor"

@@ -12,6 +12,7 @@ import hashlib
 import math
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
@@ -20,12 +21,13 @@ from wedgeline.protocol.codec import PREFIX_SIZE, encode_message
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.placement import Membership
-from wedgeline.protocol.records import ObjectPointer
+from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.registry import schema
 from wedgeline.registry.exports.deletion import Deleter
 from wedgeline.registry.exports.recording import ExportRecorder
 from wedgeline.registry.frame_sets.finishing import Finisher
 from wedgeline.registry.frame_sets.frame_set import FrameSet, parse_rows, sort_unique_rows
+from wedgeline.registry.frame_sets.report_barrier import confirm_cluster_gaps
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.overview import Overview
@@ -37,6 +39,7 @@ from wedgeline.registry.replicas.receivers import Receivers
 from wedgeline.registry.replicas.reconciler import RepairPlanner
 from wedgeline.registry.run_status import RunReporter
 from wedgeline.registry.runs.catalog import Catalog
+from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.runs.queries import RunQueries
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State, StoreStatus
@@ -59,11 +62,12 @@ class StateMachine:
         self._receivers = Receivers(state, sessions, self._sealer, self.planner, scheduler)
         self._packer = Packer(state)
         self._finisher = Finisher(state, sessions)
+        self.excluder = Excluder(state, scheduler)
         self._epochs: dict[int, schema.EpochRecord] = {}
         self._client_ids: dict[int, str] = {}  # By connection id.
         self._grace_deadlines: dict[str, float] = {}  # Of disconnected clients.
         self._shared_position = Position()
-        self._shared_outcomes: dict[control.Request, control.Reply | Topic] = {}
+        self._shared_outcomes: dict[control.Request, control.Reply] = {}
         self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
         reporter = RunReporter(state)
         catalog, queries = Catalog(state), RunQueries(state, reporter)
@@ -76,6 +80,8 @@ class StateMachine:
             control.CreateRun: catalog.create_run,
             control.GetRun: catalog.get_run,
             control.ListRuns: catalog.list_runs,
+            control.ExcludeFrames: self.excluder.exclude_frames,
+            control.SetPaused: catalog.set_paused,
             control.SetPriority: catalog.set_priority,
             control.RecordExport: recorder.record_export,
             control.RecordResultExport: recorder.record_result_export,
@@ -99,7 +105,7 @@ class StateMachine:
             control.GetWedgeHistory: queries.get_wedge_history,
             control.GetWedgeMap: queries.get_wedge_map,
             control.GetRequiredRecords: queries.get_required_records,
-            control.GetClusterStatus: overview.get_cluster_status,
+            control.GetClusterStatus: partial(confirm_cluster_gaps, state, overview.get_cluster_status),
             control.DrainReceiver: self._receivers.drain_receiver,
             control.SyncReceiver: self._receivers.sync_receiver,
         }
@@ -124,6 +130,7 @@ class StateMachine:
                 state.tombstones.add(record.collection_id)
             case schema.FrameSetRecord():
                 state.frame_sets[record.frame_set_id] = FrameSet(record, state.part_cache)
+                self._finisher.restore_frame_set(state.frame_sets[record.frame_set_id])
                 state.change_times[record.frame_set_id] = state.clock.service
             case _ if isinstance(record, schema.COPY_RECORD_TYPES):
                 state.copies.restore_record(record)
@@ -139,6 +146,8 @@ class StateMachine:
                 self.sessions.add_session(record)
             case schema.RunRecord():
                 state.add_run(record)
+            case schema.ExclusionRecord():
+                state.runs[record.run_id].add_exclusion(decode_bitmap(record.frames), record.reason)
             case schema.RunSummaryRecord():
                 self._packer.restore_run(record)
 
@@ -234,9 +243,10 @@ class StateMachine:
         state.locations.assess_dirty_series()
         self._sealer.advance_sealing()
         self._receivers.advance_draining()
+        self._finisher.apply_pending_finishes()
         self._packer.start_jobs()
-        # Backoffs end and partition holders reconnect without a notification.
-        state.parked.notify_kinds(TopicKind.CLAIM, TopicKind.SESSION)
+        # Backoffs end, partition holders reconnect and senders fall silent without a notification.
+        state.parked.notify_kinds(TopicKind.CLAIM, TopicKind.SESSION, TopicKind.REPORT)
         self._run_notified_calls()
         now = state.clock.monotonic
         for call in [call for calls in state.parked.by_topic.values() for call in calls if call.deadline <= now]:
@@ -285,12 +295,15 @@ class StateMachine:
         """
         request, handler = call.request, self._handlers[type(call.request)]
         is_run_status = isinstance(request, control.GetRunStatus) and not request.wait_seconds
-        if not is_run_status and not isinstance(request, control.GetClusterStatus):
+        is_status = is_run_status or isinstance(request, control.GetClusterStatus)
+        if not is_status or call.position != self.state.batches.position:
             return handler(call, request)
         if self._shared_position != self.state.batches.position:
             self._shared_position, self._shared_outcomes = self.state.batches.position, {}
         if request not in self._shared_outcomes:
-            self._shared_outcomes[request] = handler(call, request)
+            if isinstance(outcome := handler(call, request), Topic):
+                return outcome
+            self._shared_outcomes[request] = outcome
         return self._shared_outcomes[request]
 
     def _send_answer(self, connection_id: int, call_id: int, reply: control.Reply) -> None:

@@ -149,7 +149,7 @@ class Packer:
         self._restore_required(summary.required)
         run.completed = decode_bitmap(summary.completed_wedges)
         run.ready -= run.completed
-        run.watermark = (bitmaps.create_range(0, len(run.completed) + 1) - run.completed).min()
+        run.advance_watermark()
         run.parts, run.counters, run.mean_wedge_seconds = summary.parts, summary.counters, summary.mean_wedge_seconds
         run.is_packed = True
 

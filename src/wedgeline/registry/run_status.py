@@ -52,21 +52,20 @@ class RunReporter:
 
         gap_classes = frame_set.classify_gaps()
         wedge_count = run.wedge_count
-        completed_frame_count = len(run.completed) * info.wedge_size
-        if wedge_count and wedge_count - 1 in run.completed:
-            completed_frame_count -= wedge_count * info.wedge_size - frame_set.extent
+        blocking_frames = frame_set.find_final_gaps() - run.excluded
+        exclusions = run.classify_exclusions()
         frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
         wedge_rate = frame_rate / info.wedge_size
         return RunStatus(
             name=info.name,
-            processor=info.processor,
+            processor=info.processor or "",
             fingerprint=run.record.fingerprint,
             priority=run.record.priority,
             wedge_size=info.wedge_size,
             creation_time=run.record.creation_time,
             is_finished=frame_set.record.frame_count is not None,
             is_drained=run.is_drained,
-            is_complete=run.is_drained and not gap_classes,
+            is_complete=run.is_drained and not blocking_frames,
             is_packed=run.is_packed and frame_set.is_packed,
             finish_reason=frame_set.record.finish_reason,
             frame_count=frame_set.record.frame_count,
@@ -85,13 +84,19 @@ class RunReporter:
             watermark=run.watermark,
             wedge_count=wedge_count,
             completed_wedge_count=len(run.completed),
-            completed_frame_count=completed_frame_count,
+            completed_frame_count=run.count_completed_frames(),
             backlog_wedge_count=run.backlog_wedge_count,
             leased_wedge_count=len(run.leased),
             failing_wedge_count=len(run.failing),
             failing_wedges=self._list_failing_wedges(run),
             sender_count=sum(record.state == SessionState.OPEN for record in frame_set.active_sessions.values()),
-            worker_count=self.count_workers(info.processor),
+            worker_count=0 if info.processor is None else self.count_workers(info.processor),
+            is_paused=run.record.is_paused,
+            is_finish_pending=frame_set.record.pending_finish is not None,
+            excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),
+            excluded_frames=list_gaps(exclusions, 0, gap_limit),
+            blocking_frame_count=len(blocking_frames),
+            skipped_wedge_count=len(run.skipped),
             counters=dict(run.counters),
             ingest_frames_per_second=frame_rate,
             ingest_bytes_per_second=frame_set.byte_rate.get_rate(now),

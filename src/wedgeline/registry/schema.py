@@ -88,7 +88,7 @@ class PendingFinish(msgspec.Struct, frozen=True, array_like=True):
 
     frame_count: int | None = None
     stopped_early: bool = False
-    client_ids: tuple[str, ...] = ()  # The clients that have requested it and have had a session.
+    client_ids: tuple[str, ...] = ()  # The clients that have requested it after a session of theirs was sealed.
 
 
 class FrameSetRecord(Record):
@@ -98,6 +98,8 @@ class FrameSetRecord(Record):
     frame_count: int | None = None
     finish_reason: str | None = None
     pending_finish: PendingFinish | None = None
+    sender_extent: int = 0  # One more than the highest frame in the buffer of a sender that a finish has sealed.
+    stripe_size: int | None = None  # None: each frame is placed by its own size.
 
 
 class ExportRecord(Record):
@@ -193,6 +195,16 @@ class RunRecord(Record):
     is_paused: bool = False
 
 
+class ExclusionRecord(Record):
+    KIND = "exclusion"
+    KEY_FIELD_COUNT = 2
+    PAGE_SIZE = 64
+    run_id: int
+    reason_index: int
+    reason: str
+    frames: bytes  # Roaring bitmap.
+
+
 class RunSummaryRecord(Record):
     """Replaces the wedge records of a packed run."""
 
@@ -253,6 +265,7 @@ LOAD_ORDER: tuple[type[Record], ...] = (
     FrameLogRecord,
     SessionRecord,
     RunRecord,
+    ExclusionRecord,
     RunSummaryRecord,
     WedgeRecord,
 )

@@ -44,7 +44,7 @@ class State:
         self.next_id = head.position.epoch << ID_COUNTER_BITS
         self.runs: dict[int, Run] = {}
         self.runs_by_name: dict[str, Run] = {}
-        self._undrained_runs: dict[str, dict[int, Run]] = {}  # By processor. May still hold drained ones.
+        self._undrained_runs: dict[str | None, dict[int, Run]] = {}  # By processor. May still hold drained ones.
         self.frame_sets: dict[int, FrameSet] = {}
         self.tombstones: set[int] = set()
         self.membership = Membership(0, [])
@@ -84,7 +84,7 @@ class State:
         self._undrained_runs.get(run.info.processor, {}).pop(run.run_id, None)
         run.frame_set.run_ids.remove(run.run_id)
 
-    def list_undrained_runs(self, processor: str) -> list[Run]:
+    def list_undrained_runs(self, processor: str | None) -> list[Run]:
         runs = {run_id: run for run_id, run in self._undrained_runs.pop(processor, {}).items() if not run.is_drained}
         if runs:
             self._undrained_runs[processor] = runs
@@ -95,7 +95,7 @@ class State:
         self._undrained_runs.setdefault(run.info.processor, {})[run.run_id] = run
         self.change_times[run.run_id] = self.clock.service
         self.parked.notify_topic(TopicKind.RESULT, run.run_id)
-        if run.ready or run.waiting:
+        if run.info.processor is not None and (run.ready or run.waiting):
             self.parked.notify_topic(TopicKind.CLAIM, run.info.processor)
         if run.is_drained:
             self.parked.notify_topic(TopicKind.DRAINED, run.run_id)

@@ -80,7 +80,7 @@ class Attempt:
         store_failure_count = 0
         while True:
             try:
-                return self.lease.commit(output.result, output.counters)
+                return self.lease.commit(output.result, output.counters, hit_frames=output.hit_frames)
             except UnavailableError as error:
                 # If the registry answers, the receivers are at fault, and another worker may be able to reach them.
                 with contextlib.suppress(UnavailableError):

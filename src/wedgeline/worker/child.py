@@ -13,9 +13,9 @@ from pathlib import Path
 
 import msgspec
 
-from wedgeline.client.lease import Frame, get_frame_numbers, iter_table_frames
+from wedgeline.client.lease import Frame, decode_frame_numbers, get_frame_numbers, iter_table_frames
 from wedgeline.client.run import Attachments
-from wedgeline.client.validation import get_byte_view, validate_counters
+from wedgeline.client.validation import encode_hit_frames, get_byte_view, validate_counters
 from wedgeline.config import Credential
 from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
@@ -95,6 +95,7 @@ class JobRunner:
             run_name=job.run.name,
             wedge_index=job.grant.wedge_index,
             frame_numbers=get_frame_numbers(job.grant),
+            excluded_frames=decode_frame_numbers(job.grant.excluded_frames),
             iter_frames=iter_frames,
             metadata=msgspec.json.decode(job.run.metadata_json),
             attachments=self._get_attachments(job.run.run_id),
@@ -104,7 +105,8 @@ class JobRunner:
             raise read_errors[0]  # The processor caught it, so its result may cover only part of the wedge.
         view = get_byte_view("the result of the processor", result)
         validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
-        return messages.Completed(len(view), validate_counters(wedge.counters)), view
+        hit_frames = encode_hit_frames(wedge.hit_frames.get_marked_frames(), wedge.frame_numbers)
+        return messages.Completed(len(view), validate_counters(wedge.counters), hit_frames=hit_frames), view
 
 
 def serve_jobs(connection: Connection) -> None:

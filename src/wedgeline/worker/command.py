@@ -108,14 +108,15 @@ def _write_input(wedge: Wedge, directory: Path) -> dict[str, object]:
     input_path = directory / get_wedge_file_name(wedge.run_name, wedge.wedge_index)
     frames = ((frame.number, frame.payload) for frame in wedge.iter_frames())
     start = load_start_message(wedge.attachments)
-    contents = write_wedge_file(input_path, wedge.run_name, wedge.frame_numbers, frames, start)
+    contents = write_wedge_file(input_path, wedge.run_name, wedge.frame_range, frames, start)
     if contents.channels and (other_numbers := set(wedge.frame_numbers) - set(contents.image_frame_numbers)):
         raise CommandError(
             f"frames {_format_numbers(other_numbers)} are not images with the channels of the wedge's first image, "
             "so the program would read masked pixels; use a Python processor for this run"
         )
     list_path = directory / "input.lst"
-    list_path.write_bytes(b"".join(b"%s //%d\n" % (bytes(input_path), index) for index in range(contents.frame_count)))
+    indexes = [number - contents.first_frame for number in wedge.frame_numbers]
+    list_path.write_bytes(b"".join(b"%s //%d\n" % (bytes(input_path), index) for index in indexes))
     (directory / "scratch").mkdir()
     return {
         "input_list": list_path,
@@ -124,7 +125,7 @@ def _write_input(wedge: Wedge, directory: Path) -> dict[str, object]:
         "scratch": directory / "scratch",
         "run": wedge.run_name,
         "wedge": wedge.wedge_index,
-        "first_frame": wedge.frame_numbers.start,
+        "first_frame": wedge.frame_range.start,
     }
 
 
@@ -151,7 +152,8 @@ def _convert_stream(output: bytes, wedge: Wedge, directory: Path) -> bytes:
     """Require one chunk for each frame. Return them in frame order, named as `export frames` names the wedge file."""
     stream = parse_stream(output)
     file_name = get_wedge_file_name(wedge.run_name, wedge.wedge_index).encode()
-    frame_numbers = {b"//%d" % index: number for index, number in enumerate(wedge.frame_numbers)}
+    first_frame = wedge.frame_range.start
+    frame_numbers = {b"//%d" % (number - first_frame): number for number in wedge.frame_numbers}
     texts: dict[int, bytes] = {}
     for chunk in stream.chunks:
         number = frame_numbers.get(chunk.event)
@@ -162,6 +164,7 @@ def _convert_stream(output: bytes, wedge: Wedge, directory: Path) -> bytes:
         texts[number] = chunk.relabel(file_name, serial_number=number + 1)
     if missing_numbers := set(wedge.frame_numbers) - texts.keys():
         raise InvalidStreamError(f"frames {_format_numbers(missing_numbers)} have no chunk")
+    wedge.hit_frames.update(frame_numbers[chunk.event] for chunk in stream.chunks if chunk.is_hit)
     wedge.counters["hits"] = sum(chunk.is_hit for chunk in stream.chunks)
     wedge.counters["indexed"] = sum(chunk.crystal_count > 0 for chunk in stream.chunks)
     wedge.counters["crystals"] = sum(chunk.crystal_count for chunk in stream.chunks)

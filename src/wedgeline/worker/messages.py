@@ -46,6 +46,7 @@ class Completed(msgspec.Struct, frozen=True, tag=True):
     result_size: int
     counters: dict[str, int]
     is_interruptible: bool = False  # See interruption.py.
+    hit_frames: bytes | None = None  # Roaring bitmap.
 
 
 class Failed(msgspec.Struct, frozen=True, tag=True):

@@ -18,8 +18,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from pyroaring import BitMap
+
 from wedgeline.config import Credential, Role
 from wedgeline.errors import ConfigurationError, ProtocolError
+from wedgeline.protocol.records import decode_bitmap
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
 from wedgeline.worker.child import run_child
@@ -35,6 +38,7 @@ class Output:
     result: bytes
     counters: dict[str, int]
     is_interruptible: bool = False
+    hit_frames: BitMap | None = None
 
 
 def _fork_child(socket_descriptor: int, pipe_descriptor: int) -> int:
@@ -149,7 +153,9 @@ class ChildProcess:
         try:
             reply = self._connection.receive_message(messages.reply_decoder)
             if isinstance(reply, messages.Completed):
-                return Output(self._connection.receive_bytes(reply.result_size), reply.counters, reply.is_interruptible)
+                result = self._connection.receive_bytes(reply.result_size)
+                hit_frames = None if reply.hit_frames is None else decode_bitmap(reply.hit_frames)
+                return Output(result, reply.counters, reply.is_interruptible, hit_frames)
             return reply
         except (OSError, ProtocolError):
             return messages.Failed(self._describe_exit())

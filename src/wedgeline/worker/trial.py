@@ -2,12 +2,14 @@
 
 import contextlib
 
+from pyroaring import BitMap
+
 from wedgeline.client.client import Client
 from wedgeline.client.run import BULK_READ_PRIORITY, Run
 from wedgeline.errors import IncompleteRunError, InvalidRequestError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
-from wedgeline.protocol.records import ROW
+from wedgeline.protocol.records import pack_rows, unpack_rows
 from wedgeline.worker import messages
 from wedgeline.worker.process import ChildProcess, Output
 from wedgeline.worker.settings import WorkerSettings
@@ -16,7 +18,7 @@ from wedgeline.worker.settings import WorkerSettings
 def try_wedge(client: Client, settings: WorkerSettings, run_name: str, wedge_index: int) -> Output | messages.Failed:
     """The run may name any processor, and its fingerprint is neither checked nor pinned."""
     run = client.get_run(run_name)
-    grant = control.Grant(run.info.run_id, wedge_index, BULK_READ_PRIORITY, 0, _fetch_table(client, run, wedge_index))
+    grant = _create_grant(client, run, wedge_index)
     credential = client.registry.credential
     with contextlib.closing(ChildProcess(settings.processor, credential, settings.scratch_directory)) as child:
         child.wait_for_reply(lambda: False)
@@ -26,19 +28,36 @@ def try_wedge(client: Client, settings: WorkerSettings, run_name: str, wedge_ind
         return child.receive_output()
 
 
-def _fetch_table(client: Client, run: Run, wedge_index: int) -> bytes:
+def _create_grant(client: Client, run: Run, wedge_index: int) -> control.Grant:
     validate_range("the wedge index", wedge_index, 0, (MAX_FRAME_COUNT - 1) // run.wedge_size)
-    status = run.get_status(gap_limit=0)
+    status = run.get_status()
     frame_numbers = range(wedge_index * run.wedge_size, (wedge_index + 1) * run.wedge_size)
     if status.frame_count is not None:
         frame_numbers = range(status.frame_count)[frame_numbers.start : frame_numbers.stop]
     if not frame_numbers:
         raise InvalidRequestError(f"run {run.name} has {status.wedge_count} wedges, so it has no wedge {wedge_index}")
     request = control.GetFrameTable(run.info.run_id, frame_numbers.start, len(frame_numbers))
-    table = client.registry.call(request, control.FrameTable).table
-    if len(table) // ROW.size < len(frame_numbers):
-        raise IncompleteRunError(
-            f"wedge {wedge_index} of run {run.name} has {len(table) // ROW.size} of its {len(frame_numbers)} frames; "
-            "try another wedge"
+    reply = client.registry.call(request, control.FrameTable)
+    excluded_frames = BitMap()
+    for excluded in status.excluded_frames:
+        excluded_frames.add_range(excluded.first_frame, excluded.last_frame + 1)
+    excluded_frames &= BitMap(frame_numbers)
+    rows = [row for row in unpack_rows(reply.table) if row[0] not in excluded_frames]
+    frame_count = len(frame_numbers) - len(excluded_frames)
+    if not frame_count:
+        raise InvalidRequestError(
+            f"every frame of wedge {wedge_index} of run {run.name} is excluded; try another wedge"
         )
-    return table
+    if len(rows) < frame_count:
+        raise IncompleteRunError(
+            f"wedge {wedge_index} of run {run.name} has {len(rows)} of its {frame_count} frames; try another wedge"
+        )
+    return control.Grant(
+        run.info.run_id,
+        wedge_index,
+        BULK_READ_PRIORITY,
+        0,
+        pack_rows(rows),
+        reply.stripe_size,
+        excluded_frames.serialize(),
+    )

@@ -1,7 +1,7 @@
 """The argument of a processor."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
@@ -11,17 +11,42 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 
+class HitFrames(set[int]):
+    """The frames that a processor marks as hits. `update([])` states that the wedge has none."""
+
+    is_updated = False
+
+    def update(self, *frame_numbers: Iterable[int]) -> None:
+        super().update(*frame_numbers)
+        self.is_updated = True
+
+    def get_marked_frames(self) -> set[int] | None:
+        """Return None if the processor has marked no frame either way."""
+        return self if self or self.is_updated else None
+
+
 @dataclass(frozen=True, kw_only=True)
 class Wedge:
-    """Consecutive frames of one run. To test a processor without a cluster, construct one directly."""
+    """Consecutive frames of one run, less the excluded ones.
+
+    To test a processor without a cluster, construct one directly.
+    """
 
     run_name: str
     wedge_index: int
-    frame_numbers: range
+    frame_numbers: Sequence[int]  # Ascending. A range, unless frames in the middle are excluded.
     iter_frames: Callable[[], Iterator[Frame]]  # Each call streams the frames from the first, in order.
     metadata: Mapping[str, Any] = field(default_factory=dict)
     attachments: Mapping[str, bytes] = field(default_factory=dict)
-    counters: Counter[str] = field(default_factory=Counter)  # Committed with the result.
+    counters: Counter[str] = field(default_factory=Counter)  # Committed with the result, as are `hit_frames`.
+    hit_frames: HitFrames = field(default_factory=HitFrames)
+    excluded_frames: Sequence[int] = ()  # Ascending.
+
+    @property
+    def frame_range(self) -> range:
+        """The numbers of the wedge, the excluded ones included."""
+        bounds = [self.frame_numbers[0], self.frame_numbers[-1], *self.excluded_frames]
+        return range(min(bounds), max(bounds) + 1)
 
     def find_valid_pixels(self, image: "NDArray[Any]", channel: str | None = None) -> "NDArray[Any]":
         """Return booleans that are false where the run's pixel mask, or the value in `image`, marks a pixel invalid."""

@@ -121,10 +121,12 @@ class ModelClient:
                 self.position_proof = answer.position_proof
         self._outcomes.pop(answer.call_id).reply = answer.reply
 
-    def create_run(self, name="run", wedge_size=10, source=None, processor="processor"):
+    def create_run(self, name="run", wedge_size=10, source=None, processor="processor", expected_frame_count=None):
         run_id = self.call(control.ReserveRun(name, 0)).run_id
         source_run_id = source and source.run_id
-        return self.call(control.CreateRun(run_id, name, processor, wedge_size, b"{}", {}, None, source_run_id))
+        return self.call(
+            control.CreateRun(run_id, name, processor, wedge_size, b"{}", {}, expected_frame_count, source_run_id)
+        )
 
     def format_open(self, run, partition=None, previous_session_id=None):
         request_key = f"key-{next(self.harness.identifiers)}"
@@ -134,7 +136,13 @@ class ModelClient:
         return self.wait_for_reply(self.format_open(run, partition)).session_id
 
     def report_frames(self, session_id, numbers=(), salt=0, **fields):
+        fields.setdefault("receipt_position", self.seen_position)
         return self.wait_for_reply(control.ReportFrames(session_id, pack_rows(create_rows(numbers, salt)), **fields))
+
+    def confirm_reports(self, session_id, **fields):
+        """Send a report that was built after every call so far."""
+        for _ in range(2):
+            self.report_frames(session_id, **fields)
 
     def save_frames(self, run, numbers, holders=(0, 1)):
         session_id = self.open_session(run)
@@ -142,14 +150,14 @@ class ModelClient:
         self.report_frames(session_id, numbers, is_final=True)
         return session_id
 
-    def finish_run(self, run, frame_count=None):
-        return self.wait_for_reply(control.FinishRun(run.run_id, frame_count))
+    def finish_run(self, run, frame_count=None, **fields):
+        return self.wait_for_reply(control.FinishRun(run.run_id, frame_count, **fields))
 
     def get_status(self, run):
-        return self.call(control.GetRunStatus(run.run_id, 100)).status
+        return self.wait_for_reply(control.GetRunStatus(run.run_id, 100)).status
 
     def get_cluster_status(self):
-        return self.call(control.GetClusterStatus()).status
+        return self.wait_for_reply(control.GetClusterStatus()).status
 
     def format_claim(self, wait_seconds=0, duration=10, fingerprint="v1", request_key=None):
         request_key = request_key or f"key-{next(self.harness.identifiers)}"

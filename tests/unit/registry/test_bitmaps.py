@@ -3,7 +3,7 @@ from hypothesis import strategies as st
 from pyroaring import BitMap
 
 from wedgeline.protocol.placement import Partition
-from wedgeline.registry.bitmaps import select_partition
+from wedgeline.registry.bitmaps import find_overlapping_blocks, select_partition
 from wedgeline.registry.clock import Clock, RateMeter
 from wedgeline.registry.frame_sets.frame_set import FrameSet
 from wedgeline.registry.packed_parts import PartCache
@@ -27,7 +27,8 @@ def test_full_wedges_match_their_definition(frame_count, missing, wedge_size, is
         stop = min(first + wedge_size, frame_count) if is_finished else first + wedge_size
         if all(number in frame_set.saved for number in range(first, stop)):
             expected.append(first // wedge_size)
-    assert list(frame_set.find_full_wedges(wedge_size, 0, frame_count)) == expected
+    assert list(frame_set.find_covered_wedges(frame_set.saved, wedge_size)) == expected
+    assert set(find_overlapping_blocks(BitMap(missing), wedge_size)) == {number // wedge_size for number in missing}
 
 
 def test_rate_follows_a_steady_stream_and_falls_to_zero():

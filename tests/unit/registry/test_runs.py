@@ -41,7 +41,9 @@ def test_gaps_are_derived_and_a_later_session_fills_them(harness, admin, run):
     session_id = admin.open_session(run)
     failure = control.FailedFrames(BitMap([12, 13]).serialize(), "buffer full")
     admin.report_frames(session_id, set(range(30)) - {12, 13, 14}, failures=[failure])
-    assert list_gaps(admin.get_status(run)) == [(12, 13, False), (14, 14, True)]
+    read = admin.send(control.GetRunStatus(run.run_id, 100))
+    admin.confirm_reports(session_id)
+    assert list_gaps(read.reply.status) == [(12, 13, False), (14, 14, True)]
     admin.report_frames(session_id, is_final=True)
     admin.finish_run(run, 35)
     admin.complete_wedges()
@@ -103,7 +105,9 @@ def test_conflicting_report_changes_nothing(admin, run):
     admin.save_frames(run, [1])
     with pytest.raises(FrameConflictError, match="frame 1 "):
         admin.report_frames(admin.open_session(run), [0, 1], salt=1)
-    assert unpack_rows(admin.call(control.GetFrameTable(run.run_id, 0, 10)).table) == create_rows([1])
+    assert unpack_rows(admin.call(control.GetFrameTable(run.run_id, 0, 10, awaits_reports=False)).table) == create_rows(
+        [1]
+    )
 
 
 def test_many_small_reports_are_merged_into_few_keys(harness, admin, run):
@@ -113,7 +117,9 @@ def test_many_small_reports_are_merged_into_few_keys(harness, admin, run):
         admin.report_frames(session_ids[number % 2], [number])
     assert len(harness.store.values) < 80
     harness.restart_coordinator()
-    assert unpack_rows(admin.call(control.GetFrameTable(run.run_id, 0, 100_000)).table) == create_rows(numbers)
+    assert unpack_rows(admin.wait_for_reply(control.GetFrameTable(run.run_id, 0, 100_000)).table) == create_rows(
+        numbers
+    )
 
 
 def test_reprocessing_shares_late_frames_and_the_finish(harness, admin, run):
@@ -194,6 +200,6 @@ def test_reads_far_past_the_end_are_empty(admin, run):
 def test_page_of_gaps_is_full_however_long_their_reason(admin, run):
     failure = control.FailedFrames(BitMap(range(0, 200_000, 2)).serialize(), "é" * 4096)
     admin.report_frames(admin.open_session(run), failures=[failure])
-    gaps = admin.call(control.GetGaps(run.run_id, 0, 100_000)).gaps
+    gaps = admin.wait_for_reply(control.GetGaps(run.run_id, 0, 100_000)).gaps
     assert (len(gaps), gaps[-1].last_frame) == (100_000, 99_999)
     assert admin.get_status(run).gaps[0].reason == failure.reason

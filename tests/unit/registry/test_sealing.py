@@ -11,8 +11,16 @@ def sender(harness):
     return harness.create_client("sender")
 
 
+def start_finish(harness, admin, run, sender):
+    """Request a finish, and send the reports for which it waits before it seals."""
+    finish = admin.send(control.FinishRun(run.run_id, None))
+    for session_id in harness.active_node.core.machine.sessions.list_open_session_ids():
+        sender.confirm_reports(session_id)
+    return finish
+
+
 def get_saved_rows(admin, run):
-    return unpack_rows(admin.call(control.GetFrameTable(run.run_id, 0, 1000)).table)
+    return unpack_rows(admin.call(control.GetFrameTable(run.run_id, 0, 1000, awaits_reports=False)).table)
 
 
 def test_sender_dies_between_acknowledgment_and_report(harness, admin, run, sender):
@@ -39,7 +47,7 @@ def test_paused_sender_is_sealed_and_resumes_in_a_new_session(harness, run, send
 def test_frame_acknowledged_just_before_a_receiver_learns_of_the_seal(harness, admin, run, sender):
     session_id = sender.open_session(run)
     harness.advance_time(1)
-    finish = admin.send(control.FinishRun(run.run_id, None))
+    finish = start_finish(harness, admin, run, sender)
     harness.wait_until(lambda: session_id not in harness.receivers[0].directive.open_session_ids)
     harness.store_frames(run, session_id, [0])  # Durable after the inventories that fetched those directives.
     harness.wait_until(lambda: finish.reply is not None)
@@ -49,7 +57,7 @@ def test_frame_acknowledged_just_before_a_receiver_learns_of_the_seal(harness, a
 def test_directive_in_the_batch_of_the_seal_is_no_answer(harness, admin, run, sender):
     session_id = sender.open_session(run)
     harness.advance_time(1)
-    finish = admin.send(control.FinishRun(run.run_id, None))
+    finish = start_finish(harness, admin, run, sender)
     for receiver in harness.receivers:
         receiver.applied_position = harness.active_node.core.head.position
         receiver.sync()
@@ -65,7 +73,7 @@ def test_frame_is_adopted_only_after_it_has_two_copies(harness, admin, run, send
     harness.store_frames(run, session_id, [0], holders=(0, 1))
     harness.receivers[1].stop()
     harness.receivers[2].accepts_repair = False
-    finish = admin.send(control.FinishRun(run.run_id, None))
+    finish = start_finish(harness, admin, run, sender)
     harness.advance_time(15)
     assert (finish.reply, admin.get_status(run).saved_frame_count) == (None, 0)
     harness.receivers[2].accepts_repair = True
@@ -86,7 +94,7 @@ def test_sealing_waits_while_two_failure_domains_are_missing(harness, admin, run
     harness.store_frames(run, sender.open_session(run), [0], holders=(0, 1))
     for receiver in harness.receivers[:2]:
         receiver.stop()
-    finish = admin.send(control.FinishRun(run.run_id, None))
+    finish = start_finish(harness, admin, run, sender)
     harness.advance_time(20)
     assert finish.reply is None
     assert any("may be on receiver-0, receiver-1" in problem for problem in admin.get_cluster_status().problems)
@@ -119,7 +127,7 @@ def test_acknowledged_frame_hides_on_the_missing_receiver_after_a_disk_loss(harn
         harness.receivers[1].start(is_wiped=loss == "wiped")
     harness.advance_time(0.5)
     harness.restart_coordinator()
-    finish = admin.send(control.FinishRun(run.run_id, None))
+    finish = start_finish(harness, admin, run, sender)
     harness.advance_time(20)
     assert finish.reply is None
     harness.receivers[0].start()
@@ -137,7 +145,7 @@ def test_copy_is_lost_before_any_inventory_of_this_epoch_lists_it(harness, admin
     else:
         harness.receivers[1].corrupt_record_count = 1
         harness.restart_coordinator()
-    finish = admin.send(control.FinishRun(run.run_id, None))
+    finish = start_finish(harness, admin, run, sender)
     harness.advance_time(20)
     assert finish.reply is None
     harness.receivers[0].start()
@@ -150,7 +158,7 @@ def test_inventory_from_before_a_disk_loss_does_not_end_sealing(harness, admin, 
     harness.store_frames(run, session_id, [0], holders=(0, 1))
     harness.receivers[0].stop()
     harness.receivers[2].accepts_repair = False
-    finish = admin.send(control.FinishRun(run.run_id, None))
+    finish = start_finish(harness, admin, run, sender)
     harness.advance_time(1)  # Receivers 1 and 2 have answered.
     harness.receivers[2].is_running = False  # A power loss closes no connection.
     harness.store_frames(run, session_id, [0], holders=(2,))  # Repaired, but not listed.
@@ -168,7 +176,7 @@ def test_receiver_declared_dead_ends_the_wait_after_a_power_loss_everywhere(harn
     harness.receivers[0].stop()
     for receiver in harness.receivers[1:]:
         receiver.start()
-    finish = admin.send(control.FinishRun(run.run_id, None))
+    finish = start_finish(harness, admin, run, sender)
     harness.advance_time(20)
     assert (finish.reply, admin.get_status(run).saved_frame_count) == (None, 1)
     admin.call(control.DrainReceiver("receiver-0", is_dead=True))
@@ -220,7 +228,7 @@ def test_unreported_frames_of_a_session_with_a_final_report_are_not_adopted(harn
 def test_no_session_opens_during_a_finish(harness, admin, run, sender):
     session_id = sender.open_session(run)
     harness.store_frames(run, session_id, range(3))
-    finish = admin.send(control.FinishRun(run.run_id, None))
+    finish = start_finish(harness, admin, run, sender)
     opened = sender.wait_for_reply(sender.format_open(run, previous_session_id=session_id))
     assert (finish.reply, opened.frame_count) == (control.Done(), 3)
 
@@ -228,7 +236,7 @@ def test_no_session_opens_during_a_finish(harness, admin, run, sender):
 def test_takeover_during_sealing(harness, admin, run, sender):
     session_id = sender.open_session(run)
     harness.store_frames(run, session_id, range(3))
-    admin.send(control.FinishRun(run.run_id, None))
+    start_finish(harness, admin, run, sender)
     harness.restart_coordinator()
     with pytest.raises(SessionSealedError):
         sender.report_frames(session_id)

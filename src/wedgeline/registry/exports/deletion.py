@@ -18,7 +18,13 @@ from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State
 
 NO_CONTENTS = control.RunContents(BitMap().serialize(), BitMap().serialize(), [])
-RUN_RECORD_TYPES = (schema.RunRecord, schema.ResultFilesRecord, schema.RunSummaryRecord, schema.WedgeRecord)
+RUN_RECORD_TYPES = (
+    schema.RunRecord,
+    schema.ExclusionRecord,
+    schema.ResultFilesRecord,
+    schema.RunSummaryRecord,
+    schema.WedgeRecord,
+)
 FRAME_SET_RECORD_TYPES = (
     schema.FrameSetRecord,
     schema.ExportRecord,

@@ -33,7 +33,7 @@ MAX_REASON_COUNT = 64
 MAX_GAP_TEXT_SIZE = 12 << 20  # Bytes of the reasons in one list of gaps. Reasons are truncated to fit.
 
 OTHER_REASON = "the sender reported a failure"
-PENDING_REASON = "not saved yet; a sender is open"
+PENDING_REASON = "not reported yet; a sender is open"
 UNREPORTED_REASON = "no sender saved it"
 
 
@@ -226,16 +226,17 @@ class FrameSet:
             selections.append(candidates[candidates["number"] == packed_array])
         return sort_unique_rows(np.concatenate(selections))
 
-    def find_full_wedges(self, wedge_size: int, first_frame: int, last_frame: int) -> BitMap:
-        """Return the wedges whose frames are all saved, among those that overlap the inclusive range of frames."""
-        stop = (last_frame // wedge_size + 1) * wedge_size
-        frames = self.saved & bitmaps.create_range(first_frame // wedge_size * wedge_size, stop)
-        if self.record.frame_count is not None:
-            # Frames past the frame count complete the short last wedge.
-            frames |= bitmaps.create_range(
-                self.record.frame_count, min(stop, -(-self.record.frame_count // wedge_size) * wedge_size)
-            )
+    def find_covered_wedges(self, frames: BitMap, wedge_size: int) -> BitMap:
+        """Return the wedges whose numbers are all in `frames`."""
+        frame_count = self.record.frame_count
+        if frame_count is not None and frames:
+            # Numbers past the frame count complete the short last wedge.
+            stop = -(-frame_count // wedge_size) * wedge_size
+            frames = (frames - bitmaps.create_range(stop, frames.max() + 1)) | bitmaps.create_range(frame_count, stop)
         return bitmaps.find_full_blocks(frames, wedge_size)
+
+    def find_final_gaps(self) -> BitMap:
+        return bitmaps.compute_union(gap_class.frames for gap_class in self.classify_gaps() if not gap_class.is_pending)
 
     def classify_gaps(self) -> list[GapClass]:
         """Gaps are derived from the saved frames. Reports only supply their reasons."""

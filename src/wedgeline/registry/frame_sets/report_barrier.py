@@ -9,20 +9,99 @@ report that returns the position of a call, or a later one, was thus built after
 repeated reports and across takeovers, because positions only rise.
 """
 
+from collections.abc import Callable, Iterable
+
+import msgspec
+from pyroaring import BitMap
+
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.records import ROW
+from wedgeline.protocol.status import Gap
+from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.frame_set import FrameSet, ReportProgress
-from wedgeline.registry.parking import TopicKind
+from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.schema import SessionRecord
 from wedgeline.registry.state import State
+
+STATUS_REPORT_TIMEOUT = 1.5  # Seconds since the last whole report of a session, after which status does not wait.
 
 
 def record_report(state: State, frame_set: FrameSet, request: control.ReportFrames) -> control.ReportReceipt:
     """Call after `request` has been applied."""
     progress = frame_set.report_progress.setdefault(request.session_id, ReportProgress())
     progress.frame_extent = max(progress.frame_extent, min(request.frame_extent, MAX_FRAME_COUNT))
-    progress.report_time = state.clock.service
     if len(request.table) < MAX_REPORT_ROW_COUNT * ROW.size:  # A full report may have left frames unreported.
         progress.position = max(progress.position, request.receipt_position)
+        progress.report_time = state.clock.service
     state.parked.notify_topic(TopicKind.REPORT, frame_set.frame_set_id)
     return control.ReportReceipt(state.batches.position, progress.position < frame_set.awaited_report_position)
+
+
+def request_reports(call: PendingCall, frame_set: FrameSet, sessions: Iterable[SessionRecord]) -> list[SessionRecord]:
+    """Return those of `sessions` that have sent no whole report built after `call`, and ask their senders for one."""
+    late_sessions = [
+        record
+        for record in sessions
+        if frame_set.report_progress.setdefault(record.session_id, ReportProgress()).position < call.position
+    ]
+    if late_sessions:
+        frame_set.awaited_report_position = max(frame_set.awaited_report_position, call.position)
+    return late_sessions
+
+
+def request_frame_reports(call: PendingCall, frame_set: FrameSet, numbers: BitMap) -> list[SessionRecord]:
+    """Return the sessions that may have had an acknowledgment for one of `numbers` before `call`, unreported."""
+    sessions = frame_set.active_sessions.values() if numbers else ()
+    return request_reports(
+        call, frame_set, (record for record in sessions if bitmaps.select_partition(numbers, record.partition))
+    )
+
+
+def find_unconfirmed_frames(state: State, call: PendingCall, frame_set: FrameSet) -> BitMap | Topic:
+    """Return the failed or lost frames that a silent sender may have saved since, or wait for a responsive sender.
+
+    Status must answer while a sender is paused or cut off. It then lists such frames as pending.
+    """
+    if not frame_set.active_sessions:
+        return BitMap()
+    frames = bitmaps.compute_union(frame_set.failures.values()) - frame_set.saved
+    frames |= state.locations.find_lost_frames(frame_set.frame_set_id)
+    late_sessions = request_frame_reports(call, frame_set, frames)
+    is_responsive = False
+    for record in late_sessions:
+        progress = frame_set.report_progress[record.session_id]
+        if progress.report_time is None:
+            progress.report_time = state.clock.service
+        is_responsive |= state.clock.service - progress.report_time < STATUS_REPORT_TIMEOUT
+    if is_responsive:
+        return Topic(TopicKind.REPORT, frame_set.frame_set_id)
+    return bitmaps.compute_union(bitmaps.select_partition(frames, record.partition) for record in late_sessions)
+
+
+def mark_pending_gaps(unconfirmed_frames: BitMap, *gap_lists: list[Gap]) -> None:
+    for gaps in gap_lists if unconfirmed_frames else ():
+        for index, gap in enumerate(gaps):
+            if unconfirmed_frames.range_cardinality(gap.first_frame, gap.last_frame + 1):
+                gaps[index] = msgspec.structs.replace(gap, is_pending=True)
+
+
+def confirm_cluster_gaps(
+    state: State,
+    get_status: Callable[[PendingCall, control.GetClusterStatus], control.Reply],
+    call: PendingCall,
+    request: control.GetClusterStatus,
+) -> control.Reply | Topic:
+    """Answer `request` with `get_status`, under the rule of `find_unconfirmed_frames` for each run."""
+    unconfirmed_frames = {}
+    for frame_set in state.frame_sets.values():
+        if frame_set.active_sessions:
+            if isinstance(frames := find_unconfirmed_frames(state, call, frame_set), Topic):
+                return frames
+            unconfirmed_frames[frame_set] = frames
+    reply = get_status(call, request)
+    assert isinstance(reply, control.ClusterStatusReply)
+    for run in reply.status.runs:
+        if numbers := unconfirmed_frames.get(state.runs_by_name[run.name].frame_set):
+            mark_pending_gaps(numbers, run.gaps, run.lost_frames)
+    return reply

@@ -93,6 +93,7 @@ class Sessions:
             frame_set.record.frame_count,
             bitmaps.serialize_bitmap(frame_set.saved),
             bitmaps.serialize_bitmap(lost_frames),
+            frame_set.record.stripe_size,
         )
 
     def report_frames(self, _: PendingCall, request: control.ReportFrames) -> control.Reply:
@@ -104,6 +105,7 @@ class Sessions:
         session = self.active[request.session_id]
         rows = self._select_new_rows(session, parse_rows(request.table))
         failures = self._normalize_failures(request.failures)
+        self._fix_stripe_size(session.frame_set, request.stripe_size)
         if len(rows) or failures:
             self._state.save_frames(session.frame_set, record.session_id, rows, failures)
         session.contact_time = self._state.clock.service
@@ -118,6 +120,11 @@ class Sessions:
             record.disk_loss_domains = []
             self._state.batches.put_record(record)
         return record_report(self._state, session.frame_set, request)
+
+    def _fix_stripe_size(self, frame_set: FrameSet, stripe_size: int | None) -> None:
+        if stripe_size is not None and frame_set.record.stripe_size is None and not frame_set.saved:
+            frame_set.record.stripe_size = stripe_size
+            self._state.batches.put_record(frame_set.record)
 
     def _select_new_rows(self, session: ActiveSession, reported_rows: Rows) -> Rows:
         """Validate a report, and return its rows that this session has not saved yet, sorted."""

@@ -80,6 +80,14 @@ class Catalog:
         run_ids = heapq.nsmallest(RUN_PAGE_SIZE, (run_id for run_id in runs if run_id > request.after_run_id))
         return control.RunList([runs[run_id].info for run_id in run_ids])
 
+    def set_paused(self, _: PendingCall, request: control.SetPaused) -> control.Reply:
+        run = self._state.get_run(request.run_id)
+        run.record.is_paused = request.is_paused
+        run.idle_start_time = self._state.clock.service
+        self._state.batches.put_record(run.record)
+        self._state.notify_run_waiters(run)
+        return control.Done()
+
     def set_priority(self, _: PendingCall, request: control.SetPriority) -> control.Reply:
         limits.validate_range("priority", request.priority, 1, MAX_PRIORITY)
         record = self._state.get_run(request.run_id).record

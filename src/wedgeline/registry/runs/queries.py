@@ -6,8 +6,15 @@ from wedgeline.protocol import control, limits
 from wedgeline.protocol.status import WedgeEvent, WedgeState
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.frame_set import list_gaps
+from wedgeline.registry.frame_sets.report_barrier import (
+    find_unconfirmed_frames,
+    mark_pending_gaps,
+    request_frame_reports,
+    request_reports,
+)
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.run_status import RunReporter
+from wedgeline.registry.runs.run import Run
 from wedgeline.registry.schema import WedgeRecord
 from wedgeline.registry.state import State
 
@@ -15,10 +22,16 @@ MAX_PAGE_SIZE = 100_000
 MAX_MAP_WEDGE_COUNT = 16 << 20
 
 
-def describe_results(wedges: list[WedgeRecord]) -> list[control.AcceptedResult]:
+def describe_results(run: Run, wedges: list[WedgeRecord]) -> list[control.AcceptedResult]:
     return [
         control.AcceptedResult(
-            wedge.wedge_index, result.cursor, result.worker_id, result.pointer, result.counters, result.hit_frames
+            wedge.wedge_index,
+            result.cursor,
+            result.worker_id,
+            result.pointer,
+            result.counters,
+            result.hit_frames,
+            run.encode_excluded_frames(wedge.wedge_index),
         )
         for wedge in wedges
         if (result := wedge.result)
@@ -30,28 +43,48 @@ class RunQueries:
         self._state = state
         self._reporter = reporter
 
-    def get_frame_table(self, _: PendingCall, request: control.GetFrameTable) -> control.Reply:
+    def get_frame_table(self, call: PendingCall, request: control.GetFrameTable) -> control.Reply | Topic:
         limits.validate_range("frame_count", request.frame_count, 0, MAX_PAGE_SIZE)
+        frame_set = self._state.get_run(request.run_id).frame_set
         stop = min(request.first_frame + request.frame_count, limits.MAX_FRAME_COUNT)
-        rows = self._state.get_run(request.run_id).frame_set.get_rows(bitmaps.create_range(request.first_frame, stop))
-        return control.FrameTable(rows.tobytes())
+        numbers = bitmaps.create_range(request.first_frame, stop)
+        is_current = False
+        if request.awaits_reports and frame_set.active_sessions and (unsaved := numbers - frame_set.saved):
+            if request_frame_reports(call, frame_set, unsaved):
+                return Topic(TopicKind.REPORT, frame_set.frame_set_id)
+            is_current = not request_reports(call, frame_set, frame_set.active_sessions.values())
+        return control.FrameTable(frame_set.get_rows(numbers).tobytes(), frame_set.record.stripe_size, is_current)
 
     def get_run_status(self, call: PendingCall, request: control.GetRunStatus) -> control.Reply | Topic:
         limits.validate_range("gap_limit", request.gap_limit, 0, MAX_PAGE_SIZE)
         run = self._state.get_run(request.run_id)
         if not run.is_drained and self._state.clock.monotonic < call.deadline:
             return Topic(TopicKind.DRAINED, run.run_id)
-        return control.RunStatusReply(self._reporter.describe_run(run, request.gap_limit))
+        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        if isinstance(unconfirmed_frames, Topic):
+            return unconfirmed_frames
+        status = self._reporter.describe_run(run, request.gap_limit)
+        mark_pending_gaps(unconfirmed_frames, status.gaps, status.lost_frames)
+        return control.RunStatusReply(status)
 
-    def get_gaps(self, _: PendingCall, request: control.GetGaps) -> control.Reply:
+    def get_gaps(self, call: PendingCall, request: control.GetGaps) -> control.Reply | Topic:
         limits.validate_range("limit", request.limit, 0, MAX_PAGE_SIZE)
         run = self._state.get_run(request.run_id)
+        first_frame = min(request.first_frame, limits.MAX_FRAME_COUNT)
+        if request.is_excluded:
+            return control.GapList(list_gaps(run.classify_exclusions(), first_frame, request.limit))
+        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        if isinstance(unconfirmed_frames, Topic):
+            return unconfirmed_frames
         gap_classes = self._reporter.classify_lost_frames(run) if request.is_lost else run.frame_set.classify_gaps()
-        return control.GapList(list_gaps(gap_classes, min(request.first_frame, limits.MAX_FRAME_COUNT), request.limit))
+        gaps = list_gaps(gap_classes, first_frame, request.limit)
+        mark_pending_gaps(unconfirmed_frames, gaps)
+        return control.GapList(gaps)
 
     def get_result(self, _: PendingCall, request: control.GetResult) -> control.Reply:
-        wedge = self._state.get_run(request.run_id).get_wedge(request.wedge_index)
-        return control.ResultList(describe_results([wedge] if wedge else []))
+        run = self._state.get_run(request.run_id)
+        wedge = run.get_wedge(request.wedge_index)
+        return control.ResultList(describe_results(run, [wedge] if wedge else []))
 
     def list_results(self, call: PendingCall, request: control.ListResults) -> control.Reply | Topic:
         """`is_drained` is set only on the page that holds the last result, or after it."""
@@ -60,7 +93,7 @@ class RunQueries:
         if not wedges and not run.is_drained and self._state.clock.monotonic < call.deadline:
             return Topic(TopicKind.RESULT, run.run_id)
         is_last_page = request.after + len(wedges) >= len(run.completed)
-        return control.ResultList(describe_results(wedges), run.is_drained and is_last_page)
+        return control.ResultList(describe_results(run, wedges), run.is_drained and is_last_page)
 
     def get_wedge_history(self, _: PendingCall, request: control.GetWedgeHistory) -> control.Reply:
         wedge = self._state.get_run(request.run_id).get_wedge(request.wedge_index)
@@ -68,20 +101,23 @@ class RunQueries:
             return control.WedgeHistory([])
         return control.WedgeHistory([WedgeEvent(*event) for event in wedge.events], wedge.omitted_event_count)
 
-    def get_wedge_map(self, _: PendingCall, request: control.GetWedgeMap) -> control.Reply:
+    def get_wedge_map(self, call: PendingCall, request: control.GetWedgeMap) -> control.Reply | Topic:
         run = self._state.get_run(request.run_id)
         wedge_count = run.wedge_count
         limits.validate_range("the wedge count of a wedge map", wedge_count, 0, MAX_MAP_WEDGE_COUNT)
+        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        if isinstance(unconfirmed_frames, Topic):
+            return unconfirmed_frames
         states = np.full(wedge_count, WedgeState.GAP, np.uint8)
-        expected_frames = bitmaps.create_range(0, wedge_count * run.info.wedge_size) - bitmaps.compute_union(
-            gap_class.frames for gap_class in run.frame_set.classify_gaps() if not gap_class.is_pending
-        )
+        blocking_frames = run.frame_set.find_final_gaps() - run.excluded - unconfirmed_frames
+        expected_frames = bitmaps.create_range(0, wedge_count * run.info.wedge_size) - blocking_frames
         for wedges, wedge_state in (
             (bitmaps.find_full_blocks(expected_frames, run.info.wedge_size), WedgeState.FILLING),
             (run.ready, WedgeState.READY),
             (run.failing, WedgeState.FAILING),
             (run.leased, WedgeState.LEASED),
-            (run.completed, WedgeState.DONE),
+            (run.full if run.info.processor is None else run.completed, WedgeState.DONE),
+            (run.skipped, WedgeState.DONE),
         ):
             states[bitmaps.convert_to_array(wedges)] = wedge_state
         return control.WedgeMap(states.tobytes())

@@ -1,7 +1,8 @@
 """One run: its wedges, their leases and their results.
 
-A wedge whose frames are all saved is in exactly one of `ready`, `waiting` (for a retry), `leased` and `completed`.
-Its record is in `wedges` until the run is packed, and in a packed part after that.
+The frames of a wedge are its numbers less the excluded ones. A wedge is *full* when it has frames, and all are saved.
+In a run that has a processor, a full wedge is in exactly one of `ready`, `waiting` (for a retry), `leased` and
+`completed`. Its record is in `wedges` until the run is packed, and in a packed part after that.
 """
 
 import heapq
@@ -10,9 +11,10 @@ from typing import NamedTuple
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.frame_sets.frame_set import FrameSet
+from wedgeline.registry.frame_sets.frame_set import FrameSet, GapClass
 from wedgeline.registry.packed_parts import PartCache
 from wedgeline.registry.schema import PackedPart, RunRecord, StoredResult, WedgeRecord, decode_stored
 
@@ -39,7 +41,11 @@ class Run:
         self.record, self.info, self.run_id = record, record.info, record.run_id
         self.frame_set = frame_set
         self.part_cache = part_cache
-        self.full = BitMap()  # Wedges whose frames are all saved.
+        self.full = BitMap()
+        self.excluded = BitMap()  # Frames.
+        self.exclusions: dict[str, BitMap] = {}  # The same frames, by reason.
+        self.skipped = BitMap()  # Wedges that are known to exist, and whose frames are all excluded.
+        self._empty: tuple[int | None, BitMap] = (None, BitMap())  # A frame count, and `find_empty_wedges` at it.
         self.ready, self.leased, self.completed = BitMap(), BitMap(), BitMap()
         self.waiting: dict[int, Retry] = {}  # With the retry time for a healthy worker.
         self._retry_heaps: dict[bool, list[Retry]] = {False: [], True: []}  # By whether the worker is suspect.
@@ -50,6 +56,8 @@ class Run:
         self.parts: list[PackedPart] = []
         self.is_packed = False
         self.watermark = 0
+        self._counted_short_wedges = BitMap()  # Completed wedges that `_omitted_frame_count` covers.
+        self._omitted_frame_count = 0
         self.idle_start_time = 0.0  # Service time at which a lease last ended, or the backlog began.
         self.counters: dict[str, int] = {}
         self.mean_wedge_seconds: float | None = None
@@ -61,7 +69,7 @@ class Run:
 
     @property
     def backlog_wedge_count(self) -> int:
-        return len(self.full) - len(self.completed)
+        return 0 if self.info.processor is None else len(self.full) - len(self.completed)
 
     @property
     def is_drained(self) -> bool:
@@ -69,14 +77,80 @@ class Run:
 
     def discover_wedges(self, first_frame: int, last_frame: int) -> int:
         """Make ready the wedges that a change to this inclusive range of frames has filled, and return their count."""
-        wedges = self.frame_set.find_full_wedges(self.info.wedge_size, first_frame, last_frame) - self.full
+        frame_set, wedge_size = self.frame_set, self.info.wedge_size
+        numbers = bitmaps.create_range(
+            first_frame // wedge_size * wedge_size, (last_frame // wedge_size + 1) * wedge_size
+        )
+        frames = numbers & frame_set.saved
+        if self.excluded:
+            self._update_skipped_wedges()
+            frames |= numbers & self.excluded
+        wedges = frame_set.find_covered_wedges(frames, wedge_size) - self._empty[1] - self.full
         self.full |= wedges
+        if self.info.processor is None:
+            return 0
         self.ready |= wedges
         return len(wedges)
 
+    def find_empty_wedges(self, excluded: BitMap) -> BitMap:
+        return self.frame_set.find_covered_wedges(excluded, self.info.wedge_size)
+
+    def _update_skipped_wedges(self) -> None:
+        """An empty wedge after the last saved frame is not skipped yet, because the run may end before it."""
+        frame_count, saved = self.frame_set.record.frame_count, self.frame_set.saved
+        if self._empty[0] != frame_count:
+            self._empty = (frame_count, self.find_empty_wedges(self.excluded))
+        if frame_count is None:
+            frame_count = saved.max() + 1 if saved else 0
+        self.skipped = self._empty[1] & bitmaps.create_range(0, -(-frame_count // self.info.wedge_size))
+        self.advance_watermark()
+
+    def add_exclusion(self, frames: BitMap, reason: str) -> None:
+        """No wedge of `frames` is leased, waiting or completed."""
+        bitmaps.add_numbers(self.exclusions, reason, frames)
+        self.excluded |= frames
+        self._empty = (self.frame_set.record.frame_count, self.find_empty_wedges(self.excluded))
+        self.full -= self._empty[1]
+        self.ready -= self._empty[1]
+        self.discover_wedges(frames.min(), frames.max())
+
+    def advance_watermark(self) -> None:
+        while self.watermark in self.completed:
+            self.watermark += 1
+        if self.watermark in self.skipped:
+            passed = self.completed | self.skipped
+            self.watermark = (bitmaps.create_range(self.watermark, passed.max() + 2) - passed).min()
+
+    def _get_wedge_numbers(self, wedge_index: int) -> BitMap:
+        start, frame_count = wedge_index * self.info.wedge_size, self.frame_set.record.frame_count
+        stop = start + self.info.wedge_size
+        return bitmaps.create_range(start, stop if frame_count is None else min(stop, frame_count))
+
     def get_wedge_frames(self, wedge_index: int) -> BitMap:
-        first_frame = wedge_index * self.info.wedge_size
-        return bitmaps.create_range(first_frame, first_frame + self.info.wedge_size) & self.frame_set.saved
+        return self._get_wedge_numbers(wedge_index) - self.excluded
+
+    def encode_excluded_frames(self, wedge_index: int) -> bytes | None:
+        frames = self.excluded and self._get_wedge_numbers(wedge_index) & self.excluded
+        return bitmaps.serialize_bitmap(frames) if frames else None
+
+    def classify_exclusions(self) -> list[GapClass]:
+        frame_count = self.frame_set.record.frame_count
+        numbers = (
+            bitmaps.create_range(0, MAX_FRAME_COUNT if frame_count is None else frame_count)
+            if self.excluded
+            else BitMap()
+        )
+        return [GapClass.create(reason, False, frames & numbers) for reason, frames in self.exclusions.items()]
+
+    def count_completed_frames(self) -> int:
+        wedge_size, frame_count = self.info.wedge_size, self.frame_set.record.frame_count
+        short_wedges = bitmaps.find_overlapping_blocks(self.excluded, wedge_size)
+        if frame_count:
+            short_wedges.add((frame_count - 1) // wedge_size)
+        for index in (short_wedges & self.completed) - self._counted_short_wedges:
+            self._counted_short_wedges.add(index)
+            self._omitted_frame_count += wedge_size - len(self.get_wedge_frames(index))
+        return len(self.completed) * wedge_size - self._omitted_frame_count
 
     def get_wedge_table(self, wedge_index: int) -> bytes:
         return self.frame_set.get_rows(self.get_wedge_frames(wedge_index)).tobytes()
@@ -119,8 +193,8 @@ class Run:
         self.failing.discard(wedge.wedge_index)
         self.completed.add(wedge.wedge_index)
         self.committed.append(wedge)
-        while self.watermark in self.completed:
-            self.watermark += 1
+        if wedge.wedge_index == self.watermark:
+            self.advance_watermark()
         for name, value in result.counters.items():
             if name in self.counters or len(self.counters) < MAX_SUMMED_COUNTER_COUNT:
                 self.counters[name] = max(-COUNTER_LIMIT, min(self.counters.get(name, 0) + value, COUNTER_LIMIT))

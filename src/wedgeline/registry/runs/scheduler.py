@@ -71,7 +71,7 @@ class Scheduler:
         self._leases_by_client: dict[str, dict[str, Lease]] = {}  # Then by request key.
         self._suspect_worker_ids: dict[str, None] = {}  # Oldest first.
         self._credits: dict[str, dict[int, int]] = {}  # By processor, then by run id.
-        self._yield_deadlines: dict[str, float] = {}  # By processor.
+        self._yield_deadlines: dict[str | None, float] = {}  # By processor.
 
     def claim_wedge(self, call: PendingCall, request: control.ClaimWedge) -> control.Reply | Topic:
         limits.validate_range(
@@ -97,6 +97,7 @@ class Scheduler:
             run.run_id: wedge_index
             for run in self._state.list_undrained_runs(request.processor)
             if run.record.fingerprint in (None, request.fingerprint)
+            and not run.record.is_paused
             and (wedge_index := run.find_next_wedge(now, is_suspect, allows_repeated_failure)) is not None
         }
         while wedge_indexes:
@@ -137,13 +138,26 @@ class Scheduler:
     @staticmethod
     def _describe_grant(lease: Lease, table: bytes) -> control.Grant:
         wedge = lease.wedge
-        return control.Grant(wedge.run_id, wedge.wedge_index, lease.terms.token, wedge.failure_count, table)
+        return control.Grant(
+            wedge.run_id,
+            wedge.wedge_index,
+            lease.terms.token,
+            wedge.failure_count,
+            table,
+            lease.run.frame_set.record.stripe_size,
+            lease.run.encode_excluded_frames(wedge.wedge_index),
+        )
 
     def describe_no_work(self, request: control.ClaimWedge) -> control.NoWork:
         wedge_count = open_run_count = 0
         reason = None
         for run in self._state.list_undrained_runs(request.processor):
-            if run.record.fingerprint in (None, request.fingerprint):
+            has_same_fingerprint = run.record.fingerprint in (None, request.fingerprint)
+            if has_same_fingerprint and run.record.is_paused:
+                open_run_count += 1
+                if run.backlog_wedge_count:
+                    reason = f"run {run.info.name} is paused; `wedgeline run resume {run.info.name}` resumes it"
+            elif has_same_fingerprint:
                 wedge_count += run.backlog_wedge_count
                 open_run_count += not run.frame_set.is_closed
             elif run.backlog_wedge_count:
@@ -228,6 +242,24 @@ class Scheduler:
         """End `lease` without counting a failure."""
         self._close_lease(lease)
         self._requeue_wedge(lease, "revoked", reason)
+
+    def reset_wedges(self, run: Run, wedge_indexes: BitMap, skipped: BitMap, reason: str) -> None:
+        """Revoke the leases and forget the failures of wedges whose frames are about to change."""
+        for lease in self.list_leases(run, wedge_indexes):
+            self.revoke_lease(lease, reason)
+        for index in wedge_indexes & BitMap(run.wedges):
+            wedge = run.wedges[index]
+            run.waiting.pop(index, None)
+            run.failing.discard(index)
+            run.ready.add(index)
+            if index in skipped:
+                del run.wedges[index]
+                self._state.batches.delete_key(wedge.key)
+            else:
+                wedge.failure_count = wedge.healthy_failure_count = 0
+                wedge.failure_reason = ""
+                self._state.batches.put_record(wedge)
+            self._state.batches.end_group()
 
     def _find_lease(self, run_id: int, wedge_index: int, token: int) -> Lease | None:
         lease = self.leases.get(token)

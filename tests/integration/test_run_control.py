@@ -1,0 +1,124 @@
+"""Finishing, exclusion, hit frames, pausing and store-only runs, through the public interfaces."""
+
+import secrets
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import wedgeline
+from tests.support import run_cli
+from wedgeline.cli.frame_numbers import parse_frame_numbers
+
+
+@pytest.fixture
+def name():
+    return f"control-{secrets.token_hex(4)}"
+
+
+def send_frames(run, numbers, **options):
+    with run.open_sender(**options) as sender:
+        for number in numbers:
+            sender.send_frame(number, b"frame %d" % number)
+
+
+def mark_hits(wedge):
+    for frame in wedge.iter_frames():
+        if frame.number in (2, 7):
+            wedge.hit_frames.add(np.int64(frame.number))
+    if wedge.wedge_index == 1:
+        wedge.hit_frames.update([])
+    return repr((list(wedge.frame_numbers), list(wedge.excluded_frames))).encode()
+
+
+def test_acknowledged_frame_is_read_at_once_by_another_client(shared_cluster, client, name):
+    run = client.create_run(name, name)
+    with wedgeline.connect(shared_cluster.config_path) as reader, run.open_sender() as sender:
+        reader_run = reader.get_run(name)
+        for number in range(0, 10, 2):
+            sender.send_frame(number, b"even").result(60)
+            assert reader_run.read_frame(number) == b"even"
+            sender.send_frame(number + 1, b"odd").result(60)
+            assert [frame.number for frame in reader_run.iter_frames(range(200_000))] == list(range(number + 2))
+        assert reader_run.read_frame(10) is None
+
+
+def test_finish_inside_the_with_block_keeps_the_buffered_frames(client, name):
+    run = client.create_run(name, None)
+    with run.open_sender() as sender:
+        sender.send_frames(0, [bytes(100_000)] * 300)
+        run.finish()
+    assert run.wait_until_complete(60).saved_frame_count == 300
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_partitioned_senders_need_no_coordination(shared_cluster, client, name, thread_count):
+    def send_partition(index):
+        with wedgeline.connect(shared_cluster.config_path) as own_client:
+            run = own_client.create_run(name, None, attachments={"geometry": b"1"}, exist_ok=True)
+            send_frames(run, range(index, 30, 3), partition=wedgeline.Partition(index, 3))
+            run.finish()
+
+    with ThreadPoolExecutor(thread_count) as executor:
+        list(executor.map(send_partition, range(3)))
+    status = client.get_run(name).wait_until_complete(60)
+    assert (status.frame_count, status.saved_frame_count) == (30, 30)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"processor": "b"},
+        {"wedge_size": 5},
+        {"metadata": {}},
+        {"attachments": {"a": b"2"}},
+        {"expected_frame_count": 1},
+    ],
+)
+def test_exist_ok_refuses_a_run_with_other_parameters(client, name, change):
+    parameters = {"processor": "a", "metadata": {"x": 1, "y": 2}, "attachments": {"a": b"1"}}
+    run = client.create_run(name, **parameters)
+    assert client.create_run(name, **parameters | {"metadata": {"y": 2, "x": 1}}, exist_ok=True).info == run.info
+    with pytest.raises(wedgeline.RunExistsError, match=next(iter(change))):
+        client.create_run(name, **parameters | change, exist_ok=True)
+
+
+def test_worker_processes_wedges_without_excluded_frames_and_commits_hits(shared_cluster, client, name):
+    processor = "tests.integration.test_run_control:mark_hits"
+    run = client.create_run(name, processor, wedge_size=4)
+    send_frames(run, set(range(10)) - {1})
+    run.finish()
+    with pytest.raises(wedgeline.InvalidRequestError, match="boolean mask"):
+        run.exclude_frames([True, False], "mask")
+    run_cli("run", "pause", name, cluster=shared_cluster)
+    assert client.claim_wedge(processor, timeout=0) is None
+    output = run_cli("run", "exclude", name, "--gaps", "--frames", "7-8", cluster=shared_cluster).stdout
+    assert "3 excluded frames: 1, 7-8" in output
+    run_cli("run", "resume", name, cluster=shared_cluster)
+    run_cli("worker", "--processor", processor, "--exit-when-idle", cluster=shared_cluster)
+    assert run.wait_until_complete(60).completed_frame_count == 7
+    results = sorted(run.iter_results(), key=lambda result: result.wedge_index)
+    assert [(result.payload, result.excluded_frames, result.hit_frames) for result in results] == [
+        (b"([0, 2, 3], [1])", [1], [2]),
+        (b"([4, 5, 6], [7])", [7], []),
+        (b"([9], [8])", [8], None),
+    ]
+
+
+def test_hit_frame_outside_the_lease_is_refused_and_the_commit_can_be_repeated(client, name):
+    run = client.create_run(name, name, wedge_size=3)
+    send_frames(run, range(3))
+    run.exclude_frames([1], "crashes the processor")
+    lease = client.claim_wedge(name, lease_duration=600)
+    assert (lease.frame_numbers, lease.excluded_frames) == ([0, 2], [1])
+    for hit_frames in ([1], [-1], [0.5], 2):
+        with pytest.raises(wedgeline.InvalidRequestError, match="hit_frames"):
+            lease.commit(b"result", hit_frames=hit_frames)
+    lease.commit(b"result", hit_frames=np.array([2, 0]))
+    assert run.get_result(0).hit_frames == [0, 2]
+
+
+@pytest.mark.parametrize("text", ["", "1,", "a", "5-3", "-1", "1-2-3", "0-999999999"])
+def test_invalid_list_of_frame_numbers_is_refused(text):
+    with pytest.raises(wedgeline.InvalidRequestError, match="--frames"):
+        parse_frame_numbers("--frames", text)
