@@ -39,6 +39,10 @@ def format_size(byte_count: float) -> str:
     return f"{byte_count:.3g} PB"
 
 
+def format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
 def format_duration(seconds: float) -> str:
     for unit, unit_seconds in (("d", 86_400), ("h", 3600), ("min", 60)):
         if seconds >= 2 * unit_seconds:

@@ -5,6 +5,7 @@ import http.client
 import json
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -17,7 +18,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 import wedgeline
-from tests.support import run_cli
+from tests.support import run_cli, wait_until
 from tests.support.monitoring import (
     UNSAFE_TEXT,
     claim_wedge,
@@ -29,7 +30,7 @@ from tests.support.monitoring import (
 from wedgeline.dashboard.monitor import POLL_INTERVAL, StatusMonitor
 from wedgeline.dashboard.server import DashboardServer
 from wedgeline.protocol.control import WedgeHistory
-from wedgeline.protocol.status import WedgeEvent
+from wedgeline.protocol.status import Finding, Health, WedgeEvent
 
 # Playwright itself disables background networking, component updates and sync.
 CHROMIUM_FLAGS = ["--disable-gpu", "--disable-quic"]
@@ -48,6 +49,10 @@ FIND_COLOR_SCRIPT = """(state) => {
   }
   return sum.count ? { x: sum.x / sum.count, y: sum.y / sum.count } : null;
 }"""
+LIST_CLIPPED_ELEMENTS_SCRIPT = """() => [...document.querySelectorAll("body *")].filter((element) => {
+  const overflows = element.scrollWidth > element.clientWidth + 1 || element.scrollHeight > element.clientHeight + 1;
+  return element.getBoundingClientRect().right > 390 || (overflows && getComputedStyle(element).overflow !== "visible");
+}).map((element) => element.outerHTML.slice(0, 100))"""
 
 expect.set_options(timeout=60_000)
 
@@ -129,7 +134,10 @@ def test_page_without_the_secret_says_so(page, url):
     [
         ("POST", "/api/snapshot", 501),
         ("GET", "/../server.py", 404),
-        ("GET", "/api/snapshot?run=%3Cb%3E", 400),
+        ("GET", "/api/gaps?run=%3Cb%3E&first_frame=0", 400),
+        ("GET", "/api/gaps?run=absent&first_frame=-1", 400),
+        ("GET", "/api/runs?offset=-1", 400),
+        ("GET", "/api/runs?order=name", 400),
         ("GET", "/api/history?run=absent&wedge=0", 404),
         ("GET", "/api/history?run=absent&wedge=-1", 400),
         ("GET", "/api/history?run=absent&wedge=x", 400),
@@ -219,7 +227,7 @@ def test_page_does_not_round_a_token(page, client, monkeypatch):
         expect(page.locator("#history .token")).to_have_text(f"token {token}")
 
 
-def test_page_shows_the_exact_percentage_and_counts_the_gaps_that_it_omits(page, url, client):
+def test_page_shows_the_exact_percentage_and_every_gap(page, url, client):
     run = create_unique_run(client, wedge_size=1)
     send_frames(run, [*range(50), *range(51, 100, 2)])
     for _ in range(29):  # 100 * (29 / 100) is below 29.
@@ -228,17 +236,116 @@ def test_page_shows_the_exact_percentage_and_counts_the_gaps_that_it_omits(page,
     expect(page.locator("#tile-progress .caption")).to_have_text("29%")
     expect(page.locator("#faults button")).to_have_count(20)
     expect(page.locator("#faults .empty")).to_have_text("Not listed: 5 missing frames")
+    page.get_by_role("button", name="Next gaps").click()
+    expect(page.locator("#faults .label")).to_have_text([f"Frame {number} missing" for number in range(90, 100, 2)])
+    page.get_by_role("button", name="Frame 98 missing").click()
+    expect(page.locator("#history .missing")).to_have_text("Frame 98 missing: no sender saved it")
     run.delete(force=True)
+
+
+def test_every_run_can_be_found_and_compared_from_a_wrong_link(page, url, client):
+    prefix = f"{create_unique_run(client).name}-screen"
+    for index in range(12):
+        run = client.create_run(f"{prefix}-{index}", f"{prefix}-{index}", wedge_size=10)
+        if index < 3:
+            send_frames(run, range(10))
+            claim_wedge(client, run).commit(b"", {"hits": [1, 5, 0][index]})
+    for name in ("%3Cb%3E", "absent"):
+        page.goto(f"{url}?run={name}")
+        expect(page.locator("#verdict-value")).to_have_text("Run not available")
+    page.get_by_label("Search runs").fill(prefix.upper())
+    expect(page.locator("#run-range")).to_have_text("1 to 10 of 12")
+    page.get_by_role("button", name="Next runs").click()
+    expect(page.locator("#runs .label")).to_have_text([f"{prefix}-1", f"{prefix}-0"])
+    page.get_by_label("Order of runs").select_option("hit_rate")
+    expect(page.locator("#runs .detail")).to_have_text(["50.0%", "10.0%", "0.0%", *"-" * 7])
+    page.locator("#runs a").first.click()
+    expect(page.locator("#run-name")).to_have_text(f"{prefix}-1")
+
+
+def test_refresh_keeps_the_focus_and_the_selected_text(page, url, client):
+    mixed_run = create_mixed_run(client)
+    page.goto(f"{url}?run={mixed_run.name}")
+    button = page.get_by_role("button", name="Frames 52-54 missing")
+    button.focus()
+    page.locator("#tile-hit_rate .detail").evaluate("(element) => getSelection().selectAllChildren(element)")
+    mixed_run.leases[2].release("a new failure, listed above the focused one")
+    claim_wedge(client, mixed_run.run).commit(b"", {"hits": 10})
+    expect(page.locator("#legend [data-state=done] b")).to_have_text("3")
+    expect(button).to_be_focused()
+    assert page.evaluate("getSelection().toString()").endswith("5 in 20 frames")
+    page.evaluate("getSelection().removeAllRanges()")
+    expect(page.locator("#tile-hit_rate .detail")).to_contain_text("15 in 30 frames")
+
+
+def test_narrow_page_clips_nothing(page, url, client):
+    mixed_run = create_mixed_run(client)
+    run = mixed_run.run.reprocess(f"{'lysozyme_' * 8}{mixed_run.name}")
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.goto(f"{url}?run={run.name}")
+    expect(page.locator("#runs [aria-current] .label")).to_have_text(run.name)
+    for state in ("ready", "gap", "expected"):
+        click_state(page, state)
+        if box := page.locator("#tooltip").bounding_box():
+            assert 0 <= box["x"] <= 390 - box["width"]
+    assert box is not None
+    assert page.evaluate(LIST_CLIPPED_ELEMENTS_SCRIPT) == []
+
+
+def test_page_command_and_metric_show_the_same_health_through_faults(page, cluster):
+    def read_metrics():
+        urls = [f"http://127.0.0.1:{node.metrics_port}/metrics" for node in client.config.registry_nodes]
+        return b"".join(send_request(url, "")[1] for url in urls).decode()
+
+    def assert_health(health, title, text):
+        expect(page.locator("#verdict-value")).to_have_text(title)
+        expect(page.locator("#verdict-detail")).to_contain_text(text)
+        expect(page.locator("#verdict")).to_have_attribute("data-level", "good" if health == "ok" else health)
+        wait_until(lambda: f"wedgeline_health {['ok', 'warning', 'critical'].index(health)}.0" in read_metrics())
+        output = run_cli("status", "--check", cluster=cluster, expected_status=int(health == "critical")).stdout
+        assert f"({health}): {title}" in output
+
+    with start_dashboard(cluster) as url, wedgeline.connect(cluster.config_path) as client:
+        page.goto(url)
+        first_run = create_unique_run(client)
+        with first_run.open_sender() as sender:
+            for number in set(range(30)) - {5, 15, 25}:
+                sender.send_frame(number, b"frame")
+            assert_health("warning", "Frames missing", "(5, 15, 25)")
+        first_run.finish()
+        first_link = page.url
+
+        run = create_unique_run(client)
+        send_frames(run, range(10))
+        run.finish()
+        assert_health("warning", "No workers", "1 wedge that no worker takes")
+        for _ in range(3):
+            claim_wedge(client, run).release("ValueError: bad geometry")
+        assert_health("critical", "Processor failing", "bad geometry")
+        lease = claim_wedge(client, run)
+        for name in ("receiver-1", "receiver-2"):
+            cluster.signal_node(name, signal.SIGSTOP)
+        assert_health("critical", "Stalled", "restart receiver-1, receiver-2")
+        expect(page.locator("body")).not_to_contain_text("delete")
+        for name in ("receiver-1", "receiver-2"):
+            cluster.signal_node(name, signal.SIGCONT)
+        lease.commit(b"")
+        assert_health("ok", "Complete", "1 wedge done")
+
+        page.goto(first_link)
+        expect(page.locator("#run-name")).to_have_text(first_run.name)
+        expect(page.locator("#verdict-value")).to_have_text("Finished with gaps")
 
 
 def test_page_keeps_the_backticks_in_a_fingerprint(page, client, monkeypatch):
     status = client.get_status()
-    status.problems = ["the fingerprint is 'index --tag=`date`'; see `wedgeline status run`"]
+    detail = "the fingerprint is 'index --tag=`date`'; see `wedgeline status run`"
+    status.findings, status.runs = [Finding(Health.WARNING, "Not served", detail)], []
     monkeypatch.setattr(client, "get_status", lambda _: status)
     with serve_in_process(client) as url:
         page.goto(url)
         expect(page.locator("#problems")).to_have_text(
-            "the fingerprint is 'index --tag=`date`'; see wedgeline status run"
+            "Not served: the fingerprint is 'index --tag=`date`'; see wedgeline status run"
         )
         expect(page.locator("#problems code")).to_have_text(["wedgeline status run"])
 

@@ -16,11 +16,11 @@ from wedgeline.cli.terminal import escape_text, format_time, print_table
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run, format_gaps
 from wedgeline.config import load_config
-from wedgeline.dashboard.summary import assess_run, count_failed_frames, format_count
 from wedgeline.errors import InvalidRequestError, RunNotFoundError
+from wedgeline.health.indicators import count_failed_frames
 from wedgeline.protocol.status import RunStatus
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
-from wedgeline.units import format_size
+from wedgeline.units import format_count, format_size
 
 CONCURRENT_REQUEST_COUNT = 64  # Each reply waits for one etcd transaction, which concurrent requests share.
 PARALLEL_VERIFICATION_SIZE = 1 << 30  # Below this many bytes, starting processes costs more than it saves.
@@ -48,7 +48,7 @@ def list_runs(*, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, clu
         (
             status.name,
             format_time(status.creation_time),
-            assess_run(status).value.lower(),
+            status.findings[0].title.lower(),
             f"{status.saved_frame_count:,}",
             f"{count_failed_frames(status):,}",
             format_size(status.saved_bytes),

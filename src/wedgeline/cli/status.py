@@ -13,9 +13,11 @@ from wedgeline.cli.status_view import render_status, render_text
 from wedgeline.cli.terminal import escape_text, format_time, print_diagnostic, print_table
 from wedgeline.client.client import Client
 from wedgeline.config import load_config
-from wedgeline.dashboard import summary
 from wedgeline.errors import AuthenticationError, InvalidRequestError, UnavailableError, WedgelineError
+from wedgeline.health import indicators
+from wedgeline.health.run_rules import format_frame_range, select_current_run
 from wedgeline.protocol.status import ClusterStatus, RunStatus
+from wedgeline.units import format_count
 
 GAP_LIMIT = 10
 WATCH_INTERVAL = 1.0
@@ -28,13 +30,13 @@ class Report(msgspec.Struct, frozen=True):
 
 
 def get_exit_status(run: RunStatus) -> int:
-    return EXIT_GAPS if run.is_finished and summary.count_failed_frames(run) else 0
+    return EXIT_GAPS if run.is_finished and indicators.count_failed_frames(run) else 0
 
 
 def _fetch_report(client: Client, run_name: str | None, gap_limit: int | None, timeout: float) -> Report:
     cluster = client.get_status(timeout)
     if run_name is None:
-        return Report(cluster, summary.select_current_run(cluster.runs), b"")
+        return Report(cluster, select_current_run(cluster.runs), b"")
     return Report(cluster, client.get_run(run_name, timeout).get_status(gap_limit, timeout), b"")
 
 
@@ -82,7 +84,9 @@ def _watch_status(client: Client, run_name: str | None, json: bool, timeout: flo
         return report
     with Live(auto_refresh=False) as live:
         for report, warning in _iter_reports(client, run_name, True, timeout):
-            heading = render_text(warning, summary.Level.CRITICAL) if warning else render_text(format_time(time.time()))
+            heading = (
+                render_text(warning, indicators.Level.CRITICAL) if warning else render_text(format_time(time.time()))
+            )
             body = render_status(report.cluster, report.run, report.wedge_map, live.console.width) if report else ""
             live.update(Group(heading, body), refresh=True)
     return report
@@ -106,7 +110,7 @@ def show_status(
     watch
         Update every second, until interrupted or until the named run is drained.
     check
-        Exit with status 1 if a problem needs a person.
+        Exit with status 1 if the health is critical, or a warning needs a person.
     """
     if watch and check:
         raise InvalidRequestError("--watch and --check exclude each other; pass only one of them")
@@ -138,7 +142,7 @@ def show_gaps(
         print_json({"gaps": status.gaps, "lost_frames": status.lost_frames})
     elif status.gaps or status.lost_frames:
         rows = [
-            (summary.format_frame_range(gap), "pending" if gap.is_pending else state, gap.reason)
+            (format_frame_range(gap), "pending" if gap.is_pending else state, gap.reason)
             for state, gaps in (("missing", status.gaps), ("lost", status.lost_frames))
             for gap in gaps
         ]
@@ -162,10 +166,10 @@ def show_history(
     """
     with Client(load_config(cluster)) as client:
         named_run = client.get_run(run, timeout)
-        wedge_count = summary.count_planned_wedges(named_run.get_status(0, timeout))
+        wedge_count = indicators.count_planned_wedges(named_run.get_status(0, timeout))
         if not 0 <= wedge < wedge_count:
             raise InvalidRequestError(
-                f"run {run} has no wedge {wedge}: it has {summary.format_count(wedge_count, 'wedge')}, counted from 0"
+                f"run {run} has no wedge {wedge}: it has {format_count(wedge_count, 'wedge')}, counted from 0"
             )
         history = named_run.get_wedge_history(wedge, timeout)
     if json:

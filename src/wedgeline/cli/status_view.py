@@ -8,9 +8,12 @@ from rich.table import Table
 from rich.text import Text
 
 from wedgeline.cli.terminal import escape_text
-from wedgeline.dashboard import summary
-from wedgeline.dashboard.summary import Indicator, Level, format_count
+from wedgeline.health import indicators
+from wedgeline.health.findings import shorten_reason
+from wedgeline.health.indicators import Indicator, Level
+from wedgeline.health.run_rules import format_frame_range
 from wedgeline.protocol.status import ClusterStatus, RunStatus, WedgeState
+from wedgeline.units import format_count
 
 LIST_LIMIT = 5
 MAP_ROW_COUNT = 4
@@ -35,12 +38,12 @@ def render_text(text: str, level: Level | None = None) -> Text:
     return Text(escape_text(text), LEVEL_STYLES[level] if level else "")
 
 
-def _render_indicators(indicators: Iterable[Indicator]) -> Table:
+def _render_indicators(rows: Iterable[Indicator]) -> Table:
     table = Table.grid(padding=(0, 2))
     table.add_column(min_width=13, overflow="fold")
     table.add_column(min_width=14, no_wrap=True)
     table.add_column(overflow="fold")
-    for indicator in indicators:
+    for indicator in rows:
         value = render_text(indicator.value, indicator.level)
         table.add_row(render_text(indicator.label), value, render_text(indicator.detail))
     return table
@@ -61,36 +64,47 @@ def _render_wedge_map(wedge_map: bytes, width: int) -> Iterator[Text]:
 
 
 def _iter_run_faults(run: RunStatus) -> Iterator[Indicator]:
-    failed_gaps = [gap for gap in run.gaps if not gap.is_pending]
-    for label, gaps, level in (("Gap", failed_gaps, Level.WARNING), ("Unreachable", run.lost_frames, Level.CRITICAL)):
+    failed_gaps = [gap for gap in run.gaps if indicators.is_missing(run, gap)]
+    for label, gaps, level in (
+        ("Gap", failed_gaps, Level.WARNING),
+        ("Unreachable", run.lost_frames, Level.CRITICAL),
+        ("Excluded", run.excluded_frames, Level.NEUTRAL),
+    ):
         for gap in gaps[:LIST_LIMIT]:
-            yield Indicator(label, summary.format_frame_range(gap), gap.reason[: summary.REASON_LENGTH_LIMIT], level)
+            yield Indicator(label, format_frame_range(gap), shorten_reason(gap.reason), level)
     if max(len(failed_gaps), len(run.lost_frames)) > LIST_LIMIT:
         yield Indicator("", "...", f"see `wedgeline gaps {run.name}`")
     for wedge in run.failing_wedges[:LIST_LIMIT]:
-        yield Indicator("Failing", f"wedge {wedge.wedge_index}", summary.describe_failure(wedge), Level.WARNING)
+        yield Indicator("Failing", f"wedge {wedge.wedge_index}", indicators.describe_failure(wedge), Level.WARNING)
     if run.failing_wedge_count > LIST_LIMIT:
         yield Indicator("", "...", f"{run.failing_wedge_count - LIST_LIMIT:,} more; see `wedgeline history RUN WEDGE`")
 
 
+def _render_finding(prefix: str, finding: Indicator) -> Text:
+    return Text.assemble(prefix, render_text(finding.value, finding.level), render_text(f": {finding.detail}"))
+
+
 def render_status(cluster: ClusterStatus, run: RunStatus | None, wedge_map: bytes, width: int) -> Group:
-    parts: list[RenderableType] = [render_text(f"Problem: {problem}", Level.CRITICAL) for problem in cluster.problems]
-    cluster_indicators = [summary.describe_space(cluster), summary.describe_replication(cluster)]
+    headline = indicators.select_headline(cluster, run)
+    notices = [*([headline] if headline.detail and not headline.label else []), *indicators.list_notices(cluster, run)]
+    level = indicators.describe_finding("", cluster.findings[0]).level
+    parts: list[RenderableType] = [Text.assemble("Health: ", render_text(cluster.health, level))]
+    parts += [_render_finding("  ", notice) for notice in notices]
+    cluster_indicators = [indicators.describe_space(cluster), indicators.describe_replication(cluster)]
     if run is None:
         parts += ["No runs", _render_indicators(cluster_indicators)]
     else:
-        verdict = summary.assess_run(run)
-        value = render_text(verdict.value, verdict.level)
         parts += [
-            Text.assemble(f"Run {run.name}: ", value, render_text(f" ({verdict.detail})")),
+            _render_finding(f"Run {run.name} ({run.health}): ", indicators.describe_finding("", run.findings[0])),
             _render_indicators(
-                [*summary.list_run_indicators(run).values(), *cluster_indicators, *_iter_run_faults(run)]
+                [*indicators.list_run_indicators(run).values(), *cluster_indicators, *_iter_run_faults(run)]
             ),
-            render_text(summary.describe_run_details(run)),
+            render_text(indicators.describe_run_details(run)),
         ]
     if wedge_map:
         parts += ["", *_render_wedge_map(wedge_map, width)]
-    parts += ["", _render_indicators(summary.list_node_indicators(cluster))]
+    parts += ["", _render_indicators(indicators.list_node_indicators(cluster))]
     if other_runs := [other for other in reversed(cluster.runs) if run is None or other.name != run.name]:
-        parts += ["", _render_indicators(map(summary.assess_run, other_runs))]
+        rows = [indicators.describe_finding(other.name, other.findings[0]) for other in other_runs]
+        parts += ["", _render_indicators(rows)]
     return Group(*parts)

@@ -5,23 +5,25 @@ import logging
 import threading
 import time
 from collections import deque
-from typing import Self
+from collections.abc import Callable
+from typing import Any, Self
 
 import msgspec
 
 from wedgeline.client.client import Client
 from wedgeline.dashboard import views
-from wedgeline.dashboard.summary import select_current_run
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, UnavailableError, WedgelineError
-from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_name, validate_range
-from wedgeline.protocol.status import ClusterStatus
+from wedgeline.health.run_rules import select_current_run
+from wedgeline.protocol import control
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_TEXT_LENGTH, validate_name, validate_range
+from wedgeline.protocol.status import ClusterStatus, Gap, RunStatus
 
 POLL_INTERVAL = 1.0
 STALE_SECONDS = 4.0
 VIEW_EXPIRY_SECONDS = 10.0  # A run that no viewer has asked for in this time is no longer polled.
 MAX_VIEWED_RUN_COUNT = 32
 SAMPLE_COUNT = 300
-LIST_LIMIT = 20
+RUN_PAGE_SIZE = 10
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +37,12 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     run_error: str | None  # Why `run` is None although a run was named.
 
 
+class PolledRun(msgspec.Struct, frozen=True):
+    status: RunStatus | None = None
+    view: views.RunView | None = None
+    error: str | None = None  # Why the run cannot be shown.
+
+
 class StatusMonitor:
     """Thread-safe. Polls while it is open as a context manager."""
 
@@ -42,13 +50,14 @@ class StatusMonitor:
         self._client, self._timeout = client, timeout
         self._updated = threading.Condition()  # Guards the next six fields.
         self._view_times: dict[str, float] = {}
-        self._cluster: views.ClusterView | None = None
-        self._runs: dict[str, views.RunView | str] = {}  # A string says why the run cannot be shown.
+        self._cluster: ClusterStatus | None = None
+        self._runs: dict[str, PolledRun] = {}
         self._current_run_name: str | None = None
         self._update_time: float | None = None
         self._error: str | None = None
         self._samples: dict[tuple[str, float], deque[views.Sample]] = {}  # By name and creation time.
-        self._get_cached_history = functools.lru_cache(256)(self._fetch_history)
+        # The update time is part of the key, so that an entry is used until the next poll.
+        self._call_cached = functools.lru_cache(256)(lambda _update_time, fetch, *arguments: fetch(*arguments))
         self._closed = threading.Event()
 
     def __enter__(self) -> Self:
@@ -61,33 +70,71 @@ class StatusMonitor:
     def get_snapshot(self, run_name: str | None) -> Snapshot:
         """Return the latest state, with the named run or else the current one. Wait briefly for a first poll of it."""
         with self._updated:
-            if run_name is not None:
-                self._register_view(run_name)
+            run = None
+            try:
+                if run_name is not None:
+                    self._register_view(run_name)
+            except WedgelineError as error:
+                run = PolledRun(error=str(error))
             self._updated.wait_for(
-                lambda: self._error or (self._cluster if run_name is None else run_name in self._runs),
+                lambda: self._error or (self._cluster if run or run_name is None else run_name in self._runs),
                 2 * POLL_INTERVAL,
             )
             age_seconds = None if self._update_time is None else time.monotonic() - self._update_time
-            run = self._runs.get(run_name or self._current_run_name or "")
+            run = run or self._runs.get(run_name or self._current_run_name or "", PolledRun())
             return Snapshot(
                 is_stale=self._error is not None or age_seconds is None or age_seconds > STALE_SECONDS,
                 age_seconds=age_seconds,
                 error=self._error,
-                cluster=self._cluster,
-                run=None if isinstance(run, str) else run,
-                run_error=run if isinstance(run, str) else None,
+                cluster=views.create_cluster_view(self._cluster, run.status) if self._cluster else None,
+                run=run.view,
+                run_error=run.error,
             )
 
-    def get_history(self, run_name: str, wedge_index: int) -> views.HistoryView:
+    def get_history(self, run_name: str, wedge_index: int) -> object:
         validate_range("wedge", wedge_index, 0, MAX_FRAME_COUNT)
+        return self._fetch_shared(self._fetch_history, run_name, wedge_index)
+
+    def get_gap_page(self, run_name: str, first_frame: int) -> object:
+        validate_range("first_frame", first_frame, 0, MAX_FRAME_COUNT)
+        return self._fetch_shared(self._fetch_gap_page, run_name, first_frame)
+
+    def get_run_page(self, text: str, is_sorted_by_hit_rate: bool, offset: int) -> object:
+        validate_range("offset", offset, 0, MAX_FRAME_COUNT)
+        request = control.SearchRuns(text[:MAX_TEXT_LENGTH], is_sorted_by_hit_rate, offset, RUN_PAGE_SIZE)
+        return self._fetch_shared(self._fetch_run_page, request)
+
+    def _fetch_shared(self, fetch: Callable[..., object], *arguments: Any) -> object:
         if error := self._error:
             raise UnavailableError(error)
-        return self._get_cached_history(run_name, wedge_index, self._update_time)
+        return self._call_cached(self._update_time, fetch, *arguments)
 
-    def _fetch_history(self, run_name: str, wedge_index: int, _update_time: float | None) -> views.HistoryView:
-        """`_update_time` is part of the cache key, so that an entry is used until the next poll."""
+    def _fetch_run_page(self, request: control.SearchRuns) -> views.RunPage:
+        return views.create_run_page(self._client.registry.call(request, control.RunSearchResult, self._timeout))
+
+    def _fetch_gaps(self, run_id: int, first_frame: int, limit: int) -> list[list[Gap]]:
+        """Return the ranges of missing frames, and those of unreachable frames."""
+        requests = [control.GetGaps(run_id, first_frame, limit, is_lost) for is_lost in (False, True)]
+        return [self._client.registry.call(request, control.GapList, self._timeout).gaps for request in requests]
+
+    def _fetch_gap_page(self, run_name: str, first_frame: int) -> views.GapPage:
         run = self._client.get_run(run_name, self._timeout)
-        return views.create_history_view(run.get_wedge_history(wedge_index, self._timeout))
+        gaps, lost_frames = self._fetch_gaps(run.info.run_id, first_frame, views.GAP_PAGE_SIZE + 1)
+        return views.create_gap_page(gaps, lost_frames, run.wedge_size, views.GAP_PAGE_SIZE)
+
+    def _fetch_history(self, run_name: str, wedge_index: int) -> views.HistoryView:
+        run = self._client.get_run(run_name, self._timeout)
+        frames = range(wedge_index * run.wedge_size, (wedge_index + 1) * run.wedge_size)
+        gaps, lost_frames = (
+            [
+                msgspec.structs.replace(gap, last_frame=min(gap.last_frame, frames[-1]))
+                for gap in ranges
+                if gap.first_frame in frames
+            ]
+            for ranges in self._fetch_gaps(run.info.run_id, frames.start, run.wedge_size)
+        )
+        page = views.create_gap_page(gaps, lost_frames, run.wedge_size, run.wedge_size)
+        return views.create_history_view(run.get_wedge_history(wedge_index, self._timeout), page.faults)
 
     def _register_view(self, run_name: str) -> None:
         validate_name("run name", run_name)
@@ -122,7 +169,7 @@ class StatusMonitor:
         if self._error is not None:
             logger.info("the status is live again")
         with self._updated:
-            self._cluster, self._runs = views.create_cluster_view(cluster), runs
+            self._cluster, self._runs = cluster, runs
             self._current_run_name = current_run.name if current_run else None
             self._update_time, self._error = time.monotonic(), None
             self._updated.notify_all()
@@ -134,12 +181,12 @@ class StatusMonitor:
             samples = self._samples[key] = previous_samples.get(key, deque(maxlen=SAMPLE_COUNT))
             samples.append(views.create_sample(time.monotonic(), cluster, run))
 
-    def _fetch_run_view(self, run_name: str) -> views.RunView | str:
+    def _fetch_run_view(self, run_name: str) -> PolledRun:
         try:
             run = self._client.get_run(run_name, self._timeout)
-            status = run.get_status(LIST_LIMIT, self._timeout)
+            status = run.get_status(views.GAP_PAGE_SIZE + 1, self._timeout)
             wedge_map = run.get_wedge_map(self._timeout)
         except (RunNotFoundError, InvalidRequestError) as error:
-            return str(error)
-        del status.failing_wedges[LIST_LIMIT:]
-        return views.create_run_view(status, wedge_map, self._samples.get((run_name, status.creation_time), ()))
+            return PolledRun(error=str(error))
+        samples = self._samples.get((run_name, status.creation_time), ())
+        return PolledRun(status, views.create_run_view(status, wedge_map, samples))

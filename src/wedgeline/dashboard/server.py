@@ -11,6 +11,7 @@ import socketserver
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from importlib import resources
+from typing import Literal
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -42,6 +43,17 @@ RESPONSE_HEADERS = {
 class HistoryQuery(msgspec.Struct):
     run: str
     wedge: int
+
+
+class GapQuery(msgspec.Struct):
+    run: str
+    first_frame: int
+
+
+class RunQuery(msgspec.Struct):
+    text: str = ""
+    order: Literal["newest", "hit_rate"] = "newest"
+    offset: int = 0
 
 
 def derive_secret(credential: Credential) -> str:
@@ -110,6 +122,13 @@ class _RequestHandler(BaseHTTPRequestHandler):
         elif path == "/api/history":
             query = msgspec.convert(parameters, HistoryQuery, strict=False)
             self._send_json(HTTPStatus.OK, self.server.monitor.get_history(query.run, query.wedge))
+        elif path == "/api/gaps":
+            gap_query = msgspec.convert(parameters, GapQuery, strict=False)
+            self._send_json(HTTPStatus.OK, self.server.monitor.get_gap_page(gap_query.run, gap_query.first_frame))
+        elif path == "/api/runs":
+            run_query = msgspec.convert(parameters, RunQuery, strict=False)
+            page = self.server.monitor.get_run_page(run_query.text, run_query.order == "hit_rate", run_query.offset)
+            self._send_json(HTTPStatus.OK, page)
         else:
             self._send_error(HTTPStatus.NOT_FOUND, "no such path")
 

@@ -120,6 +120,20 @@ class ListRuns(Message, frozen=True):
     after_run_id: Identifier = 0
 
 
+class SearchRuns(Message, frozen=True):
+    """Reply: `RunSearchResult`, with one page of the runs whose name contains `text` in any case, newest first."""
+
+    text: Text
+    is_sorted_by_hit_rate: bool
+    offset: Count
+    limit: Count
+
+
+class RunSearchResult(Message, frozen=True):
+    runs: list[RunStatus]
+    match_count: int
+
+
 class RunList(Message, frozen=True):
     runs: list[RunInfo]
 
@@ -545,6 +559,7 @@ WorkerRequest = (
     | GetMembership
     | GetRun
     | ListRuns
+    | SearchRuns
     | GetFrameTable
     | ClaimWedge
     | CancelClaim
@@ -588,6 +603,7 @@ Reply = (
     | RunInfo
     | RunReservation
     | RunList
+    | RunSearchResult
     | ExcludedFrames
     | SessionOpened
     | ReportReceipt

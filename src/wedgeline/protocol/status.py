@@ -7,6 +7,43 @@ import msgspec
 from wedgeline.protocol.placement import ReceiverState
 
 
+class Health(enum.StrEnum):
+    OK = "ok"
+    WARNING = "warning"
+    CRITICAL = "critical"
+
+
+class Trend(enum.StrEnum):
+    STEADY = "steady"
+    GROWING = "growing"
+    SHRINKING = "shrinking"
+
+
+class Finding(msgspec.Struct, frozen=True):
+    """One statement of the health model."""
+
+    health: Health
+    title: str
+    detail: str  # The figures, the cause and the remedy. A command is between backticks.
+    needs_action: bool = False  # A warning that does not end without a person.
+    prevents_completion: bool = False
+    run_name: str | None = None  # Set in the cluster's findings, for one that a run contributed.
+
+    @property
+    def is_problem(self) -> bool:
+        return self.needs_action or self.health == Health.CRITICAL
+
+    @property
+    def summary(self) -> str:
+        return f"{self.title}: {self.detail}"
+
+
+class LeaseStatus(msgspec.Struct, frozen=True):
+    wedge_index: int
+    worker_id: str
+    age_seconds: float
+
+
 class Gap(msgspec.Struct, frozen=True, gc=False):
     first_frame: int
     last_frame: int  # Inclusive.
@@ -19,6 +56,7 @@ class FailingWedge(msgspec.Struct, frozen=True):
     failure_count: int
     reason: str
     retry_in_seconds: float
+    is_processor_error: bool = True  # False if the last failure was a worker that disconnected or stopped renewing.
 
 
 class WedgeState(enum.IntEnum):
@@ -42,7 +80,10 @@ class WedgeEvent(msgspec.Struct, frozen=True):
 
 class RunStatus(msgspec.Struct, kw_only=True):
     name: str
-    processor: str
+    health: Health = Health.OK
+    summary: str = ""
+    findings: list[Finding] = []  # At least one, worst first. The first gives `health` and `summary`.
+    processor: str | None  # None for a run that is only stored.
     fingerprint: str | None  # Pinned by the first accepted result.
     priority: int
     wedge_size: int
@@ -81,7 +122,25 @@ class RunStatus(msgspec.Struct, kw_only=True):
     completed_wedges_per_second: float
     backlog_wedges_per_second: float  # The trend: positive when the backlog grows.
     mean_wedge_seconds: float | None
-    needed_worker_count: int | None  # Slots needed to keep up with the present ingest rate.
+    needed_worker_count: int | None = None  # Slots for the present ingest rate of all runs with this processor.
+    additional_worker_count: int = 0  # While the backlog grows: slots to add, with a margin that clears it.
+    busy_worker_count: int = 0  # Those of `worker_count` that hold a lease, of any run.
+    backlog_trend: Trend = Trend.STEADY
+    oldest_lease: LeaseStatus | None = None
+    idle_seconds: float = 0.0  # For which the backlog has had no lease.
+    seconds_since_frame: float = 0.0  # This and the next count from a takeover at most, and are 0 once drained.
+    seconds_since_result: float = 0.0
+    newly_failing_wedge_count: int = 0  # Since the last result.
+    recent_counters: dict[str, int] = {}  # Of the last 10 s that had results. A takeover resets them.
+    recent_frame_count: int = 0  # Frames of those results.
+    blocking_frames: list[Gap] = []  # The first few ranges of `blocking_frame_count`.
+    overdue_frame_limit: int = 0  # A pending frame below this number has been overtaken for 3 s or more.
+    overdue_frame_count: int = 0
+    overdue_frames: list[Gap] = []  # The first few ranges.
+    is_losing_frames: bool = False  # An open sender has given up frames in the last 10 s.
+    lost_sender_count: int = 0  # Senders that ended without closing, and have no successor.
+    sealing_receivers: list[str] | None = None  # Set while sealing is overdue: the receivers that have not answered.
+    is_recovering: bool = False  # The registry had an outage in the last 5 s, so the rates are not reliable.
     eta_seconds: float | None
     is_exported: bool  # Every saved frame has a verified export.
     uncounted_record_count: int = 0  # Too new to be in the counts of copies; all records, just after a takeover.
@@ -125,16 +184,22 @@ class ReceiverStatus(msgspec.Struct, kw_only=True):
 
 
 class ClusterStatus(msgspec.Struct, kw_only=True):
+    health: Health = Health.OK
+    summary: str = ""
+    findings: list[Finding] = []  # As in `RunStatus`, with those of the runs.
     registry_id: str
     coordinator: str
     epoch: int
     registry_nodes: dict[str, bool]  # Whether each node's etcd member answers.
+    silent_standbys: list[str] = []
+    unconfirmed_nodes: list[str] = []  # Not heard from since a recent outage of the registry; they may be up.
     etcd_size_bytes: int
     receivers: list[ReceiverStatus]
     worker_count: int
     run_count: int
     runs: list[RunStatus]  # Runs that are not drained or that have a problem, and the newest few. At most 10 gaps each.
     free_frame_bytes: int  # Frame bytes that still fit, at two copies each.
+    writable_domain_count: int = 0  # Failure domains that accept frames, or that would if they had space.
     seconds_until_full: float | None
     under_replicated_record_count: int
     lost_record_count: int

@@ -27,6 +27,9 @@ class RateMeter:
             self._buckets.append([now, 0.0])
         self._buckets[-1][1] += amount
 
+    def clear(self) -> None:
+        self._buckets.clear()
+
     def get_rate(self, now: float) -> float:
         buckets = [bucket for bucket in self._buckets if now - bucket[0] <= RATE_WINDOW]
         if not buckets:

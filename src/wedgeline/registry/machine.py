@@ -30,6 +30,7 @@ from wedgeline.registry.frame_sets.frame_set import FrameSet, parse_rows, sort_u
 from wedgeline.registry.frame_sets.report_barrier import confirm_cluster_gaps
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.observer import Observer
 from wedgeline.registry.overview import Overview
 from wedgeline.registry.packed_parts import PartMissError
 from wedgeline.registry.packing import Packer
@@ -69,11 +70,14 @@ class StateMachine:
         self._shared_position = Position()
         self._shared_outcomes: dict[control.Request, control.Reply] = {}
         self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
-        reporter = RunReporter(state)
+        self._observer = Observer(state, store_status, scheduler, sessions, self._sealer)
+        reporter = RunReporter(state, self._observer)
         catalog, queries = Catalog(state), RunQueries(state, reporter)
         recorder = ExportRecorder(state)
         deleter = Deleter(state, sessions, scheduler)
-        overview = Overview(state, store_status, reporter, sessions, self._sealer, self._receivers, self.planner)
+        self.overview = overview = Overview(
+            state, store_status, reporter, sessions, self._observer, self._receivers, self.planner
+        )
         self._handlers: dict[type, Handler] = {
             control.GetMembership: lambda _call, _request: control.MembershipReply(state.membership),
             control.ReserveRun: catalog.reserve_run,
@@ -105,6 +109,7 @@ class StateMachine:
             control.GetWedgeHistory: queries.get_wedge_history,
             control.GetWedgeMap: queries.get_wedge_map,
             control.GetRequiredRecords: queries.get_required_records,
+            control.SearchRuns: overview.search_runs,
             control.GetClusterStatus: partial(confirm_cluster_gaps, state, overview.get_cluster_status),
             control.DrainReceiver: self._receivers.drain_receiver,
             control.SyncReceiver: self._receivers.sync_receiver,
@@ -228,6 +233,7 @@ class StateMachine:
         self.scheduler.restart_timers()
         self.sessions.restart_timers()
         self._receivers.restart_timers()
+        self._observer.start_recovery()
 
     def run_timers(self) -> None:
         state = self.state
@@ -245,6 +251,7 @@ class StateMachine:
         self._receivers.advance_draining()
         self._finisher.apply_pending_finishes()
         self._packer.start_jobs()
+        self._observer.sample_state()
         # Backoffs end, partition holders reconnect and senders fall silent without a notification.
         state.parked.notify_kinds(TopicKind.CLAIM, TopicKind.SESSION, TopicKind.REPORT)
         self._run_notified_calls()

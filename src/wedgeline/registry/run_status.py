@@ -1,13 +1,14 @@
 """The status of one run: counts, rates and the time left."""
 
 import itertools
-import math
 
+from wedgeline.health.run_rules import assess_run
 from wedgeline.protocol.status import FailingWedge, RunStatus
 from wedgeline.registry.frame_sets.frame_set import GapClass, list_gaps
+from wedgeline.registry.observer import Observer, list_holder_ids
 from wedgeline.registry.replicas.inventory import Inventory
 from wedgeline.registry.runs.run import Run
-from wedgeline.registry.schema import SessionState
+from wedgeline.registry.schema import SessionState, WedgeRecord
 from wedgeline.registry.state import State
 
 MAX_FAILING_WEDGE_COUNT = 100
@@ -15,8 +16,9 @@ LOST_REASON = "no reachable receiver holds a copy"
 
 
 class RunReporter:
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: State, observer: Observer) -> None:
         self._state = state
+        self._observer = observer
 
     def classify_lost_frames(self, run: Run) -> list[GapClass]:
         frames = self._state.locations.find_lost_frames(run.info.frame_set_id)
@@ -25,7 +27,7 @@ class RunReporter:
     def count_workers(self, processor: str | None) -> int:
         """Count worker ids, because a slot claims its next wedge while it commits the last. None: of all processors."""
         runs = self._state.runs.values() if processor is None else self._state.list_undrained_runs(processor)
-        holder_ids = {lease.worker_id for run in runs for index in run.leased if (lease := run.wedges[index].lease)}
+        holder_ids = list_holder_ids(runs)
         return len(holder_ids.union(claim.worker_id for claim in self._state.parked.list_claims(processor)))
 
     def _list_failing_wedges(self, run: Run) -> list[FailingWedge]:
@@ -36,6 +38,7 @@ class RunReporter:
                 run.wedges[index].failure_count,
                 run.wedges[index].failure_reason,
                 max(run.waiting[index].retry_time - now, 0.0) if index in run.waiting else 0.0,
+                has_processor_error(run.wedges[index]),
             )
             for index in itertools.islice(run.failing, MAX_FAILING_WEDGE_COUNT)
         ]
@@ -55,10 +58,9 @@ class RunReporter:
         blocking_frames = frame_set.find_final_gaps() - run.excluded
         exclusions = run.classify_exclusions()
         frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
-        wedge_rate = frame_rate / info.wedge_size
-        return RunStatus(
+        status = RunStatus(
             name=info.name,
-            processor=info.processor or "",
+            processor=info.processor,
             fingerprint=run.record.fingerprint,
             priority=run.record.priority,
             wedge_size=info.wedge_size,
@@ -103,13 +105,19 @@ class RunReporter:
             completed_wedges_per_second=completion_rate,
             backlog_wedges_per_second=run.full_rate.get_rate(now) - completion_rate,
             mean_wedge_seconds=run.mean_wedge_seconds,
-            needed_worker_count=(
-                None if run.mean_wedge_seconds is None else math.ceil(wedge_rate * run.mean_wedge_seconds)
-            ),
             eta_seconds=estimate_remaining_seconds(run, frame_rate, completion_rate),
             is_exported=frame_set.saved <= self._state.copies.find_exported_frames(info.frame_set_id),
             uncounted_record_count=sum(len(locations.unsettled.get(series, ())) for series in series_list),
         )
+        self._observer.add_observations(run, status)
+        assess_run(status, self._observer.describe_storage())
+        return status
+
+
+def has_processor_error(wedge: WedgeRecord) -> bool:
+    """Return whether a worker reported the last failure of `wedge`."""
+    kinds = [kind for kind, *_ in wedge.events if kind in ("failed", "expired", "disconnected")]
+    return not kinds or kinds[-1] == "failed"
 
 
 def estimate_remaining_seconds(run: Run, frame_rate: float, completion_rate: float) -> float | None:

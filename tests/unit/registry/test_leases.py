@@ -142,7 +142,7 @@ def test_failing_wedge_backs_off_for_ever_and_blocks_no_other(harness, admin, ru
     history = admin.call(control.GetWedgeHistory(run.run_id, 0))
     assert len(history.events) + history.omitted_event_count == 30
     assert history.omitted_event_count > 0
-    assert "1 failing wedges" in admin.get_cluster_status().problems[0]
+    assert "1 failing wedge; wedge 0 has 15 failures: bad geometry" in admin.get_cluster_status().problems[0]
 
 
 def test_slow_failing_wedges_do_not_starve_the_rest(harness, admin, run):

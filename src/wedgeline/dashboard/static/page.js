@@ -1,59 +1,48 @@
 // Polls the server and renders its snapshot. `?run=NAME` selects a run; without it the page follows the current one.
 
-import { createElement, formatNumber, getElement, renderChildren, setText } from "./dom.js";
+import { fetchCurrent, fetchJson } from "./api.js";
+import {
+  addClickListener, createElement, createItem, createNote, createRow, createSpan, forceText, formatNumber, getElement,
+  renderChildren, setEnabled, setText,
+} from "./dom.js";
+import { updateRunList } from "./run_list.js";
 import { createTiles } from "./tiles.js";
 import { STATES, WedgeMap, createSymbol } from "./wedge_map.js";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 8000;
+const MAX_NOTICE_COUNT = 3; // Of other runs. The list of runs shows the state of each.
 const LEGEND_STATES = ["done", "leased", "ready", "filling", "failing", "gap", "expected"];
-const EVENT_LEVELS = { granted: "neutral", released: "neutral", committed: "good" }; // Any other kind is a failure.
-const EMPTY_RUN = { name: "", details: "", map_states: [], map_lengths: [], planned_wedge_count: 0, faults: [], samples: [] };
+const EVENT_LEVELS = { granted: "neutral", released: "neutral", revoked: "neutral", committed: "good" }; // Else a failure.
+const EMPTY_RUN = {
+  name: "", details: "", map_states: [], map_lengths: [], planned_wedge_count: 0, samples: [], failures: [],
+  gaps: { faults: [], next_frame: null },
+};
 
-const requestedRunName = new URLSearchParams(location.search).get("run");
+// The address always names the run on screen. `history.state` survives a reload, but is not part of a copied link.
+const requestedRunName = history.state?.isFollowing ? null : new URLSearchParams(location.search).get("run");
 const wedgeMap = new WedgeMap(getElement("map"));
 let run = EMPTY_RUN;
+let headline = null;
 let dataTime = null; // When the registry gave the data that is shown.
-let historyRequestCount = 0;
-
-async function fetchJson(path, parameters) {
-  const url = `api/${path}?${new URLSearchParams(parameters)}`;
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
-    throw new Error("the dashboard server does not answer");
-  });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
-  return body;
-}
+let gapPageStarts = []; // The first frame of each page that was opened after the first page.
+let nextGapFrame = null;
 
 const formatTime = (date) => date.toLocaleTimeString("en-GB");
-const createSpan = (className, text) => createElement("span", { class: className, title: text }, text);
-const createNote = (text) => createElement("li", { class: "empty" }, text);
-const wrapInItem = (element) => createElement("li", {}, element);
-
-function createRow({ label, value, detail, level }, tag = "div", attributes = {}) {
-  const mark = createElement("span", { class: "mark", "aria-hidden": true });
-  const cells = [mark, createSpan("label", label), createSpan("value", value)];
-  if (detail) cells.push(createSpan("detail", detail));
-  return createElement(tag, { class: "row", "data-level": level, ...attributes }, ...cells);
-}
 
 /** The registry puts commands between backticks. Any other backtick is a user's, such as one in a fingerprint. */
-function createProblemItem(problem) {
-  const parts = problem.split(/`(wedgeline [^`]*)`/);
-  return createElement("li", {}, ...parts.map((part, index) => (index % 2 ? createElement("code", {}, part) : part)));
+function createSentence(text) {
+  const parts = text.split(/`(wedgeline [^`]*)`/);
+  return parts.map((part, index) => (index % 2 ? createElement("code", {}, part) : new Text(part)));
 }
 
-function createRunRow({ isShown, ...indicator }) {
-  const href = `?${new URLSearchParams({ run: indicator.label })}`;
-  return createRow(indicator, "a", isShown ? { href, "aria-current": "page" } : { href });
+function createNoticeItem({ label, value, detail, level }) {
+  const attributes = { "data-key": `${label} ${value}`, "data-level": level };
+  return createElement("li", attributes, createElement("b", {}, `${value}: `), ...createSentence(detail));
 }
 
-function createFaultRow({ wedge_index: wedgeIndex, state, label, reason }) {
+function createFaultItem({ wedge_index: wedgeIndex, state, label, reason }) {
   const cells = [createSymbol(state, 32), createSpan("label", label), createSpan("detail", reason)];
-  const button = createElement("button", { class: "row", type: "button" }, ...cells);
-  button.addEventListener("click", () => selectWedge(wedgeIndex));
-  return button;
+  return createItem(label, createElement("button", { class: "row", type: "button", "data-wedge": wedgeIndex }, ...cells));
 }
 
 function createEventRow({ kind, event_time: eventTime, token, worker_id: workerId, detail }) {
@@ -75,23 +64,43 @@ function describeWedge(wedgeIndex) {
   return `${STATES[wedgeMap.getState(wedgeIndex)]}, frames ${formatNumber(firstFrame)} to ${formatNumber(lastFrame)}`;
 }
 
-function renderHistoryNote(text) {
-  renderChildren("history", text, () => [createNote(text)]);
-}
+const renderHistoryNote = (text) => renderChildren("history", [createNote(text)]);
 
 async function updateHistory() {
-  const requestNumber = ++historyRequestCount;
   const wedgeIndex = wedgeMap.selectedIndex;
   setText("wedge-summary", wedgeIndex === null ? "" : describeWedge(wedgeIndex));
   if (wedgeIndex === null) return renderHistoryNote("Click a wedge on the map, or enter its index.");
-  const history = await fetchJson("history", { run: run.name, wedge: wedgeIndex }).catch((error) => error);
-  if (requestNumber !== historyRequestCount) return;
-  if (history instanceof Error) return renderHistoryNote(`The history is unavailable: ${history.message}`);
-  if (!history.events.length) return renderHistoryNote("This wedge has not been granted.");
-  renderChildren("history", history, ({ events, omitted_event_count: omittedCount }) => [
-    ...events.map(createEventRow).reverse().map(wrapInItem),
-    ...(omittedCount ? [createNote(`${formatNumber(omittedCount)} events in between are not kept.`)] : []),
+  const wedge = await fetchCurrent("history", () => ({ run: run.name, wedge: wedgeMap.selectedIndex }));
+  if (wedge === null) return;
+  if (wedge instanceof Error) return renderHistoryNote(`The history is unavailable: ${wedge.message}`);
+  const { events, omitted_event_count: omittedCount, missing_frames: missingFrames } = wedge;
+  renderChildren("history", [
+    ...missingFrames.map(({ label, reason }) => createItem(label, createElement("p", { class: "missing" }, `${label}: ${reason}`))),
+    ...events.map((event) => createItem(`${event.token} ${event.kind}`, createEventRow(event))).reverse(),
+    ...(events.length ? [] : [createNote("This wedge has not been granted.")]),
+    ...(omittedCount ? [createNote(`Events in between that are not kept: ${formatNumber(omittedCount)}`)] : []),
   ]);
+}
+
+async function updateFaults() {
+  const isFirstPage = !gapPageStarts.length;
+  const page = isFirstPage ? run.gaps : await fetchCurrent("gaps", () => ({ run: run.name, first_frame: gapPageStarts.at(-1) }));
+  if (page === null) return;
+  if (page instanceof Error) return renderChildren("faults", [createNote(`The gaps are unavailable: ${page.message}`)]);
+  const faults = [...(isFirstPage ? run.failures : []), ...page.faults];
+  const note = (isFirstPage && run.unlisted_faults) || (faults.length ? "" : isFirstPage ? "None" : "No further gaps");
+  renderChildren("faults", [...faults.map(createFaultItem), ...(note ? [createNote(note)] : [])]);
+  nextGapFrame = page.next_frame;
+  getElement("gap-pages").hidden = isFirstPage && nextGapFrame === null;
+  setEnabled("previous-gaps", !isFirstPage);
+  setEnabled("next-gaps", nextGapFrame !== null);
+}
+
+function showGapPage(pageStarts) {
+  gapPageStarts = pageStarts;
+  getElement("gap-start").value = pageStarts.at(-1) ?? "";
+  getElement("faults").scrollTop = 0;
+  updateFaults();
 }
 
 function renderMap() {
@@ -116,46 +125,49 @@ function renderRun(latestRun, space) {
     wedgeMap.setZoom(false);
     getElement("wedge-index").value = "";
   }
+  if (latestRun.name !== run.name) gapPageStarts = [];
   run = latestRun;
   wedgeMap.setRun(run);
   const counts = wedgeMap.countStates();
   const tiles = createTiles({ ...run.indicators, space }, run.samples, counts.done, wedgeMap.wedgeCount);
-  getElement("tiles").replaceChildren(...tiles);
-  renderChildren("legend", counts, () =>
+  renderChildren("tiles", tiles);
+  renderChildren(
+    "legend",
     LEGEND_STATES.filter((name) => name !== "expected" || counts.expected).map((name) => {
       const count = createElement("b", {}, formatNumber(counts[name]));
       return createElement("li", { "data-state": name }, createSymbol(name, 32), name, count);
     }),
   );
-  const faultNote = run.unlisted_faults || (run.faults.length ? "" : "None");
-  renderChildren("faults", [run.faults, faultNote], () => [
-    ...run.faults.map(createFaultRow).map(wrapInItem),
-    ...(faultNote ? [createNote(faultNote)] : []),
-  ]);
-  setText("run-name", run.name);
+  updateFaults();
+  forceText("run-name", run.name);
   setText("run-details", run.details);
   getElement("wedge-index").max = wedgeMap.wedgeCount - 1;
   renderMap();
   updateHistory();
 }
 
-function renderCluster(cluster) {
-  getElement("problems").hidden = !cluster.problems.length;
-  renderChildren("problems", cluster.problems, (problems) => problems.map(createProblemItem));
-  renderChildren("nodes", cluster.nodes, (nodes) => nodes.map((node) => wrapInItem(createRow(node))));
-  renderChildren("replication", cluster.replication, (indicator) => [createRow(indicator)]);
-  const runs = cluster.runs.map(({ label, value, level }) => ({ label, value, level, isShown: label === run.name }));
-  renderChildren("runs", runs, () => (runs.length ? runs.map(createRunRow).map(wrapInItem) : [createNote("None")]));
+function renderCluster({ notices, nodes, replication }) {
+  const runNotices = notices.filter((notice) => notice.label);
+  const items = [...notices.filter((notice) => !notice.label), ...runNotices.slice(0, MAX_NOTICE_COUNT)].map(createNoticeItem);
+  if (items.length < notices.length) items.push(createNote(`${notices.length - items.length} more: see the list of runs`));
+  getElement("problems").hidden = !items.length;
+  renderChildren("problems", items);
+  renderChildren("nodes", nodes.map((node) => createItem(node.label, createRow(node))));
+  renderChildren("replication", [createRow(replication)]);
 }
 
 function renderSnapshot(snapshot) {
-  const absence = { value: requestedRunName ? "Run not available" : "No runs", detail: snapshot.run_error ?? "" };
-  const { value, detail, level = "neutral" } = snapshot.run?.verdict ?? absence;
-  getElement("verdict").dataset.level = level;
-  setText("verdict-value", value);
-  setText("verdict-detail", detail);
+  const absence = { value: snapshot.run_error ? "Run not available" : "Loading", detail: snapshot.run_error ?? "", level: "neutral" };
+  headline = requestedRunName && !snapshot.run ? absence : snapshot.cluster.headline;
+  getElement("verdict").dataset.level = headline.level;
+  forceText("verdict-value", headline.value);
+  renderChildren("verdict-detail", createSentence(headline.detail));
+  if (!requestedRunName && (snapshot.run?.name ?? "") !== run.name) {
+    history.replaceState({ isFollowing: true }, "", snapshot.run ? `?${new URLSearchParams({ run: snapshot.run.name })}` : "./");
+  }
   renderRun(snapshot.run ?? EMPTY_RUN, snapshot.cluster.space);
   renderCluster(snapshot.cluster);
+  updateRunList(run.name);
 }
 
 /** `staleReason` is null while the data is live. */
@@ -165,8 +177,8 @@ function renderFreshness(staleReason) {
   document.body.classList.toggle("is-stale", isStale);
   getElement("stale").hidden = !isStale;
   setText("stale", isStale ? `${age}: ${staleReason}` : "");
-  setText("freshness", isStale ? "not live" : `live, ${formatTime(dataTime)}`);
-  document.title = [isStale ? "Stale" : run.verdict?.value, run.name, "wedgeline"].filter(Boolean).join(" | ");
+  forceText("freshness", isStale ? "not live" : `live${getSelection().isCollapsed ? "" : " except selected text"}, ${formatTime(dataTime)}`);
+  document.title = [isStale ? "Stale" : headline?.value, run.name, "wedgeline"].filter(Boolean).join(" | ");
 }
 
 async function pollServer() {
@@ -189,8 +201,9 @@ function showTooltip(event) {
   tooltip.hidden = wedgeIndex === null;
   if (tooltip.hidden) return;
   tooltip.textContent = `Wedge ${formatNumber(wedgeIndex)}: ${describeWedge(wedgeIndex)}`;
-  tooltip.style.left = `${Math.max(event.clientX, tooltip.offsetWidth / 2)}px`;
-  tooltip.style.top = `${event.clientY}px`;
+  const maxLeft = document.documentElement.clientWidth - tooltip.offsetWidth - 1;
+  tooltip.style.left = `${Math.max(Math.min(event.clientX - tooltip.offsetWidth / 2, maxLeft), 0)}px`;
+  tooltip.style.top = `${Math.max(event.clientY - 1.5 * tooltip.offsetHeight, 0)}px`;
 }
 
 function moveSelection(event) {
@@ -214,6 +227,12 @@ getElement("zoom").addEventListener("click", () => {
   wedgeMap.setZoom(!wedgeMap.isZoomed);
   renderMap();
 });
+getElement("faults").addEventListener("click", ({ target }) => selectWedge(Number(target.closest("button")?.dataset.wedge)));
+getElement("gap-start").addEventListener("change", ({ target }) => {
+  if (target.reportValidity()) showGapPage(target.valueAsNumber ? [target.valueAsNumber] : []);
+});
+addClickListener("previous-gaps", () => showGapPage(gapPageStarts.slice(0, -1)));
+addClickListener("next-gaps", () => showGapPage([...gapPageStarts, nextGapFrame]));
 getElement("follow").hidden = !requestedRunName;
 new ResizeObserver(renderMap).observe(getElement("map-area"));
 pollServer();

@@ -5,29 +5,26 @@ import { createElement, createSvgElement } from "./dom.js";
 const MIN_WINDOW_SECONDS = 30;
 const MAX_SAMPLE_SPACING_SECONDS = 5; // A longer pause is an outage, and interrupts the line.
 const CHARTS = {
-  ingest: { field: "ingest_bytes_per_second" },
-  backlog: { field: "backlog_wedge_count" },
-  workers: { field: "worker_count", referenceField: "needed_worker_count", note: "dashed: needed, " },
-  hit_rate: { field: "hit_rate" },
-  space: { field: "free_frame_bytes", note: "free space, " },
+  workers: { referenceField: "needed_workers", note: "dashed: needed, " },
+  space: { note: "free space, " },
 };
 
 function splitSegments(samples, field) {
   const segments = [];
   let previousTime = -Infinity;
-  for (const sample of samples.filter((sample) => sample[field] !== null)) {
+  for (const sample of samples.filter((sample) => Number.isFinite(sample.values[field]))) {
     if (sample.sample_time - previousTime > MAX_SAMPLE_SPACING_SECONDS) segments.push([]);
-    segments.at(-1).push([sample.sample_time, sample[field]]);
+    segments.at(-1).push([sample.sample_time, sample.values[field]]);
     previousTime = sample.sample_time;
   }
   return segments;
 }
 
-function createChart(samples, { field, referenceField, note = "" }) {
+function createChart(samples, field, { referenceField, note = "" } = {}) {
   const endTime = samples.at(-1).sample_time;
   const windowSeconds = Math.max(endTime - samples[0].sample_time, MIN_WINDOW_SECONDS);
-  const maximum = Math.max(...samples.flatMap((sample) => [sample[field], sample[referenceField] ?? 0])) || 1;
-  const formatPoint = ([time, value]) => `${1 - (endTime - time) / windowSeconds},${1 - (0.95 * value) / maximum}`;
+  const maximum = Math.max(...samples.flatMap((sample) => [sample.values[field] ?? 0, sample.values[referenceField] ?? 0])) || 1;
+  const formatPoint = ([time, value]) => `${1 - (endTime - time) / windowSeconds},${1 - (0.95 * Math.max(value, 0)) / maximum}`;
   const chart = createSvgElement("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": true });
   const addPath = (name, points) =>
     chart.append(createSvgElement("path", { class: name, d: `M${points.map(formatPoint).join("L")}` }));
@@ -51,13 +48,13 @@ export function createTiles(indicators, samples, doneCount, wedgeCount) {
   return Object.entries(indicators).map(([key, { label, value, detail, level }]) => {
     const tile = createElement(
       "div",
-      { class: "tile", id: `tile-${key}`, "data-level": level },
+      { class: "tile", id: `tile-${key}`, "data-key": key, "data-level": level },
       createElement("h2", {}, label, createElement("span", { class: "mark", role: "img", "aria-label": level })),
       createElement("p", { class: "value" }, value),
       createElement("p", { class: "detail" }, detail),
     );
     if (key === "progress") tile.append(...createProgressBar(doneCount, wedgeCount || 1));
-    else if (samples.length) tile.append(...createChart(samples, CHARTS[key]));
+    else if (samples.length) tile.append(...createChart(samples, key, CHARTS[key]));
     return tile;
   });
 }

@@ -18,6 +18,7 @@ const getColor = (name) => getStyle().getPropertyValue(`--${name}`);
 /** Return a canvas of `size` by `size` device pixels with the symbol of the state `name`. */
 export function createSymbol(name, size) {
   const canvas = Object.assign(document.createElement("canvas"), { width: size, height: size, className: "symbol" });
+  canvas.dataset.key = name;
   const context = canvas.getContext("2d");
   const middle = size / 2;
   context.fillStyle = context.strokeStyle = getColor(name);

@@ -1,4 +1,4 @@
-"""The status of runs and nodes as short texts with a severity, for both the terminal and the page. No I/O."""
+"""The figures of runs and nodes as short texts, for both the terminal and the page."""
 
 import enum
 from collections.abc import Sequence
@@ -6,13 +6,25 @@ from collections.abc import Sequence
 import msgspec
 
 from wedgeline.config import format_address
+from wedgeline.health.cluster_rules import LOW_SPACE_SECONDS
+from wedgeline.health.findings import shorten_reason
+from wedgeline.health.history import RECENT_SECONDS
+from wedgeline.health.run_rules import is_ingesting
+from wedgeline.protocol.limits import MAX_COUNTER_COUNT
 from wedgeline.protocol.placement import ReceiverState
-from wedgeline.protocol.status import ClusterStatus, FailingWedge, Gap, ReceiverStatus, RunStatus
-from wedgeline.units import format_duration, format_size
+from wedgeline.protocol.status import (
+    ClusterStatus,
+    FailingWedge,
+    Finding,
+    Gap,
+    Health,
+    ReceiverStatus,
+    RunStatus,
+    Trend,
+)
+from wedgeline.units import format_count, format_duration, format_size
 
-STEADY_BACKLOG_FRACTION = 0.05  # A trend below this fraction of the ingest rate is noise.
-LOW_SPACE_SECONDS = 3600.0
-REASON_LENGTH_LIMIT = 300
+NEUTRAL_TITLES = ("Waiting for frames", "Starting", "Recovering")  # Nothing is wrong, but no wedge is completing.
 NO_VALUE = "-"
 
 
@@ -30,12 +42,31 @@ class Indicator(msgspec.Struct, frozen=True):
     level: Level = Level.NEUTRAL
 
 
-def format_count(count: int, noun: str) -> str:
-    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+def describe_finding(label: str, finding: Finding) -> Indicator:
+    level = Level.NEUTRAL if finding.title in NEUTRAL_TITLES else Level.GOOD
+    return Indicator(
+        label, finding.title, finding.detail, level if finding.health == Health.OK else Level(finding.health)
+    )
 
 
-def format_frame_range(gap: Gap) -> str:
-    return str(gap.first_frame) if gap.first_frame == gap.last_frame else f"{gap.first_frame}-{gap.last_frame}"
+def select_headline(cluster: ClusterStatus, run: RunStatus | None) -> Indicator:
+    """Return the state of `run`, unless the cluster itself has a critical finding and the run has none."""
+    critical = [finding for finding in cluster.findings if finding.health == Health.CRITICAL and not finding.run_name]
+    if run and (run.health == Health.CRITICAL or not critical):
+        return describe_finding(run.name, run.findings[0])
+    return describe_finding("", critical[0]) if critical else Indicator("", "No runs")
+
+
+def list_notices(cluster: ClusterStatus, run: RunStatus | None) -> list[Indicator]:
+    """Return the warnings and critical findings that the headline omits: of the run, the cluster, then other runs."""
+    findings = [finding for finding in cluster.findings if run is None or finding.run_name != run.name]
+    findings = [*(run.findings if run else ()), *sorted(findings, key=lambda finding: bool(finding.run_name))]
+    headline = select_headline(cluster, run)
+    return [
+        describe_finding(finding.run_name or "", finding)
+        for finding in findings
+        if finding.health != Health.OK and finding.detail != headline.detail
+    ]
 
 
 def count_failed_frames(run: RunStatus) -> int:
@@ -49,129 +80,101 @@ def count_planned_wedges(run: RunStatus) -> int:
     return max(run.wedge_count, -(-expected_frame_count // run.wedge_size))
 
 
-def select_current_run(runs: Sequence[RunStatus]) -> RunStatus | None:
-    """Return the newest run that gets frames, or else the newest that has a backlog, or else the newest."""
-    return max(runs, key=lambda run: (_is_ingesting(run), run.backlog_wedge_count > 0, run.creation_time), default=None)
-
-
-def _is_ingesting(run: RunStatus) -> bool:
-    return run.sender_count > 0 and run.ingest_frames_per_second > 0
-
-
-def _count_waiting_wedges(run: RunStatus) -> int:
-    return max(run.backlog_wedge_count - run.leased_wedge_count - run.failing_wedge_count, 0)
-
-
-def _get_backlog_direction(run: RunStatus) -> int:
-    """Return 1 if the backlog grows, -1 if it shrinks, and 0 if it is steady or no wedge waits for a worker."""
-    tolerance = STEADY_BACKLOG_FRACTION * run.ingest_frames_per_second / run.wedge_size
-    if not _count_waiting_wedges(run) or abs(run.backlog_wedges_per_second) <= tolerance:
-        return 0
-    return 1 if run.backlog_wedges_per_second > 0 else -1
-
-
-def _describe_worker_shortage(run: RunStatus) -> str:
-    shortage = (run.needed_worker_count or 0) - run.worker_count
-    return f"; add {format_count(shortage, 'worker')} to keep up" if shortage > 0 else ""
-
-
-def _assess_progress(run: RunStatus) -> tuple[str, str, Level]:
-    backlog = f"the backlog is {format_count(run.backlog_wedge_count, 'wedge')}"
-    if run.is_drained:
-        value = "Complete" if run.is_complete else "Finished with gaps"
-        return value, f"{format_count(run.completed_wedge_count, 'wedge')} done", Level.GOOD
-    if _count_waiting_wedges(run) and not run.leased_wedge_count and not run.completed_wedges_per_second:
-        if not run.worker_count:
-            return "No workers", f"{backlog}; start workers for processor {run.processor}", Level.CRITICAL
-        return "Not served", f"{backlog}; the workers serve other runs or have another fingerprint", Level.WARNING
-    if _is_ingesting(run):
-        direction = _get_backlog_direction(run)
-        if direction > 0:
-            return "Falling behind", f"{backlog} and grows{_describe_worker_shortage(run)}", Level.WARNING
-        if direction < 0:
-            return "Catching up", f"{backlog} and shrinks", Level.GOOD
-        return "Keeping up", f"{backlog} and is steady", Level.GOOD
-    if run.backlog_wedge_count > run.failing_wedge_count:
-        return "Draining", f"no frames arrive; {backlog}", Level.GOOD
-    if run.failing_wedge_count:
-        return "Retrying", "every other saved wedge is done", Level.WARNING
-    return "Waiting for frames", "every saved wedge is done", Level.NEUTRAL
-
-
-def assess_run(run: RunStatus) -> Indicator:
-    """Return the state of the run in a few words. Missing frames and failing wedges raise the level."""
-    if run.lost_frame_count or run.lost_object_count:
-        counts = f"{format_count(run.lost_frame_count, 'frame')} and {format_count(run.lost_object_count, 'object')}"
-        return Indicator(run.name, "Data unreachable", f"{counts} have no reachable copy", Level.CRITICAL)
-    value, detail, level = _assess_progress(run)
-    if level == Level.GOOD and not run.is_drained and (count_failed_frames(run) or run.failing_wedge_count):
-        value += ", with gaps" if count_failed_frames(run) else ", with failures"
-    for count, noun, condition in (
-        (count_failed_frames(run), "frame", "missing"),
-        (run.failing_wedge_count, "wedge", "failing"),
-    ):
-        if count:
-            detail += f"; {format_count(count, noun)} {condition}"
-            level = Level.CRITICAL if level == Level.CRITICAL else Level.WARNING
-    return Indicator(run.name, value, detail, level)
-
-
 def _describe_ingest(run: RunStatus) -> Indicator:
-    detail = f"{run.ingest_frames_per_second:,.0f} frames/s, {format_count(run.sender_count, 'sender')}"
+    senders = format_count(run.sender_count, "sender")
+    if run.is_recovering:
+        return Indicator("Ingest", NO_VALUE, senders)
+    detail = f"{run.ingest_frames_per_second:,.0f} frames/s, {senders}"
     return Indicator("Ingest", f"{format_size(run.ingest_bytes_per_second)}/s", detail)
 
 
 def _describe_backlog(run: RunStatus) -> Indicator:
-    direction = _get_backlog_direction(run)
-    trend = "steady"
-    if direction:
-        trend = f"{'up' if direction > 0 else 'down'} {abs(run.backlog_wedges_per_second) * 60:,.0f} a minute"
-    level = Level.WARNING if direction > 0 else Level.NEUTRAL
-    return Indicator("Backlog", f"{run.backlog_wedge_count:,}", f"wedges, {trend}", level)
+    detail = "wedge" if run.backlog_wedge_count == 1 else "wedges"
+    if run.backlog_trend != Trend.STEADY:
+        detail += f", {run.backlog_trend}"
+    level = Level.WARNING if run.backlog_trend == Trend.GROWING else Level.NEUTRAL
+    return Indicator("Backlog", f"{run.backlog_wedge_count:,}", detail, level)
 
 
 def _describe_workers(run: RunStatus) -> Indicator:
-    details, level = [], Level.NEUTRAL
-    if run.needed_worker_count is not None and _is_ingesting(run):
+    details = []
+    if run.additional_worker_count:
+        details.append(f"add {run.additional_worker_count:,}")
+    elif run.needed_worker_count is not None and is_ingesting(run):
         details.append(f"{run.needed_worker_count:,} needed")
-        level = Level.WARNING if run.needed_worker_count > run.worker_count else Level.NEUTRAL
     if run.mean_wedge_seconds is not None:
         details.append(f"{format_duration(run.mean_wedge_seconds)} a wedge")
+    level = Level.WARNING if run.additional_worker_count else Level.NEUTRAL
     return Indicator("Workers", f"{run.worker_count:,}", ", ".join(details), level)
 
 
-def compute_hit_rate(run: RunStatus) -> float | None:
-    if "hits" not in run.counters or not run.completed_frame_count:
+def list_counter_names(run: RunStatus) -> list[str]:
+    return ["hits", *sorted(run.counters.keys() - {"hits"})[:MAX_COUNTER_COUNT]]
+
+
+def get_counter_key(name: str) -> str:
+    """Return the key of a counter in `list_run_indicators`."""
+    return "hit_rate" if name == "hits" else f"counter-{name}"
+
+
+def compute_recent_rate(run: RunStatus, name: str) -> float | None:
+    """Return the counter's value for each frame, over the latest results."""
+    if name not in run.recent_counters or not run.recent_frame_count:
         return None
-    return run.counters["hits"] / run.completed_frame_count
+    return run.recent_counters[name] / run.recent_frame_count
 
 
-def _describe_hit_rate(run: RunStatus) -> Indicator:
-    hit_rate = compute_hit_rate(run)
-    if hit_rate is None:
-        return Indicator("Hit rate", NO_VALUE, "no hits counter so far")
-    return Indicator("Hit rate", f"{hit_rate:.1%}", f"{run.counters['hits']:,} of {run.completed_frame_count:,} frames")
+def _format_rate(run: RunStatus, name: str, rate: float) -> str:
+    return f"{rate:.1%}" if 0 <= run.counters[name] <= run.completed_frame_count else f"{rate:.3g}/frame"
+
+
+def format_mean_rate(run: RunStatus, name: str) -> str:
+    if name not in run.counters or not run.completed_frame_count:
+        return NO_VALUE
+    return _format_rate(run, name, run.counters[name] / run.completed_frame_count)
+
+
+def _describe_counter(run: RunStatus, name: str) -> Indicator:
+    label, mean = "Hit rate" if name == "hits" else name, format_mean_rate(run, name)
+    if mean == NO_VALUE:
+        return Indicator(label, NO_VALUE, f"no {name} counter so far")
+    total = f"{run.counters[name]:,} in {format_count(run.completed_frame_count, 'frame')}"
+    if (rate := compute_recent_rate(run, name)) is None:
+        return Indicator(label, mean, f"mean, {total}")
+    is_current = not run.is_drained and run.seconds_since_result < RECENT_SECONDS
+    period = f"last {RECENT_SECONDS:g} s" if is_current else "last results"
+    return Indicator(label, _format_rate(run, name, rate), f"{period}; mean {mean}, {total}")
 
 
 def _describe_progress(run: RunStatus) -> Indicator:
     detail = f"of {format_count(count_planned_wedges(run), 'wedge')}"
-    if run.eta_seconds:
+    if run.eta_seconds and (run.is_finished or (run.expected_frame_count and is_ingesting(run))):
         detail += f", {format_duration(run.eta_seconds)} left"
     return Indicator("Done", f"{run.completed_wedge_count:,}", detail)
 
 
 def list_run_indicators(run: RunStatus) -> dict[str, Indicator]:
+    if not run.processor:
+        return {"ingest": _describe_ingest(run)}
     return {
         "ingest": _describe_ingest(run),
         "backlog": _describe_backlog(run),
         "workers": _describe_workers(run),
-        "hit_rate": _describe_hit_rate(run),
+        **{get_counter_key(name): _describe_counter(run, name) for name in list_counter_names(run)},
         "progress": _describe_progress(run),
     }
 
 
+def has_unconfirmed_receiver(cluster: ClusterStatus) -> bool:
+    return any(receiver.name in cluster.unconfirmed_nodes for receiver in cluster.receivers)
+
+
 def describe_space(cluster: ClusterStatus) -> Indicator:
     seconds, detail = cluster.seconds_until_full, f"space for {format_size(cluster.free_frame_bytes)} of frames"
+    if has_unconfirmed_receiver(cluster):
+        return Indicator("Disks full in", NO_VALUE, "waiting for the receivers")
+    if cluster.writable_domain_count < 2:
+        return Indicator("Disks full in", NO_VALUE, "too few receivers for two copies")
     if not cluster.free_frame_bytes:
         return Indicator("Disks full in", "now", "no space for two copies of a frame", Level.CRITICAL)
     if seconds is None:
@@ -181,6 +184,8 @@ def describe_space(cluster: ClusterStatus) -> Indicator:
 
 
 def describe_replication(cluster: ClusterStatus) -> Indicator:
+    if has_unconfirmed_receiver(cluster):
+        return Indicator("Copies", NO_VALUE, "waiting for the receivers")
     if cluster.lost_record_count:
         detail = f"{format_count(cluster.lost_record_count, 'record')} with no reachable copy"
         return Indicator("Copies", "unreachable", detail, Level.CRITICAL)
@@ -224,30 +229,39 @@ def list_node_indicators(cluster: ClusterStatus) -> list[Indicator]:
     receivers = sorted(cluster.receivers, key=lambda receiver: (len(receiver.name), receiver.name))
     nodes = [_describe_receiver(receiver) for receiver in receivers]
     nodes += [_describe_registry_node(cluster, name) for name in sorted(cluster.registry_nodes)]
+    nodes = [
+        Indicator(node.label, "reconnecting") if node.label in cluster.unconfirmed_nodes else node for node in nodes
+    ]
     return sorted(nodes, key=lambda node: node.level not in (Level.WARNING, Level.CRITICAL))
 
 
 def describe_run_details(run: RunStatus) -> str:
     details = [
-        f"processor {run.processor}",
+        f"processor {run.processor}" if run.processor else "stored only",
         f"{format_count(run.saved_frame_count, 'frame')} saved ({format_size(run.saved_bytes)})",
         f"watermark {run.watermark:,}",
-        *(f"{name} {value:,}" for name, value in run.counters.items() if name != "hits"),
     ]
+    if run.excluded_frame_count:
+        details.append(f"{format_count(run.excluded_frame_count, 'frame')} excluded")
     if run.finish_reason:
         details.append(f"finished: {run.finish_reason}")
     return ", ".join(details)
 
 
+def is_missing(run: RunStatus, gap: Gap) -> bool:
+    """Return False for frames that are probably still in transit."""
+    return not gap.is_pending or gap.first_frame < run.overdue_frame_limit
+
+
 def describe_unlisted_faults(run: RunStatus) -> str:
     """Return what the lists in `run` omit, because their length is limited. Empty if they omit nothing."""
-    failed_gaps = [gap for gap in run.gaps if not gap.is_pending]
+    failed_gaps = [gap for gap in run.gaps if is_missing(run, gap)]
     descriptions = [
         format_count(count, noun)
         for count, noun in (
             (run.lost_frame_count - _count_frames(run.lost_frames), "unreachable frame"),
             (run.failing_wedge_count - len(run.failing_wedges), "failing wedge"),
-            (count_failed_frames(run) - _count_frames(failed_gaps), "missing frame"),
+            (count_failed_frames(run) + run.overdue_frame_count - _count_frames(failed_gaps), "missing frame"),
         )
         if count > 0
     ]
@@ -259,8 +273,4 @@ def _count_frames(gaps: Sequence[Gap]) -> int:
 
 
 def describe_failure(wedge: FailingWedge) -> str:
-    """Keep the end of a long reason: that is where a traceback or a program's stderr names the cause."""
-    reason = " ".join(wedge.reason.split())
-    if len(reason) > REASON_LENGTH_LIMIT:
-        reason = f"...{reason[-REASON_LENGTH_LIMIT:]}"
-    return f"{format_count(wedge.failure_count, 'failure')}: {reason}"
+    return f"{format_count(wedge.failure_count, 'failure')}: {shorten_reason(wedge.reason)}"

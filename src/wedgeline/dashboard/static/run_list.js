@@ -1,0 +1,42 @@
+// The list of runs, with its search field, order and pages.
+
+import { fetchCurrent } from "./api.js";
+import {
+  addClickListener, createItem, createNote, createRow, formatNumber, getElement, renderChildren, setEnabled, setText,
+} from "./dom.js";
+
+const PAGE_SIZE = 10; // RUN_PAGE_SIZE of the server.
+
+let offset = 0;
+let shownRunName = "";
+
+const getParameters = () => ({ text: getElement("run-search").value.trim(), order: getElement("run-order").value, offset });
+
+function createRunItem({ state, hit_rate: hitRate }) {
+  const attributes = { href: `?${new URLSearchParams({ run: state.label })}` };
+  if (state.label === shownRunName) attributes["aria-current"] = "page";
+  return createItem(`run ${state.label}`, createRow({ ...state, detail: hitRate }, "a", attributes));
+}
+
+export async function updateRunList(runName = shownRunName) {
+  shownRunName = runName;
+  const page = await fetchCurrent("runs", getParameters);
+  if (page === null || page instanceof Error) return; // The banner reports an outage.
+  const { runs, match_count: matchCount } = page;
+  if (offset && !runs.length) return showPage(0);
+  renderChildren("runs", runs.length ? runs.map(createRunItem) : [createNote("None")]);
+  const range = `${formatNumber(offset + 1)} to ${formatNumber(offset + runs.length)} of ${formatNumber(matchCount)}`;
+  setText("run-range", runs.length ? range : "");
+  setEnabled("previous-runs", offset > 0);
+  setEnabled("next-runs", offset + runs.length < matchCount);
+}
+
+function showPage(newOffset) {
+  offset = Math.max(newOffset, 0);
+  updateRunList();
+}
+
+getElement("run-search").addEventListener("input", () => showPage(0));
+getElement("run-order").addEventListener("change", () => showPage(0));
+addClickListener("previous-runs", () => showPage(offset - PAGE_SIZE));
+addClickListener("next-runs", () => showPage(offset + PAGE_SIZE));
