@@ -6,7 +6,7 @@ import pytest
 
 from examples import hit_finder
 from tests.support import streams
-from wedgeline import Frame, InvalidRequestError
+from wedgeline import Frame, InvalidRequestError, WedgelineError
 from wedgeline.formats.crystfel import parse_stream
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
 from wedgeline.worker.command import CommandError, create_command_processor
@@ -74,6 +74,24 @@ def test_failure_is_raised_with_its_cause(run_command, command, message):
 def test_oversized_output_is_refused(run_command):
     with pytest.raises(InvalidRequestError, match="size of the output"):
         run_command("truncate -s 300M {output}")
+
+
+def test_geometry_placeholder_describes_the_run(run_command):
+    assert b"wavelength = 1.0 A\nclen = 0.12 m\n" in run_command("cat {geometry}")
+
+
+@pytest.mark.parametrize(
+    ("start_fields", "message"),
+    [
+        ({"incident_wavelength": 0}, "no usable incident_wavelength"),
+        ({"pixel_mask": {"threshold_1": b"\0"}, "pixel_mask_enabled": False}, "pixel_mask .* is unusable"),
+    ],
+)
+def test_wedge_with_an_unusable_start_value_is_refused(run_command, start_fields, message):
+    wedge = create_wedge()
+    wedge.attachments["start.cbor"] = SERIES.encode_start(**start_fields)
+    with pytest.raises(WedgelineError, match=message):
+        run_command("cat {geometry}", wedge)
 
 
 def test_wedge_with_a_frame_that_would_be_masked_is_refused(run_command):

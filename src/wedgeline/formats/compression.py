@@ -28,7 +28,7 @@ _BLOCK_HEADER = struct.Struct(">I")  # Compressed size of the block.
 
 
 @functools.cache
-def _load_library() -> ctypes.CDLL:
+def load_codec() -> ctypes.CDLL:
     from wedgeline.formats.hdf5 import hdf5plugin  # Takes 0.1 s, which a process without images does not spend.
 
     library = ctypes.CDLL(hdf5plugin.get_config().registered_filters["bshuf"])
@@ -58,7 +58,7 @@ def get_address(buffer: bytes | memoryview) -> int:
 
 def get_max_chunk_size(element_count: int, element_size: int) -> int:
     """Return the size of the output buffer that `compress_array` requires."""
-    size: int = _load_library().bshuf_compress_lz4_bound(element_count, element_size, BLOCK_SIZE // element_size)
+    size: int = load_codec().bshuf_compress_lz4_bound(element_count, element_size, BLOCK_SIZE // element_size)
     return CHUNK_HEADER.size + size
 
 
@@ -69,7 +69,7 @@ def compress_array(array: "NDArray[Any]", output: memoryview) -> int:
     array = np.ascontiguousarray(array)
     CHUNK_HEADER.pack_into(output, 0, array.nbytes, BLOCK_SIZE)
     address = get_address(output) + CHUNK_HEADER.size
-    size: int = _load_library().bshuf_compress_lz4(
+    size: int = load_codec().bshuf_compress_lz4(
         array.ctypes.data, address, array.size, array.itemsize, BLOCK_SIZE // array.itemsize
     )
     if size < 0:
@@ -113,7 +113,7 @@ def decompress_chunk(
     if compression == "lz4":
         is_valid = _decompress_lz4_blocks(chunk, offsets, block_size, array.reshape(-1).view("u1").data)
     else:
-        library = _load_library()
+        library = load_codec()
         decompress = library.bshuf_decompress_lz4 if compression == "bslz4" else library.bshuf_decompress_zstd
         address = get_address(chunk) + CHUNK_HEADER.size
         is_valid = decompress(address, array.ctypes.data, array.size, dtype.itemsize, block_size // dtype.itemsize) >= 0
@@ -123,7 +123,7 @@ def decompress_chunk(
 
 
 def _decompress_lz4_blocks(chunk: memoryview, offsets: list[int], block_size: int, output: memoryview) -> bool:
-    decompress = _load_library().LZ4_decompress_safe
+    decompress = load_codec().LZ4_decompress_safe
     for index, end_offset in enumerate(offsets[1:]):
         source = chunk[offsets[index] + _BLOCK_HEADER.size : end_offset]
         target = output[index * block_size : (index + 1) * block_size]

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 
 from wedgeline.errors import InvalidRequestError
-from wedgeline.formats.compression import compress_array, get_max_chunk_size
+from wedgeline.formats.compression import compress_array, get_max_chunk_size, load_codec
 from wedgeline.formats.geometry import Geometry, resolve_modules
 from wedgeline.formats.pixel_validity import convert_mask
 from wedgeline.formats.pixels import MAX_MODULE_COUNT, TYPE_TAGS, create_array_item
@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from numpy.typing import DTypeLike, NDArray
 
 CHANNEL_NAME = "default"
+MAX_HEADER_SIZE = MAX_METADATA_SIZE + 1024
 MAX_IMAGE_SIZE = 250 << 20  # An incompressible image grows by 0.5%, and its message must still be a valid frame.
 MAX_METADATA_DEPTH = 32
 _OPTIONAL_FIELDS = ("saturation_value", "underload_value", "frame_time", "instrument_name", "source_name")
@@ -65,6 +66,7 @@ class ImageFormat:
             values["geometry"] = _validate_geometry(self.geometry, shape)
         for name, value in values.items():
             object.__setattr__(self, name, value)
+        load_codec()  # Now, because 0.1 s at the first image would delay a detector.
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, ImageFormat) and self._create_start_fields() == other._create_start_fields()
@@ -123,9 +125,10 @@ class ImageEncoder:
         self.shape, self.dtype = image_format.shape, np.dtype(image_format.dtype)
         self.is_compressed = image_format.compression is not None
         pixel_count = math.prod(self.shape)
-        self._max_chunk_size = pixel_count * self.dtype.itemsize
+        self.image_size = self._max_chunk_size = pixel_count * self.dtype.itemsize
         if self.is_compressed:
             self._max_chunk_size = get_max_chunk_size(pixel_count, self.dtype.itemsize)
+        self.max_message_size = MAX_HEADER_SIZE + self._max_chunk_size
         self._empty_data = {CHANNEL_NAME: create_array_item(self.shape, self.dtype, image_format.compression, b"")}
 
     def validate_array(self, array: object) -> "NDArray[Any]":
@@ -162,12 +165,14 @@ class ImageEncoder:
         output[:offset] = header + size.to_bytes(_SIZE_LENGTH)
         return offset + size
 
+    def create_message(self, header: bytes, array: "NDArray[Any]") -> bytes:
+        output = np.empty(self.get_max_message_size(header), "u1").data
+        return bytes(output[: self.write_message(header, array, output)])
+
     def encode_image(
         self, frame_number: int, array: "NDArray[Any]", metadata: Mapping[str, Any] | None = None
     ) -> bytes:
-        header = self.encode_header(frame_number, metadata)
-        output = np.empty(self.get_max_message_size(header), "u1").data
-        return bytes(output[: self.write_message(header, self.validate_array(array), output)])
+        return self.create_message(self.encode_header(frame_number, metadata), self.validate_array(array))
 
 
 def _validate_shape(shape: tuple[int, ...]) -> tuple[int, ...]:

@@ -18,15 +18,17 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, WedgelineError
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
+from wedgeline.formats.crystfel_geometry import format_geometry
 from wedgeline.formats.export_layout import get_wedge_file_name
 from wedgeline.formats.nxmx import load_start_message
+from wedgeline.formats.pixel_validity import require_pixel_mask
 from wedgeline.formats.wedge_file import write_wedge_file
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_name, validate_range
 from wedgeline.protocol.records import format_ranges, iter_ranges
 from wedgeline.worker.wedge import Processor, Wedge
 
 OUTPUT_FORMATS = ("crystfel",)
-PLACEHOLDER_NAMES = ("input_list", "input_file", "output", "scratch", "run", "wedge", "first_frame")
+PLACEHOLDER_NAMES = ("input_list", "input_file", "geometry", "output", "scratch", "run", "wedge", "first_frame")
 ATTACHMENT_PREFIX = "attachment:"
 STDERR_TAIL_SIZE = 800  # The history of a wedge keeps 1,000 characters of a failure.
 # Group 1 is a literal, written {{word}}. Group 2 is a placeholder. ${word} is neither.
@@ -70,7 +72,7 @@ def _process_wedge(
     placeholders = _list_placeholders(template)
     with tempfile.TemporaryDirectory(prefix="attempt-", dir=scratch_directory, ignore_cleanup_errors=True) as name:
         directory = Path(name).absolute()
-        values = _write_attachments(wedge, placeholders, directory) | _write_input(wedge, directory)
+        values = _write_attachments(wedge, placeholders, directory) | _write_input(wedge, placeholders, directory)
         arguments = [_PLACEHOLDER.sub(lambda match: match[1] or str(values[match[2]]), text) for text in template]
         output_path = directory / "output"
         _run_program(arguments, directory, Path(os.devnull) if "output" in placeholders else output_path)
@@ -103,7 +105,7 @@ def _write_attachments(wedge: Wedge, placeholders: set[str], directory: Path) ->
     return paths
 
 
-def _write_input(wedge: Wedge, directory: Path) -> dict[str, object]:
+def _write_input(wedge: Wedge, placeholders: set[str], directory: Path) -> dict[str, object]:
     """Write the wedge file and its list file, and return the values of `PLACEHOLDER_NAMES`."""
     input_path = directory / get_wedge_file_name(wedge.run_name, wedge.wedge_index)
     frames = ((frame.number, frame.payload) for frame in wedge.iter_frames())
@@ -111,9 +113,16 @@ def _write_input(wedge: Wedge, directory: Path) -> dict[str, object]:
     contents = write_wedge_file(input_path, wedge.run_name, wedge.frame_range, frames, start)
     if contents.channels and (other_numbers := set(wedge.frame_numbers) - set(contents.image_frame_numbers)):
         raise CommandError(
-            f"frames {_format_numbers(other_numbers)} are not images with the channels of the wedge's first image, "
-            "so the program would read masked pixels; use a Python processor for this run"
+            f"frames {_format_numbers(other_numbers)} are not images with the channels of the other images, "
+            "so the program would read masked pixels; leave them out with `wedgeline run exclude`"
         )
+    for channel in contents.channels:
+        require_pixel_mask(start, channel.name, channel.shape)
+    geometry_path = directory / "detector.geom"
+    if "geometry" in placeholders:
+        if not contents.channels:
+            raise CommandError(f"{{geometry}} needs images, and wedge {wedge.wedge_index} has none")
+        geometry_path.write_text(format_geometry(contents.channels[0], start))
     list_path = directory / "input.lst"
     indexes = [number - contents.first_frame for number in wedge.frame_numbers]
     list_path.write_bytes(b"".join(b"%s //%d\n" % (bytes(input_path), index) for index in indexes))
@@ -121,6 +130,7 @@ def _write_input(wedge: Wedge, directory: Path) -> dict[str, object]:
     return {
         "input_list": list_path,
         "input_file": input_path,
+        "geometry": geometry_path,
         "output": directory / "output",
         "scratch": directory / "scratch",
         "run": wedge.run_name,
