@@ -18,9 +18,9 @@ from benchmarks import discarding_receiver, throughput
 from benchmarks.harness import Stream, get_cpu_seconds, list_pids
 from benchmarks.suite import Settings, run_measurement
 from experiments import page_cache_receiver, spliced_sends
-from wedgeline.client import replicator, sender
-from wedgeline.client.failover import FailoverSettings
 from wedgeline.protocol import placement
+from wedgeline.sender import driver, streams
+from wedgeline.sender.failover import FailoverSettings
 from wedgeline.transport.connection import Connection
 
 DISCARDING = Settings(cluster_options={"receiver_command": discarding_receiver.COMMAND})
@@ -29,7 +29,7 @@ PAGE_CACHE = Settings(cluster_options={"receiver_command": page_cache_receiver.C
 
 
 def set_failover(**options):
-    return mock.patch.object(replicator, "FAILOVER_SETTINGS", FailoverSettings(**options))
+    return mock.patch.object(driver, "FAILOVER_SETTINGS", FailoverSettings(**options))
 
 
 def cap_sender_link(bytes_per_second):
@@ -128,7 +128,7 @@ def set_stripe_size(stripe_size):
 
 
 def set_stream_count(stream_count):
-    return mock.patch.object(replicator, "MAX_STREAMS_PER_RECEIVER", stream_count)
+    return mock.patch.object(streams, "MAX_STREAMS_PER_RECEIVER", stream_count)
 
 
 # Name to {variant: (measurement, settings, patch for this process)}.
@@ -155,7 +155,7 @@ COMPARISONS = {
     },
     "batching": {
         **{f"stripe {size}": (measure_batching, Settings(), partial(set_stripe_size, size)) for size in (8, 64, 256)},
-        "delay 1 ms": (measure_batching, Settings(), partial(mock.patch.object, sender, "BATCH_DELAY", 0.001)),
+        "delay 1 ms": (measure_batching, Settings(), partial(mock.patch.object, driver, "BATCH_DELAY", 0.001)),
     },
 }
 

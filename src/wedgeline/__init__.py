@@ -26,7 +26,7 @@ _LAZY_NAMES = {
     "client.client": ("Client", "connect"),
     "client.lease": ("Frame", "Lease"),
     "client.run": ("Result", "Run"),
-    "client.sender": ("Sender",),
+    "sender.api": ("Sender",),
     "protocol.placement": ("Partition",),
     "protocol.status": ("ClusterStatus", "Gap", "RunStatus"),
 }
@@ -35,9 +35,9 @@ if TYPE_CHECKING:
     from wedgeline.client.client import Client, connect
     from wedgeline.client.lease import Frame, Lease
     from wedgeline.client.run import Result, Run
-    from wedgeline.client.sender import Sender
     from wedgeline.protocol.placement import Partition
     from wedgeline.protocol.status import ClusterStatus, Gap, RunStatus
+    from wedgeline.sender.api import Sender
 else:
 
     def __getattr__(name: str) -> object:

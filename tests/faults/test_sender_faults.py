@@ -6,11 +6,12 @@ import signal
 import subprocess
 import sys
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
 import wedgeline
-from tests.support import wait_until
+from tests.support import is_running, wait_until
 
 # Sends the frame numbers that it reads from stdin, and prints each outcome.
 SENDER_PROGRAM = """
@@ -133,33 +134,57 @@ def test_changed_zero_copy_payload_is_never_stored_under_the_wrong_checksum(clie
         assert (run.read_frame(number) is None) == isinstance(future.exception(), wedgeline.InvalidRequestError)
 
 
-def test_frames_outlast_an_outage_unless_a_thread_waits_for_them(cluster, monkeypatch):
-    monkeypatch.setattr("wedgeline.client.sender.AWAITED_FRAME_TIMEOUT", 0.5)
-    with wedgeline.connect(cluster.config_path) as client:
-        sender = client.create_run("run", processor="run").open_sender()
-        for index in range(2):
-            cluster.signal_node(f"receiver-{index}", signal.SIGKILL)
-        assert isinstance(sender.send_frame(0, b"awaited").exception(60), wedgeline.UnavailableError)
-        futures = sender.send_frames(0, [b"awaited", b"buffered"])
-        assert not wait(futures, 2).done
-        cluster.start_node("receiver-0")
-        assert not wait(futures, 60).not_done
-        sender.close()
-
-
-def test_short_wait_in_a_long_outage_fails_no_frame(cluster, monkeypatch):
-    monkeypatch.setattr("wedgeline.client.sender.AWAITED_FRAME_TIMEOUT", 3)
-    with wedgeline.connect(cluster.config_path) as client:
-        sender = client.create_run("run", processor="run").open_sender()
+def test_close_during_an_outage_waits_longer_than_a_registry_call(cluster, monkeypatch):
+    with wedgeline.connect(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:
+        run = client.create_run("run", processor="run")
+        sender = run.open_sender()
+        monkeypatch.setattr(sender, "_call_timeout", 0.2)
         for index in range(2):
             cluster.signal_node(f"receiver-{index}", signal.SIGKILL)
         future = sender.send_frame(0, b"frame")
-        for _ in range(10):
-            with pytest.raises(TimeoutError):
-                future.result(0.5)
+        closing = executor.submit(sender.close)
+        with pytest.raises(TimeoutError):
+            future.result(2)
+        assert "1 can take frames" in wait_until(lambda: sender.get_status().problem)
+        monkeypatch.undo()
         cluster.start_node("receiver-0")
-        assert not wait([future], 60).not_done
-        sender.close()
+        closing.result(60)
+        assert run.read_frame(0) == b"frame"
+
+
+def test_repeat_restores_a_frame_that_was_lost_while_the_sender_was_open(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run")
+        with run.open_sender() as sender:
+            sender.send_frame(0, b"frame")
+            sender.flush()
+            receivers = [node for node in cluster.get_nodes() if node.role == "receiver"]
+            for node in receivers:
+                cluster.signal_node(node.name, signal.SIGKILL)
+            wait_until(lambda: not any(is_running(node.pid) for node in receivers))
+            for node in receivers:
+                for path in Path(node.data_directory).rglob("*.segment"):
+                    path.unlink()
+                cluster.start_node(node.name)
+            sender.send_frame(0, b"frame").result(60)
+        assert run.read_frame(0) == b"frame"
+
+
+def test_frames_that_timed_out_but_reached_the_receivers_are_adopted_after_close(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run")
+        sender = run.open_sender(timeout=5)
+        wait_until(lambda: sender.send_frame(0, b"frame 0").exception() is None)
+        for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+            for index in range(3):
+                cluster.signal_node(f"receiver-{index}", signal_number)
+            if signal_number == signal.SIGSTOP:
+                assert isinstance(sender.send_frame(1, b"frame 1").exception(60), wedgeline.UnavailableError)
+        wait_until(lambda: sum(b"frame 1" in path.read_bytes() for path in cluster.directory.rglob("*.segment")) >= 2)
+        with pytest.raises(wedgeline.UnsavedFramesError):
+            sender.close()
+        run.finish()
+        assert wait_until(lambda: run.read_frame(1)) == b"frame 1"
 
 
 def test_claim_waits_out_a_registry_outage_until_its_own_timeout(cluster, monkeypatch):
@@ -221,15 +246,12 @@ def test_duplicate_that_could_not_be_compared_fails_the_close_unless_it_is_sent_
 
 
 def test_frames_of_a_sealed_session_outlast_a_registry_outage(cluster, monkeypatch, caplog):
-    monkeypatch.setattr("wedgeline.client.sender.AWAITED_FRAME_TIMEOUT", 0.5)
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", processor="run")
         sender = run.open_sender()
-        monkeypatch.setattr(sender._session, "_timeout", 0.2)  # Of calls to the registry.
+        monkeypatch.setattr(sender, "_call_timeout", 0.2)
         run.finish(frame_count=2)  # Seals the session.
         signal_coordinators(cluster, signal.SIGSTOP)
-        with pytest.raises(wedgeline.UnavailableError, match="sealed"):
-            sender.send_frame(0, b"awaited").result(60)
         futures = sender.send_frames(0, [b"awaited", b"buffered"])
         assert not wait(futures, 2).done
         wait_until(lambda: "are waiting: the sender session was sealed" in caplog.text)

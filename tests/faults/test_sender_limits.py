@@ -7,7 +7,7 @@ import pytest
 
 import wedgeline
 from tests.support import wait_until
-from wedgeline.client import dispatcher
+from wedgeline.sender import batch, core
 
 BUFFERED_FRAME_LIMIT = 131_072
 
@@ -24,7 +24,9 @@ def check_only_gap(run, sender, gap):
     assert [range(entry.first_frame, entry.last_frame + 1) for entry in run.get_status().gaps] == [gap]
 
 
-def test_frames_beyond_the_buffered_frame_limit_are_refused_and_are_the_gaps(cluster):
+def test_frames_beyond_the_buffered_frame_limit_are_refused_and_are_the_gaps(cluster, monkeypatch):
+    assert batch.MAX_BUFFERED_FRAME_COUNT >= 2_000_000
+    monkeypatch.setattr(batch, "MAX_BUFFERED_FRAME_COUNT", BUFFERED_FRAME_LIMIT)
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", processor="run")
         sender = run.open_sender(on_overflow="refuse", timeout=300)
@@ -40,8 +42,8 @@ def test_frames_beyond_the_buffered_frame_limit_are_refused_and_are_the_gaps(clu
 
 @pytest.mark.parametrize("on_overflow", ["refuse", "block"])
 def test_sender_stops_at_the_unreported_frame_limit_until_the_registry_returns(cluster, monkeypatch, on_overflow):
-    assert dispatcher.MAX_UNREPORTED_FRAME_COUNT >= 4_000_000
-    monkeypatch.setattr(dispatcher, "MAX_UNREPORTED_FRAME_COUNT", 100)
+    assert core.MAX_UNREPORTED_FRAME_COUNT >= 4_000_000
+    monkeypatch.setattr(core, "MAX_UNREPORTED_FRAME_COUNT", 100)
     with ThreadPoolExecutor(1) as executor, wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", processor="run")
         sender = run.open_sender(on_overflow=on_overflow, timeout=300)

@@ -123,10 +123,13 @@ def test_caller_may_release_its_memoryview_after_send_frame(client):
     assert run.read_frame(19) == b"frame 19"
 
 
-@pytest.mark.parametrize("method", ["FailoverPolicy.submit", "SenderSession._send_report"])
+@pytest.mark.parametrize(
+    "method",
+    ["failover.FailoverPolicy.start_batch", "ledger.FrameLedger.create_report", "streams.StreamSet.send_batch"],
+)
 def test_internal_error_on_a_thread_of_the_sender_fails_its_frames(client, monkeypatch, method):
     sender = client.create_run(method, processor="internal-error").open_sender()
-    monkeypatch.setattr(f"wedgeline.client.{'failover' if 'Policy' in method else 'session'}.{method}", None)
+    monkeypatch.setattr(f"wedgeline.sender.{method}", None)
     numbers = itertools.count()
     error = wait_until(lambda: sender.send_frame(next(numbers), b"frame").exception(20), 20)
     assert "internal error" in str(error)

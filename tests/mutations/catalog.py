@@ -19,7 +19,7 @@ MUTATIONS = {
     "acknowledge-one-copy": Mutation(
         "lost-disk",
         r"promise 1: .*(are lost|without a copy|[1-9]\d* have none)",
-        [Replacement("client/failover.py", "COPY_COUNT = 2", "COPY_COUNT = 1")],
+        [Replacement("sender/failover.py", "COPY_COUNT = 2", "COPY_COUNT = 1")],
     ),
     "skip-sync": Mutation(
         "tests/faults/test_receiver_protocol.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
@@ -71,7 +71,7 @@ MUTATIONS = {
     "accept-conflicting-duplicate": Mutation(
         "leases",
         "acknowledged with other bytes",
-        [Replacement("client/dispatcher.py", "if row == pinned_row:", "if True:")],
+        [Replacement("sender/core.py", "if row == pinned_row else", "if True else")],
     ),
     "skip-read-checksums": Mutation(
         "flipped-bits",
@@ -165,9 +165,9 @@ MUTATIONS = {
         "neither an acknowledgment nor an error",
         [
             Replacement(
-                "client/dispatcher.py",
-                "return None if self._is_blocking else self._fail_frame(number, future, error)",
-                "return []",
+                "sender/intake.py",
+                "return FrameFuture(outcome, 0)",
+                "return FrameFuture(BatchOutcome(), 0)",
             )
         ],
     ),

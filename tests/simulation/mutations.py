@@ -2,7 +2,6 @@
 
 import msgspec
 
-from wedgeline.client import failover
 from wedgeline.receiver.admission import Admission
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.core import CoordinatorCore, SendAnswer
@@ -13,6 +12,7 @@ from wedgeline.registry.runs import queries
 from wedgeline.registry.runs.run import Run
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.schema import WedgeRecord
+from wedgeline.sender import failover
 
 
 def acknowledge_on_one_copy(monkeypatch):

@@ -23,10 +23,10 @@ from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
 from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, connect
-from wedgeline.client.sender import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 from wedgeline.errors import InvalidRequestError, UnsavedFramesError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
 from wedgeline.protocol.records import iter_ranges
+from wedgeline.sender.api import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 from wedgeline.synthetic.detector import Detector, DetectorSummary, Schedule
 from wedgeline.synthetic.frames import FrameSettings, FrameSource
 from wedgeline.synthetic.integration import SYNTHETIC_PROCESSOR, IntegrationSettings

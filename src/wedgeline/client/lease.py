@@ -7,10 +7,11 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from wedgeline.client.validation import encode_hit_frames, get_byte_view, validate_counters
+from wedgeline.client.validation import encode_hit_frames, validate_counters
 from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundError, StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
+from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.records import ROW, ObjectPointer, Payload, decode_bitmap, unpack_rows
 from wedgeline.rpc.record_client import RETRY_DELAY, RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient

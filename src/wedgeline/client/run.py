@@ -10,8 +10,7 @@ import msgspec
 
 from wedgeline.client.export_audit import ExportAudit, FileMapper
 from wedgeline.client.lease import Frame, decode_frame_numbers, iter_table_frames
-from wedgeline.client.sender import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
-from wedgeline.client.validation import encode_frame_numbers, get_byte_view
+from wedgeline.client.validation import encode_frame_numbers
 from wedgeline.errors import (
     IncompleteRunError,
     InvalidRequestError,
@@ -22,11 +21,13 @@ from wedgeline.errors import (
 )
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.limits import validate_name, validate_range
+from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import Payload, compute_checksum, decode_bitmap, format_ranges
 from wedgeline.protocol.status import Gap, RunStatus
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
+from wedgeline.sender.api import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 
 PAGE_SIZE = 50_000
 BULK_READ_PRIORITY = 2**63 - 1  # After every worker, whose priority is its token.
@@ -140,7 +141,7 @@ class Run:
         """Become the only writer of `partition` (default: every frame).
 
         A frame fails with `UnavailableError` once nothing could be acknowledged for `timeout` seconds. The default is
-        10 minutes, or 30 s while a thread waits in `flush`, `close`, or `result` or `exception` of a future.
+        10 minutes.
         """
         return Sender(self._registry, self.info, partition or Partition(), buffer_bytes, on_overflow, timeout)
 

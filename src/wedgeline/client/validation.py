@@ -1,4 +1,4 @@
-"""Checks of the frames, payloads and counters that callers pass."""
+"""Checks of the counters and hit frames that callers pass."""
 
 import operator
 from collections.abc import Iterable, Mapping
@@ -6,37 +6,8 @@ from collections.abc import Iterable, Mapping
 from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline.errors import InvalidRequestError
-from wedgeline.protocol.limits import MAX_COUNTER_COUNT, MAX_FRAME_COUNT, MAX_FRAME_SIZE, validate_name, validate_range
-from wedgeline.protocol.placement import Partition
-from wedgeline.protocol.records import Payload, decode_bitmap
-
-
-def get_byte_view(parameter: str, payload: object) -> memoryview:
-    try:
-        view = memoryview(payload)  # type: ignore[arg-type]
-        return view.cast("B") if view.nbytes else memoryview(b"")
-    except TypeError:
-        raise InvalidRequestError(f"{parameter} is {type(payload).__name__}, expected a C-contiguous buffer") from None
-
-
-def validate_frame(frame_number: int, payload: Payload, copy: bool, partition: Partition) -> tuple[int, Payload]:
-    """Return the number as an `int`, and the payload as flat bytes: copied if `copy` is set and it is mutable."""
-    try:
-        number = operator.index(frame_number)
-    except TypeError:
-        raise InvalidRequestError(f"frame_number is {frame_number!r}, expected an integer") from None
-    if type(payload) is memoryview:
-        is_bytes = type(payload.obj) is bytes and payload.format == "B" and payload.strides == (1,)
-        payload = memoryview(payload)  # The caller may release its own view.
-    else:
-        is_bytes = type(payload) is bytes
-    view = payload if is_bytes else get_byte_view("payload", payload)
-    if not (0 <= number < MAX_FRAME_COUNT and 0 < len(view) <= MAX_FRAME_SIZE):
-        validate_range("frame_number", number, 0, MAX_FRAME_COUNT - 1)
-        validate_range("the size of a frame", len(view), 1, MAX_FRAME_SIZE)
-    if partition.count > 1 and number not in partition:
-        raise InvalidRequestError(f"frame {number} is outside this sender's {partition}")
-    return number, bytes(view) if copy and not is_bytes else view
+from wedgeline.protocol.limits import MAX_COUNTER_COUNT, MAX_FRAME_COUNT, validate_name, validate_range
+from wedgeline.protocol.records import decode_bitmap
 
 
 def validate_counters(counters: Mapping[str, int]) -> dict[str, int]:

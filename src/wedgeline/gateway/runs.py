@@ -17,13 +17,13 @@ from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.client.sender import Sender
 from wedgeline.errors import ProtocolError, RunExistsError, UnavailableError, WedgelineError
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image
 from wedgeline.gateway.series import DetectorSeries, Image
 from wedgeline.gateway.settings import GatewaySettings, format_run_name
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
+from wedgeline.sender.api import Sender
 
 logger = logging.getLogger(__name__)
 

@@ -10,6 +10,8 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_PARTITION_COUNT, vali
 
 # (exclusive limit on frame size, frames per stripe). Larger frames have a stripe each.
 STRIPE_SIZES = ((8 << 10, 1024), (32 << 10, 256), (128 << 10, 64), (512 << 10, 16))
+MAX_STRIPE_SIZE = 1024
+MAX_STRIPE_BYTES = 16 << 20  # A longer stripe is written and read in several parts.
 MAX_OBJECT_STRIPE_SIZE = 64
 
 
@@ -56,12 +58,15 @@ class Partition(msgspec.Struct, frozen=True):
         return distance < self.block_size or modulus - distance < other.block_size
 
 
+def choose_stripe_size(frame_size: int) -> int:
+    """Return how many consecutive frames share their receivers, in a frame set whose first frame has this size."""
+    return next((stripe_size for size_limit, stripe_size in STRIPE_SIZES if frame_size < size_limit), 1)
+
+
 def get_stripe(number: int, size: int) -> tuple[int, int]:
     """Return (stripe_size, stripe_index). The records of one stripe share their receivers, and travel as one batch."""
-    for size_limit, stripe_size in STRIPE_SIZES:
-        if size < size_limit:
-            return stripe_size, number // stripe_size
-    return 1, number
+    stripe_size = choose_stripe_size(size)
+    return stripe_size, number // stripe_size
 
 
 def get_object_stripe(number: int, size: int) -> tuple[int, int]:

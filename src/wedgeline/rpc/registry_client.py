@@ -98,6 +98,10 @@ class RegistryClient:
             raise reply.to_error()
         return reply
 
+    def start_call(self, request: control.Request) -> Future[control.Reply]:
+        """Repeat `request` in the background until it is answered. An error is a `Failure` in the future's result."""
+        return self._start_call(request)[1].answer
+
     def send_without_waiting(self, request: control.Request) -> None:
         """Deliver `request` in the background, and discard the reply."""
         with contextlib.suppress(UnavailableError):  # Raised only by a closed client.

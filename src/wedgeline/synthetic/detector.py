@@ -15,9 +15,9 @@ import msgspec
 import numpy as np
 from pyroaring import BitMap
 
-from wedgeline.client.sender import Sender
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
+from wedgeline.sender.api import Sender
 from wedgeline.synthetic.frames import FrameSource
 
 MIN_SLEEP_SECONDS = 0.0005  # Frames that become due during one sleep are sent together.

@@ -15,10 +15,11 @@ import msgspec
 
 from wedgeline.client.lease import Frame, decode_frame_numbers, get_frame_numbers, iter_table_frames
 from wedgeline.client.run import Attachments
-from wedgeline.client.validation import encode_hit_frames, get_byte_view, validate_counters
+from wedgeline.client.validation import encode_hit_frames, validate_counters
 from wedgeline.config import Credential
 from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
+from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import Connection

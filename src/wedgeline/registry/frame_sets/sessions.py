@@ -111,7 +111,8 @@ class Sessions:
         session.contact_time = self._state.clock.service
         session.report_count += len(rows) < MAX_REPORT_ROW_COUNT
         if request.is_final:
-            self.end_session(session, SessionState.ENDED)
+            # Every acknowledgment is reported, so adoption need not hold the partition.
+            self.end_session(session, SessionState.SEALED if request.needs_adoption else SessionState.ENDED)
         elif (
             record.disk_loss_domains
             and session.report_count >= CATCH_UP_REPORT_COUNT

@@ -43,11 +43,6 @@ class Send(NamedTuple):
     forward_to: str | None
 
 
-class Acknowledge(NamedTuple):
-    batch_id: int
-    receivers: tuple[str, ...]
-
-
 @dataclass(slots=True, eq=False)
 class _Batch:
     batch_id: int
@@ -56,7 +51,7 @@ class _Batch:
     copies: dict[str, str] = field(default_factory=dict)  # Receiver name to failure domain.
     attempts: list["_Attempt"] = field(default_factory=list)  # Unanswered and not abandoned.
     tried_names: set[str] = field(default_factory=set)
-    is_queued: bool = True
+    is_queued: bool = False
 
 
 @dataclass(slots=True, eq=False)
@@ -90,15 +85,15 @@ class _Route:
 
 
 class FailoverPolicy:
-    """After any event, call `take_actions`."""
+    """After any event, call `retry_batches`, then `start_batch` for new batches, then `take_sends`."""
 
     def __init__(self, settings: FailoverSettings) -> None:
         self._settings = settings
         self._peers: dict[str, _Peer] = {}
         self._routes: dict[tuple[str, str], _Route] = {}
         self._batches: dict[int, _Batch] = {}
-        self._queue: deque[_Batch] = deque()  # Retries at the front.
-        self._acknowledgments: list[Acknowledge] = []
+        self._queue: deque[_Batch] = deque()  # Batches that need another attempt.
+        self._sends: list[Send] = []
         self._retry_budget = float(settings.retry_budget_bytes)
         self._tick_time: float | None = None
         self.resent_bytes = 0
@@ -107,11 +102,16 @@ class FailoverPolicy:
         for receiver in receivers:
             self._peers.setdefault(receiver.name, _Peer(receiver)).info = receiver
 
-    def submit(self, batch_id: int, size: int, preference_list: Sequence[ReceiverInfo]) -> None:
-        self._batches[batch_id] = batch = _Batch(batch_id, size + BATCH_OVERHEAD_BYTES, preference_list)
-        self._queue.append(batch)
+    def start_batch(self, batch_id: int, size: int, preference_list: Sequence[ReceiverInfo], now: float) -> bool:
+        """Return False, and forget the batch, if it must wait."""
+        batch = _Batch(batch_id, size + BATCH_OVERHEAD_BYTES, preference_list)
+        if self._queue or (targets := self._choose_targets(batch, now)) is None:
+            return False
+        self._batches[batch_id] = batch
+        self._start_attempts(batch, targets, now, self._sends)
+        return True
 
-    def cancel(self, batch_id: int) -> None:
+    def cancel_batch(self, batch_id: int) -> None:
         self._batches.pop(batch_id, None)
 
     def on_credit(self, name: str, byte_count: int, reason: str | None) -> None:
@@ -130,11 +130,11 @@ class FailoverPolicy:
             if batch.copies.pop(name, None):
                 self._requeue(batch)
 
-    def on_outcome(self, via: str, name: str, batch_id: int, failure: str | None, now: float) -> None:
-        """`via` has answered for the copy of the batch on `name`."""
+    def on_outcome(self, via: str, name: str, batch_id: int, failure: str | None, now: float) -> bool:
+        """`via` has answered for the copy of the batch on `name`. Return whether that acknowledges the batch."""
         route = self._routes.get((via, name))
         if route is None or (batch_id not in route.attempts and batch_id not in route.abandoned_ids):
-            return
+            return False
         route.progress_time, route.last_failure = now, failure
         route.abandoned_ids.discard(batch_id)
         if attempt := route.attempts.get(batch_id):
@@ -148,15 +148,16 @@ class FailoverPolicy:
             route.backoff_deadline = now + self._settings.failure_backoff
         batch = self._batches.get(batch_id)
         if batch is None:
-            return
+            return False
         if failure is not None:
             self._requeue(batch)
-            return
+            return False
         batch.copies[name] = route.target.info.failure_domain
-        if len(set(batch.copies.values())) >= COPY_COUNT:
-            del self._batches[batch_id]
-            self._retry_budget += batch.cost * self._settings.retry_budget_share
-            self._acknowledgments.append(Acknowledge(batch_id, tuple(batch.copies)))
+        if len(set(batch.copies.values())) < COPY_COUNT:
+            return False
+        del self._batches[batch_id]
+        self._retry_budget += batch.cost * self._settings.retry_budget_share
+        return True
 
     def on_tick(self, now: float) -> None:
         """Detect stalled routes. Call it several times in each minimum stall timeout."""
@@ -178,18 +179,23 @@ class FailoverPolicy:
             if is_silent or now - start_time > timeout * settings.slow_attempt_factor:
                 self._stall_route(route)
 
-    def take_actions(self, now: float) -> tuple[list[Send], list[Acknowledge]]:
-        sends: list[Send] = []
+    def retry_batches(self, now: float) -> None:
         while self._queue:
             batch = self._queue[0]
             if batch.batch_id in self._batches:
                 targets = self._choose_targets(batch, now)
                 if targets is None:
                     break
-                self._start_attempts(batch, targets, now, sends)
+                self._start_attempts(batch, targets, now, self._sends)
             self._queue.popleft().is_queued = False
-        acknowledgments, self._acknowledgments = self._acknowledgments, []
-        return sends, acknowledgments
+
+    def take_sends(self) -> list[Send]:
+        sends, self._sends = self._sends, []
+        return sends
+
+    def has_enough_domains(self, now: float) -> bool:
+        usable_peers = [peer for peer in self._peers.values() if not self._get_problem(peer, now)]
+        return len({peer.info.failure_domain for peer in usable_peers}) >= COPY_COUNT
 
     def describe_problems(self, now: float) -> str:
         """Say why batches are waiting."""

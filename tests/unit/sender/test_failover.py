@@ -1,15 +1,17 @@
 """One named scenario for each race in the failover policy, on a virtual clock."""
 
-from collections import Counter, deque
+from collections import Counter, deque, namedtuple
 
 import pytest
 
-from wedgeline.client.failover import BATCH_OVERHEAD_BYTES, Acknowledge, FailoverPolicy, FailoverSettings, Send
 from wedgeline.protocol.placement import Membership, Placement, ReceiverInfo
+from wedgeline.sender.failover import BATCH_OVERHEAD_BYTES, FailoverPolicy, FailoverSettings, Send
 
 BATCH_SIZE = 1 << 20
 BATCH_COST = BATCH_SIZE + BATCH_OVERHEAD_BYTES
 TICK_INTERVAL = 0.025
+
+Acknowledge = namedtuple("Acknowledge", "batch_id")
 
 
 class Driver:
@@ -18,13 +20,20 @@ class Driver:
     def __init__(self, names=("a", "b", "c"), credit_batch_count=100, **settings):
         self.now, self.credit = 1000.0, credit_batch_count * BATCH_COST
         self.policy = FailoverPolicy(FailoverSettings(**settings))
-        self.receivers = {}
+        self.receivers, self.unsent, self.acknowledgments = {}, deque(), []
         for name in names:
             self.add_receiver(name)
 
     def take_actions(self):
-        sends, acknowledgments = self.policy.take_actions(self.now)
-        return [*sends, *acknowledgments]
+        self.policy.retry_batches(self.now)
+        while self.unsent and self.policy.start_batch(*self.unsent[0], self.now):
+            self.unsent.popleft()
+        acknowledgments, self.acknowledgments = self.acknowledgments, []
+        return [*self.policy.take_sends(), *acknowledgments]
+
+    def deliver_outcome(self, via, name, batch_id, failure=None):
+        if self.policy.on_outcome(via, name, batch_id, failure, self.now):
+            self.acknowledgments.append(Acknowledge(batch_id))
 
     def add_receiver(self, name):
         self.receivers[name] = ReceiverInfo(name, "host", 1, name[0])
@@ -40,11 +49,11 @@ class Driver:
         return self.take_actions()
 
     def submit_batch(self, batch_id, names=None, size=BATCH_SIZE):
-        self.policy.submit(batch_id, size, [self.receivers[name] for name in names or self.receivers])
+        self.unsent.append((batch_id, size, [self.receivers[name] for name in names or self.receivers]))
         return self.take_actions()
 
     def report_copy(self, batch_id, name, via=None, failure=None):
-        self.policy.on_outcome(via or name, name, batch_id, failure, self.now)
+        self.deliver_outcome(via or name, name, batch_id, failure)
         return self.take_actions()
 
     def advance_time(self, seconds):
@@ -64,7 +73,7 @@ def driver():
 def test_batch_is_sent_once_and_acknowledged_after_both_copies(driver):
     assert driver.submit_batch(0) == [Send(0, "a", "b")]
     assert driver.report_copy(0, "a") == []
-    assert driver.report_copy(0, "b", via="a") == [Acknowledge(0, ("a", "b"))]
+    assert driver.report_copy(0, "b", via="a") == [Acknowledge(0)]
     assert driver.advance_time(10) == []
 
 
@@ -81,7 +90,7 @@ def test_two_copies_in_one_failure_domain_are_not_acknowledged():
     driver.submit_batch(0)
     assert driver.advance_time(0.25) == [Send(0, "a2", "b")]
     assert driver.report_copy(0, "a1") + driver.report_copy(0, "a2") == []
-    assert driver.report_copy(0, "b", via="a2") == [Acknowledge(0, ("a1", "a2", "b"))]
+    assert driver.report_copy(0, "b", via="a2") == [Acknowledge(0)]
 
 
 def test_nothing_is_sent_while_only_one_failure_domain_is_up():
@@ -112,7 +121,7 @@ def test_primary_resets_after_relaying_the_second_copy(driver):
     driver.submit_batch(0)
     driver.report_copy(0, "b", via="a")
     assert driver.disconnect_receiver("a") == [Send(0, "c", None)]
-    assert driver.report_copy(0, "c") == [Acknowledge(0, ("b", "c"))]
+    assert driver.report_copy(0, "c") == [Acknowledge(0)]
 
 
 def test_copy_on_a_receiver_that_disconnects_no_longer_counts(driver):
@@ -120,7 +129,7 @@ def test_copy_on_a_receiver_that_disconnects_no_longer_counts(driver):
     driver.report_copy(0, "b", via="a")
     assert driver.disconnect_receiver("b") == [Send(0, "c", None)]
     assert driver.report_copy(0, "a") == []
-    assert driver.report_copy(0, "c") == [Acknowledge(0, ("a", "c"))]
+    assert driver.report_copy(0, "c") == [Acknowledge(0)]
 
 
 def test_failed_second_copy_is_the_only_one_sent_again(driver):
@@ -165,7 +174,7 @@ def test_abandoned_attempt_succeeds_before_its_replacement(driver):
     driver.submit_batch(0)
     driver.report_copy(0, "a")
     driver.advance_time(0.25)
-    assert driver.report_copy(0, "b", via="a") == [Acknowledge(0, ("a", "b"))]
+    assert driver.report_copy(0, "b", via="a") == [Acknowledge(0)]
     assert driver.report_copy(0, "c") == []
 
 
@@ -180,8 +189,8 @@ def test_hung_receiver_is_used_again_after_it_reconnects(driver):
 def test_cancelled_batch_is_neither_resent_nor_acknowledged(driver):
     driver.submit_batch(0)
     driver.submit_batch(1, "cba")
-    driver.policy.cancel(0)
-    driver.policy.cancel(1)
+    driver.policy.cancel_batch(0)
+    driver.policy.cancel_batch(1)
     assert driver.report_copy(0, "a") + driver.report_copy(0, "b", via="a") + driver.disconnect_receiver("c") == []
 
 
@@ -203,7 +212,7 @@ def test_batch_waits_for_credit_on_both_of_its_receivers():
     driver = Driver(credit_batch_count=1)
     driver.submit_batch(0)
     assert driver.submit_batch(1) + driver.report_copy(0, "a") == []
-    assert driver.report_copy(0, "b", via="a") == [Send(1, "a", "b"), Acknowledge(0, ("a", "b"))]
+    assert driver.report_copy(0, "b", via="a") == [Send(1, "a", "b"), Acknowledge(0)]
 
 
 def test_batch_larger_than_the_credit_is_sent_alone():
@@ -233,7 +242,7 @@ def run_load(get_service_seconds, batch_count=600, credit_batch_count=8):
     receivers = list(driver.receivers.values())
     placement = Placement(0, list(driver.receivers), Membership(1, receivers))
     for batch_id in range(batch_count):
-        driver.policy.submit(batch_id, BATCH_SIZE, placement.get_preference_list(batch_id))
+        driver.unsent.append((batch_id, BATCH_SIZE, placement.get_preference_list(batch_id)))
     queues, copy_counts = {name: deque() for name in driver.receivers}, Counter()
     start_time, acknowledged_count = driver.now, 0
     while acknowledged_count < batch_count:
@@ -241,7 +250,7 @@ def run_load(get_service_seconds, batch_count=600, credit_batch_count=8):
         for name, queue in queues.items():
             while queue and queue[0][0] <= driver.now:
                 _, via, batch_id = queue.popleft()
-                driver.policy.on_outcome(via, name, batch_id, None, driver.now)
+                driver.deliver_outcome(via, name, batch_id)
         for action in driver.advance_time(TICK_INTERVAL):
             if isinstance(action, Acknowledge):
                 acknowledged_count += 1

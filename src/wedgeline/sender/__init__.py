@@ -1,0 +1,1 @@
+"""The frame writer: a state machine without I/O (`core`), what runs it (`driver`), and what users call (`api`)."""

@@ -1,0 +1,278 @@
+"""The frame writer: each frame stays in a bounded buffer until it is acknowledged or has failed."""
+
+import contextlib
+import operator
+import queue
+import secrets
+from collections.abc import Callable, Iterable, MutableSequence, Sequence
+from concurrent.futures import Future
+from typing import Literal, Self
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.errors import InvalidRequestError, UnavailableError, UnsavedFramesError, WedgelineError
+from wedgeline.protocol import control
+from wedgeline.protocol.codec import encode_value
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_FRAME_SIZE, validate_range
+from wedgeline.protocol.payloads import get_byte_view
+from wedgeline.protocol.placement import Partition
+from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
+from wedgeline.sender import events
+from wedgeline.sender.driver import SenderDriver
+from wedgeline.sender.futures import FutureList
+from wedgeline.sender.intake import Reservation
+from wedgeline.sender.pool import is_pooled
+
+# At 9.9 GB/s, every frame waits out a 0.25 s failover (2.5 GB) on top of 0.1 s of acknowledgment latency.
+DEFAULT_BUFFER_BYTES = 4 << 30
+DEFAULT_FRAME_TIMEOUT = 600.0  # A frame may be irreplaceable, so by default it outlasts the reboot of a host.
+
+OverflowPolicy = Literal["block", "refuse"]
+
+_get_view_layout = operator.attrgetter("obj.__class__", "format", "strides")
+_FLAT_BYTES_LAYOUT = bytes, "B", (1,)
+
+
+class SenderStatus(msgspec.Struct, frozen=True):
+    buffered_bytes: int
+    buffered_frame_count: int
+    acknowledged_frame_count: int
+    failed_frame_count: int
+    resent_bytes: int
+    problem: str | None  # Why frames are delayed. None while they flow.
+
+
+class Sender:
+    """Thread-safe. The callbacks of a future run on a network thread, and must not block."""
+
+    def __init__(
+        self,
+        registry: RegistryClient,
+        run: control.RunInfo,
+        partition: Partition,
+        buffer_bytes: int,
+        on_overflow: OverflowPolicy,
+        timeout: float | None,
+    ) -> None:
+        if on_overflow not in ("block", "refuse"):
+            raise InvalidRequestError(f"on_overflow is {on_overflow!r}, expected 'block' or 'refuse'")
+        validate_range("buffer_bytes", buffer_bytes, 1, 1 << 50)
+        self._registry, self._run, self._partition = registry, run, partition
+        self._call_timeout = DEFAULT_TIMEOUT if timeout is None else timeout
+        validate_range("timeout", self._call_timeout, 0.1, 1e9)
+        registry.get_membership(self._call_timeout)
+        is_blocking, frame_timeout = on_overflow == "block", timeout or DEFAULT_FRAME_TIMEOUT
+        opened = self._open_session()
+        self._driver = SenderDriver(registry, run, partition, opened, buffer_bytes, is_blocking, frame_timeout)
+        self._intake = self._driver.intake
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, _: object, exception: BaseException | None, __: object) -> None:
+        try:
+            self.close()
+        except WedgelineError as error:
+            if exception is None:
+                raise
+            exception.add_note(f"While closing the sender: {error}")
+
+    def allocate_frame(self, size: int) -> memoryview:
+        """Return a writable buffer with arbitrary contents. `send_frame` takes it, or a slice of it, without a copy."""
+        size = _convert_to_integer("size", size)
+        validate_range("the size of a frame", size, 1, MAX_FRAME_SIZE)
+        if self._intake.is_closed:
+            raise InvalidRequestError("the sender is closed")
+        return self._driver.loop.pool.allocate_buffer(size)
+
+    def send_frame(self, frame_number: int, payload: Payload, copy: bool = True) -> Future[None]:
+        """Queue one frame. The future is resolved when two receivers have synced it, or holds the error.
+
+        A mutable `payload` is copied, and a view from `allocate_frame` is released instead. With `copy=False` neither
+        happens, and the payload must stay unchanged until the future is done.
+        """
+        if type(payload) is bytes:
+            return self._intake.add_frame(self._validate_frame(frame_number, len(payload)), payload)
+        view = get_byte_view("payload", payload)  # A view of its own, because the caller may release `payload`.
+        number = self._validate_frame(frame_number, len(view))
+        if not copy or type(view.obj) is bytes:
+            return self._intake.add_frame(number, view)
+        if type(payload) is not memoryview or not is_pooled(view):
+            return self._intake.add_frame(number, self._driver.loop.pool.copy_payload(view))
+        future = self._intake.add_frame(number, view)
+        with contextlib.suppress(BufferError):  # The caller holds an array over it.
+            payload.release()
+        return future
+
+    def send_frames(
+        self, first_frame: int, payloads: Iterable[Payload], copy: bool = True
+    ) -> MutableSequence[Future[None]]:
+        """Queue consecutive frames, and return their futures. A list of `bytes` costs no Python call for each frame."""
+        first_frame = _convert_to_integer("first_frame", first_frame)
+        if not isinstance(payloads, list | tuple):  # An iterator may be slow, or may reuse one buffer.
+            return [self.send_frame(number, payload, copy) for number, payload in enumerate(payloads, first_frame)]
+        futures, index = FutureList(), 0
+        while index < len(payloads):
+            number, first_payload = first_frame + index, payloads[index]
+            size = len(first_payload) if isinstance(first_payload, bytes | memoryview) else MAX_FRAME_SIZE
+            stripe = payloads[index : index + self._intake.count_stripe_frames(number, size)]
+            index += len(stripe)
+            futures.parts.append(
+                self._send_stripe(range(number, number + len(stripe)), stripe)
+                or [self.send_frame(*frame, copy) for frame in enumerate(stripe, number)]
+            )
+        return futures
+
+    def reserve_frame(self, frame_number: int, size: int) -> Reservation:
+        """Apply the overflow policy to a frame of about `size` bytes, whose payload another thread will produce.
+
+        Unless the reservation's future is done, `complete_frame` or `fail_frame` must follow. `flush` waits for that.
+        """
+        return self._intake.reserve_frame(self._validate_frame(frame_number, size), size)
+
+    def complete_frame(self, reservation: Reservation, payload: Payload) -> None:
+        """Never blocks. `payload` is flat bytes, and must stay unchanged."""
+        try:
+            validate_range("the size of a frame", len(payload), 1, MAX_FRAME_SIZE)
+        except InvalidRequestError as error:
+            self.fail_frame(reservation, error)
+        else:
+            self._intake.complete_reservation(reservation, payload)
+
+    def fail_frame(self, reservation: Reservation, error: WedgelineError) -> None:
+        self._intake.fail_reservation(reservation, error)
+
+    def report_gaps(self, frame_numbers: Iterable[int], reason: str) -> None:
+        """Tell the registry why frames will not be sent, so that status shows `reason` for their gaps."""
+        if not isinstance(reason, str):
+            raise InvalidRequestError(f"reason is {type(reason).__name__}, expected a string")
+        encode_value(reason)
+        try:
+            numbers = BitMap(frame_numbers)
+        except (TypeError, OverflowError) as error:
+            raise InvalidRequestError(f"frame_numbers is invalid: {error}") from None
+        self._intake.post_event(events.GapsReported(numbers, reason))
+
+    def shed_frames(self, byte_count: int) -> int:
+        """For a caller with a buffer of its own: give up unsent frames of wedges that have a gap, to free `byte_count`.
+
+        Return how many of those bytes are about to be freed. Their futures then hold `FrameRefusedError`.
+        """
+        if byte_count := min(byte_count, self._intake.sheddable_bytes):
+            self._intake.sheddable_bytes -= byte_count
+            self._intake.post_event(events.SpaceRequested(byte_count, 0))
+        return byte_count
+
+    def set_occupancy_source(self, get_occupancy: Callable[[], float]) -> None:
+        """For a caller with a buffer of its own: receivers slow background traffic as `get_occupancy` nears 1."""
+        self._driver.get_caller_occupancy = get_occupancy
+
+    def flush(self) -> None:
+        """Wait until each frame sent so far is acknowledged or has failed, and the registry knows it."""
+        self._wait_for_report(is_final=False)
+
+    def close(self) -> None:
+        """Flush and give up the partition. Raises `UnsavedFramesError` if frames failed and were not saved later."""
+        if not self._intake.close():
+            return
+        try:
+            self._wait_for_report(is_final=True)
+        except BaseException as cause:
+            self._abort()
+            if not isinstance(cause, UnavailableError) or not self.get_status().failed_frame_count:
+                raise
+        with self._driver.core_lock:
+            ledger = self._driver.core.ledger
+            unsaved_frames = ledger.get_unsaved_frames()
+        if unsaved_frames:
+            ranges = list(iter_ranges(unsaved_frames))
+            raise UnsavedFramesError(
+                f"{len(unsaved_frames)} frames of run {self._run.name} failed: {format_ranges(ranges)}; "
+                f"the first error was: {ledger.first_error}",
+                ranges,
+            )
+
+    def get_status(self) -> SenderStatus:
+        usage, repeat_usage, core = self._intake.usage, self._intake.repeat_usage, self._driver.core
+        # With several frames, bytes past the limit are those of displaced frames, which are being given up.
+        byte_count = min(usage.byte_count, usage.byte_limit) if usage.frame_count > 1 else usage.byte_count
+        with self._driver.core_lock:
+            return SenderStatus(
+                byte_count + repeat_usage.byte_count,
+                usage.frame_count + repeat_usage.frame_count,
+                core.ledger.acknowledged_frame_count,
+                len(core.ledger.get_unsaved_frames() | (self._intake.failed_frames - core.ledger.saved_frames)),
+                core.failover.resent_bytes,
+                core.find_problem(),
+            )
+
+    def _open_session(self) -> control.SessionOpened:
+        # An unanswered request may have opened a session. Under another key, a repeat would find the partition held.
+        keys, target = self._registry.unanswered_request_keys, (self._run.run_id, self._partition)
+        request = control.OpenSession(keys.pop(target, "") or secrets.token_hex(16), *target)
+        try:
+            return self._registry.call(request, control.SessionOpened, self._call_timeout)
+        except (UnavailableError, KeyboardInterrupt):
+            keys[target] = request.request_key
+            raise
+
+    def _validate_frame(self, number: int, size: int) -> int:
+        if type(number) is not int:
+            number = _convert_to_integer("frame_number", number)
+        if not (0 <= number < MAX_FRAME_COUNT and 0 < size <= MAX_FRAME_SIZE):
+            validate_range("frame_number", number, 0, MAX_FRAME_COUNT - 1)
+            validate_range("the size of a frame", size, 1, MAX_FRAME_SIZE)
+        if self._partition.count > 1 and number not in self._partition:
+            raise InvalidRequestError(f"frame {number} is outside this sender's {self._partition}")
+        return number
+
+    def _send_stripe(self, numbers: range, payloads: Sequence[Payload]) -> Iterable[Future[None]] | None:
+        """Queue valid, immutable frames in one step. Return None if each needs `send_frame`."""
+        partition, types = self._partition, set(map(type, payloads))
+        if len(numbers) == 1 or numbers.start < 0 or numbers.stop > MAX_FRAME_COUNT:
+            return None
+        if partition.count > 1 and (
+            numbers[0] not in partition or numbers[0] // partition.block_size != numbers[-1] // partition.block_size
+        ):
+            return None
+        if types == {memoryview} and set(map(_get_view_layout, payloads)) == {_FLAT_BYTES_LAYOUT}:
+            payloads = list(map(operator.itemgetter(slice(None)), payloads))  # The caller may release its own views.
+        elif types != {bytes}:
+            return None
+        return self._intake.add_stripe(numbers, payloads, sum(map(len, payloads))) if all(payloads) else None
+
+    def _wait_for_report(self, is_final: bool) -> None:
+        for reservation in self._intake.list_reservations():
+            reservation.future.exception()
+        try:
+            self._wait_for_outcomes(is_final).get(timeout=self._call_timeout)
+        except queue.Empty:
+            raise UnavailableError(
+                f"the registry did not confirm the sender's report within {self._call_timeout:g} s "
+                f"({self._registry.describe_problems()}); "
+                "acknowledged frames are safe, and it adopts them when it returns"
+            ) from None
+
+    def _wait_for_outcomes(self, is_final: bool) -> queue.SimpleQueue[None]:
+        """Return a queue that gets an item when the registry knows the outcomes."""
+        waiter: queue.SimpleQueue[None] = queue.SimpleQueue()
+        self._intake.post_event(events.FlushRequested(waiter, is_final))
+        waiter.get()
+        return waiter
+
+    def _abort(self) -> None:
+        """Without a final report, the registry seals the session and adopts its frames."""
+        error = UnavailableError("the sender was closed before the acknowledgment")
+        for reservation in self._intake.list_reservations():
+            self.fail_frame(reservation, error)
+        self._intake.post_event(events.Aborted(error))
+        self._wait_for_outcomes(is_final=True)
+
+
+def _convert_to_integer(parameter: str, value: int) -> int:
+    try:
+        return operator.index(value)
+    except TypeError:
+        raise InvalidRequestError(f"{parameter} is {value!r}, expected an integer") from None

@@ -1,0 +1,65 @@
+"""Frames that travel together, and the share of the buffer that they occupy."""
+
+import functools
+import threading
+from dataclasses import dataclass
+
+from pyroaring import FrozenBitMap
+
+from wedgeline.protocol.records import ROW, Payload, compute_checksum
+from wedgeline.sender.futures import BatchOutcome
+
+MAX_BUFFERED_FRAME_COUNT = 1 << 21  # The default buffer, in frames of 2 KiB.
+
+
+@dataclass(slots=True, eq=False)
+class BufferUsage:
+    byte_limit: int
+    byte_count: int = 0
+    frame_count: int = 0
+
+    def has_space(self, byte_count: int, frame_count: int) -> bool:
+        """An empty buffer takes one frame of any size."""
+        if self.frame_count + frame_count > MAX_BUFFERED_FRAME_COUNT:
+            return False
+        return self.byte_count + byte_count <= self.byte_limit or self.frame_count + frame_count <= 1
+
+
+class FrameBatch:
+    """Its frames are fixed once the core has it. `outcome` and `usage` are the driver's."""
+
+    def __init__(self, usage: BufferUsage, outcome: BatchOutcome) -> None:
+        self.usage, self.outcome = usage, outcome
+        self.numbers: list[int] = []
+        self.payloads: list[Payload] = []
+        self.size = 0
+        self.outcome_indexes: list[int] | None = None  # None unless this is a part of a split batch.
+        self.sequence = 0  # The order of arrival at the core. The parts of a batch share it, and `arrival_time`.
+        self.arrival_time = 0.0
+        self._table: bytes | None = None
+        self._table_lock = threading.Lock()
+
+    @functools.cached_property
+    def number_set(self) -> FrozenBitMap:
+        return FrozenBitMap(self.numbers)
+
+    def get_table(self) -> bytes:
+        """Compute each checksum once, so that every copy names the same one even if a zero-copy payload changes."""
+        with self._table_lock:
+            if self._table is None:
+                checksums = map(compute_checksum, self.payloads)
+                self._table = b"".join(map(ROW.pack, self.numbers, map(len, self.payloads), checksums))
+            return self._table
+
+    def select_frames(self, indexes: list[int]) -> "FrameBatch":
+        part = FrameBatch(self.usage, self.outcome)
+        part.numbers = [self.numbers[index] for index in indexes]
+        part.payloads = [self.payloads[index] for index in indexes]
+        part.size = sum(map(len, part.payloads))
+        outcome_indexes = self.outcome_indexes
+        part.outcome_indexes = indexes if outcome_indexes is None else [outcome_indexes[index] for index in indexes]
+        part.sequence = self.sequence
+        part.arrival_time = self.arrival_time
+        if (table := self._table) is not None:
+            part._table = b"".join(table[index * ROW.size : (index + 1) * ROW.size] for index in indexes)
+        return part

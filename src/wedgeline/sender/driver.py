@@ -1,0 +1,275 @@
+"""Runs the cores of all senders of one client on one thread, over shared write streams.
+
+Other threads only queue functions for it. A lock that every stream's thread takes would form a convoy with the GIL.
+See journal/tcp-tuning.md.
+"""
+
+import contextlib
+import itertools
+import logging
+import math
+import queue
+import secrets
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+
+from wedgeline.errors import UnavailableError, WedgelineError
+from wedgeline.protocol import control, data
+from wedgeline.protocol.placement import Membership, Partition
+from wedgeline.rpc.registry_client import RegistryClient
+from wedgeline.sender import events
+from wedgeline.sender.core import SenderCore, SenderSettings, State
+from wedgeline.sender.failover import FailoverSettings
+from wedgeline.sender.intake import Intake
+from wedgeline.sender.pool import FramePool
+from wedgeline.sender.streams import StreamSet
+
+logger = logging.getLogger(__name__)
+
+FAILOVER_SETTINGS = FailoverSettings()
+BATCH_DELAY = 0.004  # How long a batch of small frames waits for the rest of its stripe while others are in flight.
+TICK_INTERVAL = 0.01
+IDLE_TICK_INTERVAL = 0.1
+MAX_CLOCK_STEP = 0.5  # A longer step means that the process was paused, which must not time frames out.
+MEMBERSHIP_INTERVAL = 0.25
+CONNECT_WAIT = 0.5
+LINGER_SECONDS = 2.0  # How long the thread and the streams outlive the last sender.
+BATCH_COUNTER_BITS = 32  # The bits of a batch id above these name its sender.
+
+_loops: dict[RegistryClient, "SenderLoop"] = {}
+_loops_lock = threading.RLock()
+
+
+class SenderDriver:
+    """Gives the events of one sender to its core, and performs the actions.
+
+    The loop's thread does that until the core is closed. After that, the thread of each caller does, under `core_lock`.
+    """
+
+    def __init__(
+        self,
+        registry: RegistryClient,
+        run: control.RunInfo,
+        partition: Partition,
+        opened: control.SessionOpened,
+        buffer_bytes: int,
+        is_blocking: bool,
+        frame_timeout: float,
+    ) -> None:
+        self._registry, self._run_name = registry, run.name
+        self._is_detached = self._is_wake_pending = False
+        self.get_caller_occupancy: Callable[[], float] = float
+        self.core_lock = threading.RLock()
+        self.intake = Intake(buffer_bytes, is_blocking, run.wedge_size, self._wake)
+        membership = registry.get_membership()
+        with _loops_lock:
+            self.loop = loop = _loops.get(registry) or SenderLoop(registry, membership)
+            self.sender_id = next(loop.sender_ids)
+            settings = SenderSettings(
+                run,
+                partition,
+                request_key=secrets.token_hex(16),
+                frame_timeout=frame_timeout,
+                is_shedding=not is_blocking,
+                first_batch_id=self.sender_id << BATCH_COUNTER_BITS,
+                failover=FAILOVER_SETTINGS,
+            )
+            self.core = SenderCore(settings, opened, membership, loop.now)
+            self._update_intake()
+            loop.call_soon(partial(loop.add_driver, self, membership, is_added := queue.SimpleQueue[None]()))
+        deadline = time.monotonic() + CONNECT_WAIT
+        with contextlib.suppress(queue.Empty):
+            is_added.get(timeout=CONNECT_WAIT)
+        # The first batches should not avoid a receiver merely because it connected last.
+        while loop.streams.connecting_streams and time.monotonic() < deadline:
+            time.sleep(0.002)
+
+    def handle_event(self, event: events.Event) -> None:
+        try:
+            with self.core_lock:
+                actions = self.core.handle_event(event, self.loop.now)
+                self._update_intake()
+        except Exception as error:
+            if isinstance(event, events.Aborted):
+                raise
+            self.handle_event(events.Aborted(_describe_internal_error(error)))
+            return
+        failure = None
+        for action in actions:
+            try:
+                self._perform_action(action)
+            except Exception as error:  # The remaining actions may resolve futures.
+                failure = error if isinstance(error, WedgelineError) else _describe_internal_error(error)
+        if failure:
+            self.handle_event(events.Aborted(failure))
+
+    def drain_intake(self) -> None:
+        self._is_wake_pending = False
+        is_batching = self.core.has_unresolved_frames and not self._is_detached
+        for event in self.intake.take_events(time.monotonic() - BATCH_DELAY if is_batching else math.inf):
+            self.handle_event(event)
+
+    def handle_tick(self) -> None:
+        self.drain_intake()  # Also collects a frame whose caller was interrupted before it could wake this thread.
+        self.handle_event(events.Tick())
+        self.intake.delay_description = self.core.describe_delay()
+
+    def detach(self) -> None:
+        self._is_detached = True
+        self.drain_intake()
+
+    def _wake(self) -> None:
+        if self._is_detached:
+            self.drain_intake()
+        elif not self._is_wake_pending:
+            self._is_wake_pending = True
+            self.loop.call_soon(self.drain_intake)
+
+    def _update_intake(self) -> None:
+        self._queue_delay = self.core.queue_delay
+        self.intake.copy_core_state(self.core)
+
+    def _get_load(self) -> data.SenderLoad:
+        """Called on the thread of a stream."""
+        usage = self.intake.usage
+        occupancy = max(usage.byte_count / usage.byte_limit, self.get_caller_occupancy())
+        return data.SenderLoad(self._queue_delay, min(occupancy, 1.0))
+
+    def _handle_answer(self, reply: control.Reply) -> None:
+        self.handle_event(events.RegistryAnswered(reply, self.intake.frame_extent))
+
+    def _perform_action(self, action: events.Action) -> None:
+        match action:
+            case events.SendBatch():
+                self.loop.streams.send_batch(action, self._get_load)
+            case events.ResolveBatch(batch, error):
+                self.intake.release_batch(batch)
+                batch.outcome.resolve_frames(batch.outcome_indexes, error)
+            case events.CallRegistry(request):
+                if isinstance(request, control.OpenSession):
+                    logger.info("opening a new sender session", extra={"run": self._run_name})
+                self._registry.start_call(request).add_done_callback(
+                    lambda call: self.loop.call_soon(partial(self._handle_answer, call.result()))
+                )
+            case events.SendHeartbeats():
+                self.loop.streams.send_heartbeats(action, self._get_load)
+            case events.NotifyFlush(waiter):
+                waiter.put(None)
+            case events.WarnOfDelay(problem):
+                logger.warning("frames of run %s are waiting: %s", self._run_name, problem)
+
+
+class SenderLoop:
+    """Ends when its client is closed, or has had no sender for `LINGER_SECONDS`. Create it under `_loops_lock`."""
+
+    def __init__(self, registry: RegistryClient, membership: Membership) -> None:
+        self._registry, self._membership = registry, membership
+        self._calls: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        self._drivers: dict[int, SenderDriver] = {}
+        self._stopped = threading.Event()
+        self._monotonic_time = time.monotonic()
+        self.now = 0.0  # Counts only time in which this process ran.
+        self.call_soon: Callable[[Callable[[], None]], None] = self._calls.put
+        self.sender_ids = itertools.count()
+        self.pool = FramePool()
+        self.streams = StreamSet(registry.credential, self.call_soon, self._route_event)
+        threading.Thread(target=self._run_thread, name="wedgeline-senders", daemon=True).start()
+        _loops[registry] = self
+
+    def add_driver(self, driver: SenderDriver, membership: Membership, is_added: queue.SimpleQueue[None]) -> None:
+        self._apply_membership(membership)
+        self._drivers[driver.sender_id] = driver
+        for event in (events.MembershipChanged(self._membership), *self.streams.list_latest_events()):
+            driver.handle_event(event)
+        driver.handle_tick()
+        is_added.put(None)
+
+    def _apply_membership(self, membership: Membership) -> None:
+        if membership.version > self._membership.version:
+            self._membership = membership
+            self.streams.apply_membership(membership)
+            for driver in self._drivers.values():
+                driver.handle_event(events.MembershipChanged(membership))
+
+    def _poll_membership(self) -> None:
+        """Has its own thread, because `get_membership` calls the registry after a change."""
+        while not self._stopped.wait(MEMBERSHIP_INTERVAL):
+            with contextlib.suppress(WedgelineError):
+                self.call_soon(partial(self._apply_membership, self._registry.get_membership()))
+
+    def _route_event(self, event: events.RepliesReceived | events.StreamLost) -> None:
+        """A core ignores the outcomes of other senders' batches."""
+        sender_ids = set(self._drivers)
+        if len(sender_ids) > 1 and isinstance(event, events.RepliesReceived):
+            batch_ids = [reply.batch_id for reply in event.replies if isinstance(reply, data.CopyOutcome)]
+            if len(batch_ids) == len(event.replies):
+                sender_ids &= {batch_id >> BATCH_COUNTER_BITS for batch_id in batch_ids}
+        for sender_id in sender_ids:
+            self._drivers[sender_id].handle_event(event)
+
+    def _run_thread(self) -> None:
+        error = UnavailableError("the client is closed")
+        try:
+            threading.Thread(target=self._poll_membership, name="wedgeline-membership", daemon=True).start()
+            self.streams.apply_membership(self._membership)
+            self._run_calls()
+        except Exception as cause:
+            error = _describe_internal_error(cause)
+        with _loops_lock:
+            if _loops.get(self._registry) is self:
+                del _loops[self._registry]
+        self._stopped.set()
+        for _ in range(self._calls.qsize()):  # Among them may be the addition of a sender.
+            with contextlib.suppress(Exception):
+                self._calls.get()()
+        for driver in self._drivers.values():
+            driver.handle_event(events.Aborted(error))
+            driver.detach()
+        self.streams.close()
+        self.pool = FramePool()  # Frees the memory of the old one, though a closed sender still refers to this loop.
+
+    def _run_calls(self) -> None:
+        tick_time = active_time = self.now
+        while not self._registry.is_closed:
+            drivers = self._drivers.values()
+            if any(driver.intake.has_filling_batch for driver in drivers):
+                timeout = BATCH_DELAY / 2
+            else:
+                timeout = TICK_INTERVAL if any(driver.core.has_work for driver in drivers) else IDLE_TICK_INTERVAL
+            self._run_queued_calls(timeout)
+            for driver in drivers:
+                if driver.intake.has_filling_batch:
+                    driver.drain_intake()
+            if self.now < tick_time + TICK_INTERVAL:
+                continue
+            tick_time = self.now
+            for driver in list(drivers):
+                active_time = self.now
+                driver.handle_tick()
+                if driver.core.state is State.CLOSED:
+                    self._drivers.pop(driver.sender_id).detach()
+            if self.now > active_time + LINGER_SECONDS:
+                with _loops_lock:
+                    if self._calls.empty():
+                        if _loops.get(self._registry) is self:
+                            del _loops[self._registry]
+                        return
+
+    def _run_queued_calls(self, timeout: float) -> None:
+        """Run all that were queued when the clock was read, so that a tick does not take queued replies for silence."""
+        try:
+            calls = [self._calls.get(timeout=timeout)]
+        except queue.Empty:
+            calls = []
+        previous_time, self._monotonic_time = self._monotonic_time, time.monotonic()
+        self.now += min(self._monotonic_time - previous_time, MAX_CLOCK_STEP)
+        calls += [self._calls.get() for _ in range(self._calls.qsize())]
+        for call in calls:
+            call()
+
+
+def _describe_internal_error(cause: Exception) -> UnavailableError:
+    logger.error("the thread of the sender failed", exc_info=cause)
+    return UnavailableError(f"internal error in the sender: {cause!r:.200}; open a new sender")

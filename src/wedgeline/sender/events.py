@@ -1,0 +1,123 @@
+"""What `SenderCore` takes, and what it returns."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from pyroaring import BitMap
+
+from wedgeline.errors import WedgelineError
+from wedgeline.protocol import control, data
+from wedgeline.protocol.placement import Membership
+from wedgeline.protocol.records import Series
+from wedgeline.sender.batch import FrameBatch
+
+
+class BatchesSubmitted(NamedTuple):
+    batches: list[FrameBatch]
+
+
+class FramesFailed(NamedTuple):
+    """These frames never entered a batch, and their futures already hold `error`."""
+
+    numbers: BitMap
+    error: WedgelineError
+
+
+class GapsReported(NamedTuple):
+    numbers: BitMap
+    reason: str
+
+
+class SpaceRequested(NamedTuple):
+    """Give up this many bytes and frames among the unsent frames of broken wedges, or all of them."""
+
+    byte_count: int
+    frame_count: int
+
+
+class FlushRequested(NamedTuple):
+    """Gets two `NotifyFlush`: when each earlier frame has its outcome, and when the registry knows that.
+
+    With `is_final`, the second comes when the session has ended.
+    """
+
+    waiter: Any
+    is_final: bool
+
+
+class RepliesReceived(NamedTuple):
+    receiver: str
+    replies: Sequence[data.Credit | data.CopyOutcome]
+
+
+class StreamLost(NamedTuple):
+    receiver: str
+    reason: str
+
+
+class RegistryAnswered(NamedTuple):
+    reply: control.Reply
+    frame_extent: int = 0  # One more than the highest number that callers have passed, even if no event had it yet.
+
+
+class MembershipChanged(NamedTuple):
+    membership: Membership
+
+
+class Tick(NamedTuple):
+    pass
+
+
+class Aborted(NamedTuple):
+    """End without a final report. Every frame without an outcome, and every later one, fails with `error`."""
+
+    error: WedgelineError
+
+
+Event = (
+    BatchesSubmitted
+    | FramesFailed
+    | GapsReported
+    | SpaceRequested
+    | FlushRequested
+    | RepliesReceived
+    | StreamLost
+    | RegistryAnswered
+    | MembershipChanged
+    | Tick
+    | Aborted
+)
+
+
+class SendBatch(NamedTuple):
+    batch_id: int
+    batch: FrameBatch
+    series: Series
+    receiver: str
+    forward_to: str | None
+
+
+class ResolveBatch(NamedTuple):
+    batch: FrameBatch
+    error: WedgelineError | None  # None is the acknowledgment.
+
+
+class CallRegistry(NamedTuple):
+    """Repeat `request` until it is answered. At most one call is in flight."""
+
+    request: control.Request
+
+
+class SendHeartbeats(NamedTuple):
+    session_id: int
+
+
+class NotifyFlush(NamedTuple):
+    waiter: Any
+
+
+class WarnOfDelay(NamedTuple):
+    problem: str
+
+
+Action = SendBatch | ResolveBatch | CallRegistry | SendHeartbeats | NotifyFlush | WarnOfDelay

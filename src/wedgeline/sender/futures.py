@@ -1,0 +1,153 @@
+"""The outcome of a batch, and the futures of its frames, which are views of it.
+
+A standard `Future` owns a condition and two lists, and costs several microseconds. A `FrameFuture` answers its public
+methods from the shared outcome. It initializes its base class only when something needs that state, as
+`concurrent.futures.wait` and `as_completed` do, and is then completed with `set_result` or `set_exception`.
+
+A thread waits on a `SimpleQueue`, never on a `threading.Event`: that takes its lock in Python code, where a
+`KeyboardInterrupt` leaves the lock held.
+"""
+
+import contextlib
+import functools
+import itertools
+import logging
+import queue
+import threading
+import time
+from collections import UserList
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Future
+from typing import Any
+
+from wedgeline.errors import WedgelineError
+
+logger = logging.getLogger(__name__)
+
+DoneCallback = Callable[[Future[None]], object]
+
+
+class BatchOutcome:
+    """One outcome for all frames, unless the batch was split: then `partial_errors` has each frame's, by index."""
+
+    def __init__(self) -> None:
+        self.lock = threading.RLock()
+        self.is_resolved = False
+        self.error: WedgelineError | None = None
+        self.partial_errors: dict[int, WedgelineError | None] = {}
+        self.waiters: set[queue.SimpleQueue[None]] = set()
+        self.initialized_futures: list[FrameFuture] = []
+        self.callbacks: list[tuple[FrameFuture, DoneCallback]] = []
+
+    def resolve_frames(self, indexes: Sequence[int] | None, error: WedgelineError | None) -> None:
+        """Resolve the frames at `indexes`, or all if that is None, and run their callbacks."""
+        with self.lock:
+            if indexes is None:
+                self.error = error
+                self.is_resolved = True
+                callbacks, self.callbacks = self.callbacks, []
+            else:
+                self.partial_errors.update(dict.fromkeys(indexes, error))
+                callbacks = [entry for entry in self.callbacks if entry[0].done()]
+                self.callbacks = [entry for entry in self.callbacks if not entry[0].done()]
+            self.initialized_futures = [future for future in self.initialized_futures if not future.update_base()]
+            while self.waiters:
+                self.waiters.pop().put(None)
+        for future, callback in callbacks:
+            try:
+                callback(future)
+            except BaseException:  # `SystemExit` too: it would end this thread, on which every other frame depends.
+                logger.exception("the callback of a frame's future raised")
+
+
+class FrameFuture(Future[None]):
+    """Resolved at the acknowledgment of one frame. It cannot be cancelled."""
+
+    _is_base_initialized = False
+
+    def __init__(self, outcome: BatchOutcome, index: int) -> None:
+        self._outcome = outcome
+        self._index = index
+
+    def __getattr__(self, name: str) -> Any:
+        with object.__getattribute__(self, "_outcome").lock:
+            if not self._is_base_initialized:
+                Future.__init__(self)
+                self._is_base_initialized = True
+                self.set_running_or_notify_cancel()
+                if not self.update_base():
+                    self._outcome.initialized_futures.append(self)
+        return object.__getattribute__(self, name)
+
+    def update_base(self) -> bool:
+        """Give the outcome to the initialized base class. Return False if there is none yet."""
+        if not self.done():
+            return False
+        if error := self.exception():
+            self.set_exception(error)
+        else:
+            self.set_result(None)
+        return True
+
+    def cancel(self) -> bool:
+        return False
+
+    def cancelled(self) -> bool:
+        return False
+
+    def running(self) -> bool:
+        return not self.done()
+
+    def done(self) -> bool:
+        return self._outcome.is_resolved or self._index in self._outcome.partial_errors
+
+    def add_done_callback(self, fn: DoneCallback) -> None:
+        outcome = self._outcome
+        with outcome.lock:
+            if not outcome.is_resolved and self._index not in outcome.partial_errors:
+                outcome.callbacks.append((self, fn))
+                return
+        try:
+            fn(self)
+        except Exception:
+            logger.exception("the callback of a frame's future raised")
+
+    def result(self, timeout: float | None = None) -> None:
+        if error := self.exception(timeout):
+            raise error
+
+    def exception(self, timeout: float | None = None) -> WedgelineError | None:
+        outcome = self._outcome
+        if not outcome.is_resolved:
+            self._wait_until_done(timeout)
+        error = outcome.error if outcome.is_resolved else outcome.partial_errors[self._index]
+        if error is None:
+            return None
+        # An instance that all frames share would accumulate their tracebacks.
+        own_error: WedgelineError = self.__dict__.setdefault("_own_error", type(error)(*error.args))
+        return own_error
+
+    def _wait_until_done(self, timeout: float | None) -> None:
+        deadline = None if timeout is None else time.monotonic() + timeout
+        outcome, waiter = self._outcome, queue.SimpleQueue[None]()
+        while True:
+            with outcome.lock:
+                outcome.waiters.discard(waiter)
+                if self.done():
+                    return
+                if deadline is not None and time.monotonic() >= deadline:
+                    raise TimeoutError
+                outcome.waiters.add(waiter)
+            with contextlib.suppress(queue.Empty):
+                waiter.get(timeout=None if deadline is None else max(deadline - time.monotonic(), 0))
+
+
+class FutureList(UserList[Future[None]]):
+    """The concatenation of `parts`, which are consumed when the list is first used."""
+
+    def __init__(self, futures: Sequence[Future[None]] = ()) -> None:
+        self.parts: list[Iterable[Future[None]]] = [list(futures)]
+
+    @functools.cached_property
+    def data(self) -> list[Future[None]]:  # type: ignore[override]
+        return list(itertools.chain.from_iterable(self.parts))

@@ -1,0 +1,299 @@
+"""The callers' side of a sender's buffer: it admits or refuses each frame, and gathers frames into batches.
+
+Every method that a caller's thread runs leaves the state valid after a `KeyboardInterrupt` at any step. Python raises
+that only around calls and loops, so changes that belong together have no call between them.
+"""
+
+import itertools
+import queue
+import threading
+import time
+from collections.abc import Callable, Iterable, Sequence
+
+from pyroaring import AbstractBitMap, BitMap
+
+from wedgeline.errors import FrameRefusedError, InvalidRequestError, WedgelineError
+from wedgeline.protocol.placement import MAX_STRIPE_BYTES, MAX_STRIPE_SIZE, choose_stripe_size
+from wedgeline.protocol.records import Payload
+from wedgeline.sender import events
+from wedgeline.sender.batch import MAX_BUFFERED_FRAME_COUNT, BufferUsage, FrameBatch
+from wedgeline.sender.core import OVERFLOW_MESSAGE, SenderCore
+from wedgeline.sender.futures import BatchOutcome, FrameFuture
+
+MIN_STRIPE_BYTES = 64 << 10  # Frames whose stripe would be smaller share a batch with those of other stripes.
+MIN_REPEAT_BUFFER_BYTES = 64 << 20
+
+
+class Reservation:
+    """Space for a frame whose payload is still being produced."""
+
+    def __init__(self, number: int, size: int, usage: BufferUsage) -> None:
+        self.number, self.size, self.usage = number, size, usage
+        self.outcome = BatchOutcome()
+        self.future = FrameFuture(self.outcome, 0)
+
+
+class Intake:
+    """`wake_driver` is called without the lock, when `take_events` may have something new."""
+
+    def __init__(self, buffer_bytes: int, is_blocking: bool, wedge_size: int, wake_driver: Callable[[], None]) -> None:
+        self._is_blocking, self._wedge_size, self._wake_driver = is_blocking, wedge_size, wake_driver
+        self._lock = threading.RLock()
+        self.usage = BufferUsage(buffer_bytes)
+        # Repeats of saved frames may wait for the registry, and must not take the space of new frames meanwhile.
+        self.repeat_usage = BufferUsage(max(buffer_bytes, MIN_REPEAT_BUFFER_BYTES))
+        self.is_closed = False
+        self.frame_extent = 0  # One more than the highest frame number so far.
+        self.failed_frames = BitMap()  # Those that never entered a batch.
+        self._batches: list[tuple[FrameBatch, int, float]] = []  # With the stripe's end, and the creation time.
+        self._filling: dict[int, FrameBatch] = {}  # Those among `_batches` that take more frames.
+        self._filling_stripe_size = 0
+        self._events: list[events.Event] = []
+        self._reservations: dict[Reservation, None] = {}
+        self._broken_wedges = BitMap()
+        self._space_waiters: list[queue.SimpleQueue[None]] = []
+        # Set by `copy_core_state`.
+        self.stripe_size: int | None = None
+        self.saved_frames: AbstractBitMap = BitMap()
+        self.sheddable_bytes = self.sheddable_frame_count = 0
+        self.is_report_backlog_full = False
+        self.delay_description = ""
+
+    def add_frame(self, number: int, payload: Payload) -> FrameFuture:
+        size = len(payload)
+        usage = self.repeat_usage if number in self.saved_frames else self.usage
+        while True:
+            with self._lock:
+                if self._can_admit(usage, size, 1) or self._can_displace(usage, number, size):
+                    batch, needs_driver = self._append_frames(usage, (number,), (payload,), size)
+                    future = FrameFuture(batch.outcome, len(batch.numbers) - 1)
+                    break
+            if refused_future := self._handle_overflow(usage, number, size):
+                return refused_future
+        if needs_driver:
+            self._wake_driver()
+        return future
+
+    def count_stripe_frames(self, number: int, size: int) -> int:
+        """Return how many frames from `number` on can share its batch, if they have about `size` bytes."""
+        stripe_size = self.stripe_size or 1
+        if size * stripe_size < MIN_STRIPE_BYTES and self.stripe_size:
+            stripe_size = MAX_STRIPE_SIZE
+        return stripe_size - number % stripe_size
+
+    def add_stripe(self, numbers: range, payloads: Sequence[Payload], size: int) -> Iterable[FrameFuture] | None:
+        """Add frames of one stripe, and return their futures lazily. Return None if they need `add_frame`."""
+        with self._lock:
+            if (
+                size > MAX_STRIPE_BYTES
+                or self.saved_frames.range_cardinality(numbers.start, numbers.stop)
+                or not self._can_admit(self.usage, size, len(numbers))
+            ):
+                return None
+            batch, needs_driver = self._append_frames(self.usage, numbers, payloads, size)
+            indexes = range(len(batch.numbers) - len(numbers), len(batch.numbers))
+        if needs_driver:
+            self._wake_driver()
+        return map(FrameFuture, itertools.repeat(batch.outcome), indexes)
+
+    def reserve_frame(self, number: int, size: int) -> Reservation:
+        usage = self.repeat_usage if number in self.saved_frames else self.usage
+        reservation = Reservation(number, size, usage)
+        while True:
+            with self._lock:
+                if self._can_admit(usage, size, 1) or self._can_displace(usage, number, size):
+                    self.frame_extent = max(self.frame_extent, number + 1)
+                    self._reservations[reservation] = None
+                    usage.byte_count += size
+                    usage.frame_count += 1
+                    return reservation
+            if refused_future := self._handle_overflow(usage, number, size):
+                reservation.future = refused_future
+                return reservation
+
+    def complete_reservation(self, reservation: Reservation, payload: Payload) -> None:
+        with self._lock:
+            if not self._remove_reservation(reservation):
+                return
+            batch, needs_driver = self._append_frames(
+                reservation.usage, (reservation.number,), (payload,), len(payload)
+            )
+            future = FrameFuture(batch.outcome, len(batch.numbers) - 1)
+            future.add_done_callback(lambda _: reservation.outcome.resolve_frames(None, future.exception()))
+        if needs_driver:
+            self._wake_driver()
+
+    def fail_reservation(self, reservation: Reservation, error: WedgelineError) -> None:
+        with self._lock:
+            if not self._remove_reservation(reservation):
+                return
+            self._record_failure(reservation.number, error)
+        self._wake_driver()
+        reservation.outcome.resolve_frames(None, error)
+
+    def list_reservations(self) -> list[Reservation]:
+        with self._lock:
+            return list(self._reservations)
+
+    def post_event(self, event: events.Event) -> None:
+        """Give `event` to the core after every frame that was added before it."""
+        with self._lock:
+            self._filling.clear()
+            self._events.append(event)
+        self._wake_driver()
+
+    def close(self) -> bool:
+        """Make every later or blocked call raise. Return False if that was done before."""
+        with self._lock:
+            was_closed, self.is_closed = self.is_closed, True
+            self.notify_space_waiters()
+        return not was_closed
+
+    # For the driver
+
+    @property
+    def has_filling_batch(self) -> bool:
+        return bool(self._batches)
+
+    def copy_core_state(self, core: SenderCore) -> None:
+        if core.stripe_size:
+            self.stripe_size = core.stripe_size
+        self.saved_frames = core.ledger.saved_frames
+        self.sheddable_bytes = core.queue.sheddable_bytes
+        self.sheddable_frame_count = core.queue.sheddable_frame_count
+        if self.is_report_backlog_full != core.is_report_backlog_full:
+            self.delay_description = core.describe_delay()
+            self.is_report_backlog_full = core.is_report_backlog_full
+            self.notify_space_waiters()
+
+    def take_events(self, creation_limit: float) -> list[events.Event]:
+        """A batch that is still filling is taken only if it was created before `creation_limit`."""
+        with self._lock:
+            taken, self._events = self._events, []
+            batches, remaining = [], []
+            for entry in self._batches:
+                batch, key, creation_time = entry
+                if self._filling.get(key) is batch:
+                    if creation_time >= creation_limit:
+                        remaining.append(entry)
+                        continue
+                    del self._filling[key]
+                if batch.numbers:  # An interrupt can leave one empty.
+                    batches.append(batch)
+            self._batches = remaining
+            usage = self.usage
+            if self.sheddable_frame_count and not usage.has_space(0, 0):
+                excess = usage.byte_count - usage.byte_limit, usage.frame_count - MAX_BUFFERED_FRAME_COUNT
+                taken.append(events.SpaceRequested(*excess))
+        return [events.BatchesSubmitted(batches), *taken] if batches else taken
+
+    def release_batch(self, batch: FrameBatch) -> None:
+        with self._lock:
+            batch.usage.byte_count -= batch.size
+            batch.usage.frame_count -= len(batch.numbers)
+            self.notify_space_waiters()
+
+    def notify_space_waiters(self) -> None:
+        with self._lock:
+            for waiter in self._space_waiters:
+                waiter.put(None)
+            self._space_waiters.clear()
+
+    def _can_admit(self, usage: BufferUsage, size: int, frame_count: int) -> bool:
+        if self.is_closed:
+            raise InvalidRequestError("the sender is closed")
+        return usage.has_space(size, frame_count) and not self.is_report_backlog_full
+
+    def _can_displace(self, usage: BufferUsage, number: int, size: int) -> bool:
+        """Tell whether the frame may take the space of sheddable ones. `take_events` then has them given up."""
+        return (
+            usage is self.usage
+            and number // self._wedge_size not in self._broken_wedges
+            and self._can_admit(usage, size - self.sheddable_bytes, 1 - self.sheddable_frame_count)
+        )
+
+    def _append_frames(
+        self, usage: BufferUsage, numbers: Sequence[int], payloads: Sequence[Payload], size: int
+    ) -> tuple[FrameBatch, bool]:
+        """Return the batch that took the frames, and whether it is new or has filled."""
+        frame_size = len(payloads[0])
+        stripe_size = self.stripe_size = self.stripe_size or choose_stripe_size(frame_size)
+        if frame_size * stripe_size < MIN_STRIPE_BYTES:
+            stripe_size = MAX_STRIPE_SIZE
+        if stripe_size != self._filling_stripe_size:
+            # Of two frames with one number the first must reach the core first, so a number has one filling batch.
+            self._filling = {}
+            self._filling_stripe_size = stripe_size
+        key = numbers[0] - numbers[0] % stripe_size + stripe_size
+        batch = self._filling.get(key)
+        is_new = False
+        if (
+            batch is None
+            or batch.usage is not usage
+            or batch.size + size > MAX_STRIPE_BYTES
+            or len(batch.numbers) >= MAX_STRIPE_SIZE
+        ):
+            batch, is_new = FrameBatch(usage, BatchOutcome()), True
+            self._batches.append((batch, key, time.monotonic()))
+            self._filling[key] = batch
+        frame_count = len(numbers)
+        if numbers[-1] >= self.frame_extent:
+            self.frame_extent = numbers[-1] + 1
+        batch.numbers += numbers
+        batch.payloads += payloads
+        batch.size += size
+        usage.byte_count += size
+        usage.frame_count += frame_count
+        if numbers[-1] + 1 == key:
+            del self._filling[key]
+            return batch, True
+        return batch, is_new
+
+    def _handle_overflow(self, usage: BufferUsage, number: int, size: int) -> FrameFuture | None:
+        """Return the future of the refused frame, or None once the frame may fit."""
+        error = FrameRefusedError(f"{OVERFLOW_MESSAGE}: {self.delay_description}")
+        waiter: queue.SimpleQueue[None] = queue.SimpleQueue()
+        sheddable_reservations = []
+        with self._lock:
+            if self._can_admit(usage, size, 1):
+                return None
+            if self._is_blocking:
+                self._space_waiters.append(waiter)
+            else:
+                if number // self._wedge_size not in self._broken_wedges:
+                    sheddable_reservations = [
+                        entry for entry in self._reservations if entry.number // self._wedge_size in self._broken_wedges
+                    ]
+                if not sheddable_reservations:
+                    self._record_failure(number, error)
+        if self._is_blocking:
+            waiter.get()
+            return None
+        for reservation in sheddable_reservations:
+            self.fail_reservation(reservation, error)
+        if sheddable_reservations:
+            return None
+        self._wake_driver()
+        outcome = BatchOutcome()
+        outcome.resolve_frames(None, error)
+        return FrameFuture(outcome, 0)
+
+    def _record_failure(self, number: int, error: WedgelineError) -> None:
+        self.failed_frames.add(number)
+        self.frame_extent = max(self.frame_extent, number + 1)
+        if number not in self.saved_frames:
+            self._broken_wedges.add(number // self._wedge_size)
+        last = self._events[-1] if self._events else None
+        if isinstance(last, events.FramesFailed) and (type(last.error), last.error.args) == (type(error), error.args):
+            last.numbers.add(number)
+        else:
+            self._events.append(events.FramesFailed(BitMap([number]), error))
+
+    def _remove_reservation(self, reservation: Reservation) -> bool:
+        if reservation not in self._reservations:
+            return False
+        del self._reservations[reservation]
+        reservation.usage.byte_count -= reservation.size
+        reservation.usage.frame_count -= 1
+        self.notify_space_waiters()
+        return True

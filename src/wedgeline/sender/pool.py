@@ -1,0 +1,108 @@
+"""Frame buffers in shared memory, which `sendfile` passes to a socket without a copy.
+
+A buffer returns to the pool when the last view of it is gone, so a view that is kept never aliases another frame.
+A socket may still refer to its pages then, if a copy was abandoned on a stalled receiver. The checksum of that copy was
+computed before, so the receiver refuses it if the bytes have changed.
+"""
+
+import ctypes
+import mmap
+import os
+import threading
+import weakref
+from collections import defaultdict, deque
+
+from wedgeline.protocol.limits import MAX_FRAME_SIZE
+from wedgeline.protocol.records import Payload
+
+ARENA_SIZE = MAX_FRAME_SIZE
+MIN_POOLED_SIZE = 256 << 10  # Below this, a copy costs less than a system call of its own.
+MAX_IDLE_BYTES = 256 << 20  # In free buffers of other sizes, when the pool must grow.
+SIZE_CLASS_BITS = 2  # Four capacities for each power of two.
+
+
+def _get_address(buffer: mmap.mmap | memoryview) -> int:
+    return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+
+
+class _Arena:
+    """Its pages take memory only once they are written."""
+
+    def __init__(self) -> None:
+        self.descriptor = os.memfd_create("wedgeline-frames")
+        weakref.finalize(self, os.close, self.descriptor).atexit = False
+        os.ftruncate(self.descriptor, ARENA_SIZE)
+        self.memory = mmap.mmap(self.descriptor, ARENA_SIZE)
+        self.address = _get_address(self.memory)
+        self.used_bytes = 0
+
+
+_Slot = tuple[_Arena, int]  # With its offset.
+
+
+class _Allocation:
+    """Lives as long as the object that exports the buffer."""
+
+    def __init__(self, slot: _Slot, free_slots: deque[_Slot]) -> None:
+        self.slot, self._free_slots = slot, free_slots
+
+    def __del__(self) -> None:
+        self._free_slots.append(self.slot)
+
+
+class FramePool:
+    """Thread-safe."""
+
+    def __init__(self) -> None:
+        self._lock = threading.RLock()
+        self._arena: _Arena | None = None
+        self._resident_slots: defaultdict[int, deque[_Slot]] = defaultdict(deque)  # Free, by capacity.
+        self._empty_slots: defaultdict[int, list[_Slot]] = defaultdict(list)  # Free, and without pages.
+
+    def allocate_buffer(self, size: int) -> memoryview:
+        """Return `size` writable bytes, with arbitrary contents."""
+        step = max(1 << max(size.bit_length() - SIZE_CLASS_BITS - 1, 0), mmap.PAGESIZE)
+        capacity = -(-size // step) * step
+        with self._lock:
+            free_slots = self._resident_slots[capacity]
+            arena, offset = slot = free_slots.pop() if free_slots else self._create_slot(capacity)
+        exporter = (ctypes.c_ubyte * capacity).from_buffer(arena.memory, offset)
+        exporter.__dict__["allocation"] = _Allocation(slot, free_slots)
+        return memoryview(exporter).cast("B")[:size]
+
+    def copy_payload(self, source: memoryview) -> Payload:
+        if len(source) < MIN_POOLED_SIZE:
+            return bytes(source)
+        buffer = self.allocate_buffer(len(source))
+        if source.readonly:
+            buffer[:] = source
+        else:
+            ctypes.memmove(_get_address(buffer), _get_address(source), len(source))  # Releases the GIL.
+        return buffer
+
+    def _create_slot(self, capacity: int) -> _Slot:
+        idle_bytes = sum(size * len(slots) for size, slots in self._resident_slots.items())
+        for size, slots in self._resident_slots.items():
+            while slots and idle_bytes > MAX_IDLE_BYTES:
+                arena, offset = slot = slots.popleft()
+                arena.memory.madvise(mmap.MADV_REMOVE, offset, size)
+                self._empty_slots[size].append(slot)
+                idle_bytes -= size
+        if self._empty_slots[capacity]:
+            return self._empty_slots[capacity].pop()
+        if self._arena is None or self._arena.used_bytes + capacity > ARENA_SIZE:
+            self._arena = _Arena()
+        self._arena.used_bytes += capacity
+        return self._arena, self._arena.used_bytes - capacity
+
+
+def is_pooled(view: memoryview) -> bool:
+    return isinstance(getattr(view.obj, "allocation", None), _Allocation)
+
+
+def locate_payload(payload: Payload) -> tuple[int, int] | None:
+    """Return the file descriptor and the offset of a pooled payload that is worth a `sendfile`."""
+    if len(payload) < MIN_POOLED_SIZE or type(payload) is not memoryview or payload.readonly or not is_pooled(payload):
+        return None
+    arena = payload.obj.__dict__["allocation"].slot[0]
+    return arena.descriptor, _get_address(payload) - arena.address

@@ -1,0 +1,216 @@
+"""The core behind its intake, with scripted receivers and a scripted registry."""
+
+import math
+
+import pytest
+from pyroaring import BitMap
+
+from wedgeline import errors
+from wedgeline.protocol import control, data
+from wedgeline.protocol.messages import Failure, Position
+from wedgeline.protocol.placement import Membership, Partition, ReceiverInfo
+from wedgeline.protocol.records import compute_checksum, pack_rows
+from wedgeline.sender import events, ledger
+from wedgeline.sender.core import SenderCore, SenderSettings, State
+from wedgeline.sender.intake import Intake
+
+LARGE_FRAME = bytes(512 << 10)
+RECEIPT = control.ReportReceipt(Position(1, 1))
+SEALED = Failure.create(errors.SessionSealedError("sealed"))
+
+
+class Harness:
+    def __init__(self, buffer_bytes=1 << 30, saved_frames=(), wedge_size=10, credit=1 << 30):
+        self.now, self.sends, self.requests, self.heartbeats = 0.0, [], [], []
+        run = control.RunInfo(1, 1, "run", "processor", wedge_size, list("abc"), b"{}", {})
+        settings = SenderSettings(run, Partition(), "key", frame_timeout=600, is_shedding=True)
+        membership = Membership(1, [ReceiverInfo(name, "host", 1, name) for name in "abc"])
+        self.core = SenderCore(settings, describe_session(1 << 32, saved_frames), membership, self.now)
+        self.intake = Intake(buffer_bytes, False, wedge_size, lambda: None)
+        for name in "abc":
+            self.handle_event(events.RepliesReceived(name, [data.Credit(credit)]))
+
+    def handle_event(self, event):
+        for action in self.core.handle_event(event, self.now):
+            match action:
+                case events.SendBatch():
+                    self.sends.append(action)
+                case events.CallRegistry(request):
+                    self.requests.append(request)
+                case events.SendHeartbeats(session_id):
+                    self.heartbeats.append(session_id)
+                case events.ResolveBatch(batch, error):
+                    self.intake.release_batch(batch)
+                    batch.outcome.resolve_frames(batch.outcome_indexes, error)
+        self.intake.copy_core_state(self.core)
+
+    def drain_intake(self):
+        for event in self.intake.take_events(math.inf):
+            self.handle_event(event)
+
+    def send_frame(self, number, payload=LARGE_FRAME):
+        future = self.intake.add_frame(number, payload)
+        self.drain_intake()
+        return future
+
+    def confirm_batch(self, failure=None):
+        send = self.sends.pop(0)
+        names = filter(None, (send.receiver, send.forward_to))
+        replies = [data.CopyOutcome(send.batch_id, name, failure=failure) for name in names]
+        self.handle_event(events.RepliesReceived(send.receiver, replies))
+        return send.batch
+
+    def confirm_batches(self):
+        while self.sends:
+            self.confirm_batch()
+
+    def answer_call(self, reply):
+        request = self.requests.pop(0)
+        self.handle_event(events.RegistryAnswered(reply))
+        return request
+
+    def advance_time(self, seconds):
+        self.now += seconds
+        self.handle_event(events.Tick())
+
+
+def describe_session(session_id, saved_frames=(), frame_count=None):
+    return control.SessionOpened(session_id, frame_count, BitMap(saved_frames).serialize(), BitMap().serialize())
+
+
+def create_table(payloads):
+    return control.FrameTable(
+        pack_rows((n, len(payload), compute_checksum(payload)) for n, payload in payloads.items())
+    )
+
+
+def test_repeat_of_a_saved_frame_is_compared_and_then_stored():
+    harness = Harness(saved_frames=[0, 1])
+    repeat, conflict = harness.send_frame(0, b"zero"), harness.send_frame(1, b"other")
+    assert harness.sends == []
+    harness.answer_call(create_table({0: b"zero", 1: b"one"}))
+    assert isinstance(conflict.exception(0), errors.FrameConflictError)
+    assert not repeat.done()
+    assert harness.confirm_batch().payloads == [b"zero"]
+    assert repeat.result(0) is None
+
+
+def test_first_of_two_frames_with_one_number_in_a_batch_wins():
+    harness = Harness()
+    futures = [harness.intake.add_frame(5, payload) for payload in (b"first", b"second", b"first")]
+    harness.drain_intake()
+    harness.confirm_batches()
+    assert [type(future.exception(0)) for future in futures] == [type(None), errors.FrameConflictError, type(None)]
+    assert (harness.intake.usage.byte_count, harness.core.ledger.acknowledged_frame_count) == (0, 1)
+
+
+def test_frame_whose_checksum_is_lost_takes_the_first_bytes():
+    harness = Harness(saved_frames=[0])
+    first, second = harness.send_frame(0, b"first"), harness.send_frame(0, b"second")
+    harness.answer_call(control.FrameTable(pack_rows([(0, 0, 0)])))
+    harness.confirm_batches()
+    assert (first.exception(0), type(second.exception(0))) == (None, errors.FrameConflictError)
+
+
+def test_unreadable_checksums_fail_only_the_repeats():
+    harness = Harness(saved_frames=[0])
+    repeat = harness.send_frame(0)
+    harness.answer_call(Failure.create(errors.UnavailableError("the table is unreadable")))
+    new = harness.send_frame(1)
+    harness.confirm_batches()
+    assert (str(repeat.exception(0)), new.exception(0)) == ("the table is unreadable", None)
+
+
+def test_checksum_that_left_the_cache_is_fetched_again(monkeypatch):
+    monkeypatch.setattr(ledger, "MAX_PAGE_COUNT", 2)
+    harness = Harness()
+    for page_index in range(4):
+        harness.send_frame(page_index * ledger.PAGE_FRAME_COUNT, b"frame")
+    harness.confirm_batches()
+    harness.advance_time(0.1)
+    harness.answer_call(RECEIPT)
+    conflict = harness.send_frame(0, b"other")
+    assert harness.answer_call(create_table({0: b"frame"})).first_frame == 0
+    assert isinstance(conflict.exception(0), errors.FrameConflictError)
+
+
+def test_copies_from_a_sealed_session_do_not_acknowledge():
+    harness = Harness()
+    futures = [harness.send_frame(number) for number in range(3)]
+    harness.confirm_batch(SEALED)
+    harness.confirm_batches()
+    assert (harness.core.state, any(future.done() for future in futures)) == (State.OPENING, False)
+    harness.answer_call(describe_session(2 << 32, frame_count=2))
+    assert [send.series.origin for send in harness.sends] == [2 << 32] * 2
+    harness.confirm_batches()
+    assert [type(future.exception(0)) for future in futures] == [type(None), type(None), errors.FrameRefusedError]
+
+
+def test_frame_that_timed_out_pins_its_bytes_and_asks_for_adoption():
+    harness = Harness()
+    future = harness.send_frame(0, b"first")
+    harness.advance_time(599)
+    assert not future.done()
+    harness.advance_time(2)
+    assert isinstance(future.exception(0), errors.UnavailableError)
+    assert isinstance(harness.send_frame(0, b"second").exception(0), errors.FrameConflictError)
+    harness.handle_event(events.FlushRequested(None, is_final=True))
+    while harness.requests:
+        report = harness.answer_call(RECEIPT)
+    assert (report.is_final, report.needs_adoption, harness.core.state) == (True, True, State.CLOSED)
+
+
+def test_heartbeats_continue_while_the_registry_is_silent():
+    harness = Harness()
+    for _ in range(10):
+        harness.advance_time(1)
+    assert (harness.heartbeats, len(harness.requests)) == ([1 << 32] * 10, 1)
+
+
+def test_problem_is_reported_only_for_delayed_frames():
+    harness = Harness()
+    harness.send_frame(0)
+    harness.advance_time(0.01)
+    assert harness.core.find_problem() is None
+    harness.advance_time(2)
+    assert harness.core.find_problem()
+    harness.confirm_batches()
+    assert harness.core.find_problem() is None
+
+
+@pytest.mark.parametrize(("load", "expected_share"), [(1.1, 0.88), (2.0, 0.48)])
+@pytest.mark.parametrize(("frame_size", "burst_size", "buffer_frame_count"), [(512 << 10, 1, 30), (20_000, 25, 200)])
+def test_overload_sheds_whole_wedges(load, expected_share, frame_size, burst_size, buffer_frame_count):
+    harness = Harness(buffer_frame_count * frame_size, credit=2 << 20)
+    futures, confirmed_count, payload = [], 0, bytes(frame_size)
+    while len(futures) < 5000:
+        for _ in range(burst_size):
+            has_space = harness.intake.usage.has_space(frame_size, 1)
+            futures.append(harness.intake.add_frame(len(futures), payload))
+            assert not (has_space and futures[-1].done())
+        harness.drain_intake()
+        assert harness.intake.usage.frame_count <= buffer_frame_count
+        while harness.sends and confirmed_count < len(futures) / load:
+            confirmed_count += len(harness.confirm_batch().numbers)
+    harness.confirm_batches()
+    wedges = [futures[start : start + 10] for start in range(0, len(futures), 10)]
+    assert sum(not any(future.exception(0) for future in wedge) for wedge in wedges) >= expected_share * len(wedges)
+    assert list(harness.core.ledger.get_unsaved_frames()) == [n for n, f in enumerate(futures) if f.exception(0)]
+
+
+def test_frames_of_a_broken_wedge_are_sent_if_no_other_frame_needs_their_space():
+    harness = Harness(5 * len(LARGE_FRAME), credit=1)
+    futures = [harness.send_frame(number) for number in range(6)]
+    harness.confirm_batches()
+    assert [future.exception(0) is None for future in futures] == [True] * 5 + [False]
+
+
+def test_reservations_of_a_broken_wedge_make_space_for_the_next():
+    harness = Harness(300)
+    reservations = [harness.intake.reserve_frame(number, 100) for number in (9, 10, 11, 12, 20)]
+    for reservation in reservations:
+        harness.intake.complete_reservation(reservation, b"compressed")
+    harness.drain_intake()
+    harness.confirm_batches()
+    assert [entry.future.exception(0) is None for entry in reservations] == [True, False, False, False, True]
+    assert (harness.intake.usage.byte_count, list(harness.core.ledger.get_unsaved_frames())) == (0, [10, 11, 12])

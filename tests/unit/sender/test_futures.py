@@ -1,0 +1,72 @@
+import asyncio
+import threading
+from concurrent.futures import FIRST_EXCEPTION, as_completed, wait
+
+import pytest
+
+from wedgeline.errors import FrameRefusedError
+from wedgeline.sender.futures import BatchOutcome, FrameFuture, FutureList
+
+
+def create_futures(count):
+    outcome = BatchOutcome()
+    return outcome, [FrameFuture(outcome, index) for index in range(count)]
+
+
+def resolve_later(outcome, indexes=None, error=None):
+    threading.Timer(0.05, outcome.resolve_frames, (indexes, error)).start()
+
+
+def test_resolving_one_future_does_not_wake_another():
+    outcome, (first, second) = create_futures(2)
+    resolve_later(outcome, [0])
+    with pytest.raises(TimeoutError):
+        second.result(0.2)
+    assert (first.result(60), first.done(), second.done(), second.cancel()) == (None, True, False, False)
+
+
+def test_standard_waiting_functions_work():
+    outcome, futures = create_futures(4)
+    resolve_later(outcome, [0], FrameRefusedError("full"))
+    assert wait(futures, 60, FIRST_EXCEPTION).done == {futures[0]}
+    with pytest.raises(FrameRefusedError, match="full"):
+        futures[0].result()
+    resolve_later(outcome, [1, 2, 3])
+    assert set(as_completed(futures, 60)) == set(futures)
+
+
+def test_callbacks_run_once_before_or_after_resolution():
+    outcome, (future, _) = create_futures(2)
+    calls = []
+    future.add_done_callback(lambda _: 1 / 0)
+    future.add_done_callback(calls.append)
+    outcome.resolve_frames(None, None)
+    future.add_done_callback(calls.append)
+    assert calls == [future, future]
+
+
+def test_future_can_be_awaited():
+    async def await_future():
+        outcome, (future,) = create_futures(1)
+        resolve_later(outcome)
+        return await asyncio.wrap_future(future)
+
+    assert asyncio.run(await_future()) is None
+
+
+def test_standard_waiting_functions_see_an_earlier_outcome():
+    outcome, futures = create_futures(2)
+    outcome.resolve_frames(None, FrameRefusedError("full"))
+    assert wait(futures, 0).done == set(futures)
+    assert "FrameRefusedError" in repr(futures[0])
+    assert futures[0].exception() is futures[0].exception() is not futures[1].exception()
+
+
+def test_future_list_behaves_as_a_list():
+    _, (first, second, third) = create_futures(3)
+    futures = FutureList()
+    futures.parts += [iter([first]), [second]]
+    assert futures == [first, second]
+    assert [third] + futures[1:] + futures[:1] == [third, second, first]  # noqa: RUF005
+    futures.append(third)
+    assert (len(futures), futures[-1]) == (3, third)
