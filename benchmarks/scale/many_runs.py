@@ -94,7 +94,8 @@ def sync_inventory(config_path, receiver, health, run_inventory, offsets):
             directive = registry.call(request, control.ReceiverDirective, None)
             if directive.needs_full_inventory:
                 break
-            position, added = registry.seen_position, [task.records for task in directive.repair_tasks]
+            position = registry.seen_position
+            added = [task.records for task in directive.tasks if isinstance(task, control.Copy)]
             inventory += added
             time.sleep(MINIMUM_SYNC_INTERVAL if added else SYNC_INTERVAL)
 

@@ -4,7 +4,11 @@ Each seed enables a random subset of the fault kinds, so that some seeds repeat 
 
 The fault model: a copy may be destroyed unless it is the last one of a record that has lost a copy before. That allows
 any one disk, and a further one as soon as repair has copied what both held. A drain must never cost a copy.
+Some seeds also allow double losses, of frames that the registry has saved and of results. An operator sends a frame
+again only when no copy of it is left, so the product must find any copy that survives.
 """
+
+import contextlib
 
 from tests.simulation.coordinator import Coordinator
 from tests.simulation.receiver import Disk, Receiver, ReceiverHost
@@ -14,10 +18,11 @@ from tests.simulation.sender import Sender, create_row
 from tests.simulation.store import STORE_NAME
 from tests.simulation.worker import Worker
 from tests.simulation.workload import User
-from wedgeline.errors import InvalidRequestError
+from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition, ReceiverInfo
 
+DRAIN_TIMEOUT = 100.0
 TRIGGER_PROBABILITIES = {
     "receiver: records synced": 0.04,
     "sender: frame acknowledged": 0.15,
@@ -25,6 +30,8 @@ TRIGGER_PROBABILITIES = {
     "worker: result stored": 0.1,
     "registry: lease committed": 0.1,
     "receiver: records repaired": 0.3,
+    "receiver: verify accepted": 0.3,
+    "receiver: drop accepted": 0.5,
     "registry: session sealing": 0.7,
     "registry: session sealed": 0.5,
     "registry: frames adopted": 0.5,
@@ -44,11 +51,13 @@ class FaultInjector(Process):
         self._registry = None
         self._active_fault_count = 0
         self._damaged_addresses, self._snapshots = set(), {}
+        self._allows_double_loss = self.scheduler.draw_chance(0.6)
         self._remaining_count = self.random.choice([2, 4, 6, 9, 12])
         faults = [
             *[self._crash_sender, self._pause_sender, self._crash_coordinator, self._pause_coordinator] * 2,
             *[self._restart_receiver, self._pause_receiver, self._partition_network] * 2,
-            self._hide_single_copies,
+            *[self._hide_single_copies, self._fail_reads, self._fill_all_disks, self._cut_off_client],
+            *[self._corrupt_all_copies, self._wipe_two_disks],
             *[self._crash_worker, self._pause_worker, self._pause_user, self._pause_store, self._isolate_coordinator],
             *[self._reset_connections, self._cut_all_power, self._slow_disk, self._fill_disk, self._corrupt_record],
             *[self._wipe_disk, self._roll_back_disk, self._destroy_receiver, self._drain_receiver, self._add_receiver],
@@ -212,6 +221,14 @@ class FaultInjector(Process):
         if side:
             yield from self._block_links(side, others, "fault: partition")
 
+    def _cut_off_client(self):
+        """One client loses some of the servers, while every other node still reaches them."""
+        client = self._choose_process(self.random.choice([Sender, Sender, Worker, User]))
+        if client and (coordinator := self._choose_process(Coordinator)):
+            names = [name for name in self.world.hosts if self.scheduler.draw_chance(0.3)]
+            names = self.random.choice([[coordinator.name], [coordinator.name, *names], names])
+            yield from self._block_links([client.name], names, "fault: one client cut off")
+
     def _isolate_coordinator(self):
         if coordinator := self._choose_process(Coordinator):
             yield from self._block_links([coordinator.name], [STORE_NAME], "fault: coordinator cut from the store")
@@ -254,25 +271,78 @@ class FaultInjector(Process):
     def _fill_disk(self):
         return self._update_host("fault: full disk", "is_full", True, False)
 
+    def _fill_all_disks(self):
+        self.record_event("fault: all disks full")
+        for is_full in (True, False):
+            for host in self.world.hosts.values():
+                host.is_full = is_full
+            yield self._draw_duration() if is_full else 0
+
     def _destroy_copies(self, host, addresses):
         """Return whether the fault model allows this loss, and if so, remember it."""
+        copies = self.history.copies
         others = [other for other in self.world.hosts.values() if other is not host and not other.is_leaving]
-        for address in addresses:
-            if address in self._damaged_addresses and not any(other.disk.has_valid_copy(address) for other in others):
-                return False
+        double_losses = [
+            copies.get_content(host, address)
+            for address in addresses
+            if copies.is_second_verified_loss(host, address)
+            or (address in self._damaged_addresses and not any(other.disk.has_valid_copy(address) for other in others))
+        ]
+        if not all(self._allows_double_loss and self.history.is_registered(content) for content in double_losses):
+            return False
+        if double_losses:
+            self.record_event("fault: double loss", double_losses)
+            if not copies.double_losses:
+                self.start_task(self._resend_lost_frames())
+            copies.double_losses.update(dict.fromkeys(double_losses))
         self._damaged_addresses.update(addresses)
+        copies.record_loss(host, addresses)
         return True
 
-    def _corrupt_record(self):
+    def _resend_lost_frames(self):
+        while True:
+            yield self.random.uniform(0.1, 2)
+            for run in self.history.list_live_runs():
+                rows = [content[2] for content in self.history.copies.list_lost_contents(run.frame_set_id)]
+                senders = [sender for sender in self.world.senders if sender.run.frame_set_id == run.frame_set_id]
+                if rows and not any(sender.is_alive for sender in senders):
+                    self.record_event("user: lost frames sent again", rows)
+                    Sender(self.world, run, Partition(), sorted(rows))
+
+    def _choose_record(self):
         receiver = self._choose_process(Receiver)
-        if receiver and receiver.host.disk.records:
-            disk = receiver.host.disk
-            address = self.random.choice(list(disk.records)[-5:])
-            if self._destroy_copies(receiver.host, [address]):
-                self.record_event("fault: record corrupted", (receiver.name, address))
-                disk.corrupt_addresses.add(address)
-                yield self._draw_duration()
+        if receiver is None or not receiver.host.disk.records:
+            return None, None
+        return receiver.host, self.random.choice(list(receiver.host.disk.records)[self.random.choice([-5, -5, 0]) :])
+
+    def _corrupt_copies(self, hosts, address):
+        for host in hosts:
+            if address in host.disk.records and self._destroy_copies(host, [address]):
+                self.record_event("fault: record corrupted", (host.info.name, address))
+                host.disk.corrupt_addresses.add(address)
+        yield self._draw_duration()
+        self.world.scrub_disks()
+
+    def _corrupt_record(self):
+        host, address = self._choose_record()
+        return self._corrupt_copies([host] if host else [], address)
+
+    def _corrupt_all_copies(self):
+        return self._corrupt_copies(self.world.hosts.values(), self._choose_record()[1])
+
+    def _fail_reads(self):
+        """A read error destroys nothing, so it may hit the last copy."""
+        host, address = self._choose_record()
+        if host:
+            disk = host.disk
+            addresses = self.random.choice([[address], list(disk.records)])
+            self.record_event("fault: read errors", (host.info.name, addresses))
+            disk.unreadable_addresses.update(addresses)
+            if self.scheduler.draw_chance(0.5):
                 self.world.scrub_disks()
+            yield self._draw_duration()
+            disk.unreadable_addresses.difference_update(addresses)
+            self.world.scrub_disks()
 
     def _replace_disk(self, receiver, disk, event):
         duration = self._crash_process(receiver, "fault: receiver crashed")
@@ -287,6 +357,10 @@ class FaultInjector(Process):
         if receiver := self._choose_process(Receiver):
             disk = Disk(f"disk-{next(self.scheduler.identifiers)}")
             yield from self._replace_disk(receiver, disk, "fault: empty disk")
+
+    def _wipe_two_disks(self):
+        self.resume_task(self._run_fault(self._wipe_disk), None)
+        yield from self._wipe_disk()
 
     def _roll_back_disk(self):
         if receiver := self._choose_process(Receiver):
@@ -308,7 +382,7 @@ class FaultInjector(Process):
             try:
                 yield from self._registry.call_until_answered(control.DrainReceiver(name, is_dead))
                 return
-            except InvalidRequestError:  # An added receiver, which this drain relies on, has not registered yet.
+            except InvalidRequestError:  # An added receiver, which it relies on, has not registered, or disks are full.
                 yield 0.5
 
     def _drain_receiver(self):
@@ -317,17 +391,25 @@ class FaultInjector(Process):
             receiver.host.is_leaving = True
             yield from self._request_drain(receiver.name, is_dead=False)
             self.start_task(self._remove_retired_host(receiver.host))
+            if self.scheduler.draw_chance(0.4):
+                yield self.random.choice([0, 0.3, 1.0])
+                with contextlib.suppress(PreconditionError):  # It is already retired.
+                    yield from self._registry.call_until_answered(control.DrainReceiver(receiver.name, False, True))
+                    self.record_event("user: drain cancelled", receiver.name)
+                    receiver.host.is_drain_cancelled = True
 
     def _remove_retired_host(self, host):
         """The operator takes the host away as soon as the registry says that it holds no needed copy."""
         retired_names = self.world.store.retired_names
+        copies, deadline = self.history.copies, self.scheduler.now + DRAIN_TIMEOUT
         while host.info.name not in retired_names:
             yield 0.1
-        remaining = [other for name, other in self.world.hosts.items() if name not in retired_names]
+            contents = (copies.get_content(host, address) for address in host.disk.quarantined_addresses)
+            if self.scheduler.now > deadline and any(content in copies.double_losses for content in contents):
+                self.record_event("user: last unreadable copy given up", host.info.name)
+                yield from self._request_drain(host.info.name, is_dead=True)
         for address, (row, _) in host.disk.records.items():
-            if address not in self._damaged_addresses and self.history.is_promised(address[0], row):
-                domains = {other.info.failure_domain for other in remaining if other.disk.has_valid_copy(address)}
-                assert len(domains) >= 2, f"promise 1: {host.info.name} is retired, and {address} is only in {domains}"
+            self.history.copies.check_retirement(host, address[0], row, retired_names)
         self.record_event("faults: retired host removed", host.info.name)
         host.is_removed, host.disk = True, Disk("removed")
         self.scheduler.processes[host.info.name].crash()

@@ -15,7 +15,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from wedgeline.protocol.records import decode_bitmap, unpack_rows
+from tests.simulation.copies import CopyLedger
+from wedgeline.protocol.records import Series, decode_bitmap, unpack_rows
 
 RECOVERY_SECONDS = 15.0  # After the last fault, a frame that has waited this long must have been acknowledged.
 
@@ -63,18 +64,24 @@ class History:
         self._scheduler = scheduler
         self.runs, self.frame_sets = {}, defaultdict(FrameSetHistory)
         self.deleted_ids = set()  # Collections whose deletion has been requested.
+        self.copies = CopyLedger(scheduler, self)
+        self.reserved_ids = set()  # Of runs that are reserved, and not known to be created.
         self.highest_token = 0
         self.healing_time = None
         self._synced = {}  # (row, failure domains), by address.
         self._replicated_rows = set()  # (collection id, row), once one address of it was synced in two domains.
-        self._acknowledged_origins = {}  # The latest session, by (collection id, row).
         self._grants, self._submissions, self._stale_tokens = {}, {}, set()
         self._granted_frames = {}  # By token.
 
     # Runs
 
     def record_run(self, run):
-        self.runs.setdefault(run.run_id, RunHistory(run))
+        if run.run_id not in self.runs:
+            assert run.run_id not in self.deleted_ids, f"promise 1: {run.name} is created after its reservation expired"
+            self.runs[run.run_id] = RunHistory(run)
+            self.reserved_ids.discard(run.run_id)
+            for pointer in run.attachments.values():
+                self.copies.check_acknowledgment(pointer.series, pointer.row)
 
     def list_live_runs(self):
         return [run.info for run_id, run in self.runs.items() if run_id not in self.deleted_ids]
@@ -85,6 +92,8 @@ class History:
             self.deleted_ids.add(run.frame_set_id)
 
     def check_deletion(self, collection_id):
+        if collection_id in self.reserved_ids:
+            self.deleted_ids.add(collection_id)
         assert collection_id in self.deleted_ids, f"promise 1: collection {collection_id} is deleted without a request"
 
     # Frames
@@ -107,10 +116,10 @@ class History:
     def record_acknowledgment(self, run, row, session_id=None):
         """`session_id` is None for a frame that the sender did not send, because it was already saved."""
         if run.frame_set_id not in self.deleted_ids:
-            if session_id is not None:
-                self._acknowledged_origins[run.frame_set_id, row] = session_id
             self._pin_row(run, row)
             self.frame_sets[run.frame_set_id].acknowledged.add(row[0])
+            if session_id is not None:
+                self.copies.check_acknowledgment(Series(run.frame_set_id, session_id), row)
 
     def record_saved_rows(self, run, rows):
         for row in rows:
@@ -121,15 +130,21 @@ class History:
         self.record_saved_rows(run, rows)
         self.frame_sets[run.frame_set_id].failed.update(failed_frames)
 
-    def is_promised(self, series, row):
-        """Whether a client was told that the record at this address is stored."""
-        if series.collection_id in self.deleted_ids:
+    def is_needed(self, content):
+        """Whether a client was told that this content is stored, at whichever address."""
+        collection_id, origin, row = content
+        if collection_id in self.deleted_ids:
             return False
-        if series.holds_frames:
-            return self._acknowledged_origins.get((series.collection_id, row)) == series.origin
-        run = self.runs.get(series.collection_id)
+        if origin is None:
+            return self.frame_sets[collection_id].rows.get(row[0]) == row
+        run = self.runs.get(collection_id)
         pointers = [*run.results.values(), *run.info.attachments.values()] if run else []
-        return any((pointer.series, pointer.row) == (series, row) for pointer in pointers)
+        return any((pointer.series.origin, pointer.row) == (origin, row) for pointer in pointers)
+
+    def is_registered(self, content):
+        """Whether the registry is known to refer to this content, so that it can list its loss."""
+        collection_id, origin, row = content
+        return self.is_needed(content) and (origin is not None or row[0] in self.frame_sets[collection_id].saved)
 
     def get_acknowledged_frames(self, run, partition):
         return {number for number in self.frame_sets[run.frame_set_id].acknowledged if number in partition}
@@ -191,6 +206,9 @@ class History:
             self._stale_tokens.add(grant.token)
             self._check_winner(grant.run_id, grant.wedge_index)
 
+    def is_token(self, object_id):
+        return object_id in self._grants
+
     def is_stale(self, grant):
         latest_token = self.runs[grant.run_id].latest_tokens[grant.wedge_index]
         return grant.token in self._stale_tokens or grant.token < latest_token
@@ -206,7 +224,10 @@ class History:
         run_id, token = pointer.collection_id, pointer.object_id
         is_submitted = self._submissions.get(token) == pointer and self._grants[token] == (run_id, wedge_index)
         assert is_submitted, f"promise 2: no worker committed {pointer} for wedge {wedge_index}"
+        is_new = wedge_index not in self.runs[run_id].results
         accepted = self.runs[run_id].results.setdefault(wedge_index, pointer)
+        if is_new:
+            self.copies.check_acknowledgment(pointer.series, pointer.row)
         assert accepted == pointer, f"promise 2: wedge {wedge_index} has two results, {accepted} and {pointer}"
         self._check_winner(run_id, wedge_index)
 

@@ -6,8 +6,8 @@ from wedgeline.receiver.admission import Admission
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.core import CoordinatorCore, SendAnswer
 from wedgeline.registry.frame_sets import sealing
-from wedgeline.registry.replicas.receivers import Receivers
-from wedgeline.registry.replicas.reconciler import RepairPlanner
+from wedgeline.registry.replicas.copying import CopyPlanner
+from wedgeline.registry.replicas.draining import Drainer
 from wedgeline.registry.runs import queries
 from wedgeline.registry.runs.run import Run
 from wedgeline.registry.runs.scheduler import Scheduler
@@ -76,11 +76,11 @@ def skip_adoption(monkeypatch):
 
 
 def retire_without_copying(monkeypatch):
-    monkeypatch.setattr(Receivers, "_holds_needed_copy", lambda *_: False)
+    monkeypatch.setattr(Drainer, "_holds_needed_copy", lambda *_: False)
 
 
 def skip_repair(monkeypatch):
-    monkeypatch.setattr(RepairPlanner, "plan_tasks", lambda *_: [])
+    monkeypatch.setattr(CopyPlanner, "plan_copies", lambda *_: [])
 
 
 def never_revoke_leases(monkeypatch):

@@ -1,4 +1,4 @@
-"""A model of `receiver.{ingest,forwarding,registry_link,repair}` around the product's admission and inventory."""
+"""A model of `receiver.{ingest,forwarding,registry_link,repair}` around the product's parts without I/O."""
 
 from functools import partial
 
@@ -12,11 +12,13 @@ from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.records import RecordTable, pack_rows, unpack_rows
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver.admission import Admission
-from wedgeline.receiver.inventory import InventoryChanges
+from wedgeline.receiver.inventory import InventoryChanges, list_quarantined
+from wedgeline.receiver.tasks import TaskTracker
 
 CREDIT_BYTES = 4 << 20
 FREE_BYTES = 1 << 40
 REPAIR_TIMEOUT = 1.0
+DISK_STALL_PROBABILITY = 0.2
 WRITE_ERROR_PROBABILITY = 0.01
 
 
@@ -26,23 +28,38 @@ class Disk:
     def __init__(self, disk_id):
         self.disk_id = disk_id
         self.records = {}  # (row, payload), by (series, number).
-        self.corrupt_addresses = set()  # Still indexed, because nothing has read them yet.
+        self.corrupt_addresses = set()
+        self.unreadable_addresses = set()  # Their reads fail for a while.
+        self.quarantined_addresses = set()  # Out of the inventory, because their last read failed.
         self.registry_id, self.seen_position = None, Position()
 
     def create_snapshot(self):
         snapshot = Disk(self.disk_id)
         snapshot.records, snapshot.corrupt_addresses = dict(self.records), set(self.corrupt_addresses)
+        snapshot.quarantined_addresses = self.quarantined_addresses & self.corrupt_addresses
         snapshot.registry_id, snapshot.seen_position = self.registry_id, self.seen_position
         return snapshot
 
     def has_valid_copy(self, address):
         return address in self.records and address not in self.corrupt_addresses
 
+    def remove_record(self, address):
+        self.records.pop(address, None)
+        for addresses in (self.corrupt_addresses, self.unreadable_addresses, self.quarantined_addresses):
+            addresses.discard(address)
+
     def get_inventory(self):
-        inventory = {}
-        for series, number in self.records:
-            inventory.setdefault(series, BitMap()).add(number)
-        return inventory
+        return group_addresses(address for address in self.records if address not in self.quarantined_addresses)
+
+    def select_held(self, series, numbers):
+        return numbers & self.get_inventory().get(series, BitMap())
+
+
+def group_addresses(addresses):
+    inventory = {}
+    for series, number in addresses:
+        inventory.setdefault(series, BitMap()).add(number)
+    return inventory
 
 
 class ReceiverHost:
@@ -52,6 +69,7 @@ class ReceiverHost:
         self.info, self.disk = info, Disk(f"{info.name}-disk")
         self.is_full, self.sync_delay = False, 0.0
         self.is_leaving = False  # A drain was requested, or the host was destroyed.
+        self.is_drain_cancelled = False
         self.is_removed = False  # The drain has ended, and the host never returns.
 
 
@@ -65,9 +83,11 @@ class Receiver(Process):
         self._unsynced_writes, self._sync_time = [], 0.0
         self._credits = {}  # By the endpoint of a sender's stream.
         self._peer_streams = {}  # (endpoint, callbacks by batch id), by name.
-        self._task_ids, self._news = {}, Future()
+        self._tasks, self._sync_request = TaskTracker(self._inventory), Future()
         self._applied_position, self._corrupt_record_count = Position(), 0
         self.start_task(self._run_syncs())
+        if self._disk.quarantined_addresses:
+            self.call_later(1.0, self.scrub_records)
 
     def crash(self, reset_delay=0.0):
         """Recovery finds a prefix of the unsynced writes, and syncs it."""
@@ -107,29 +127,35 @@ class Receiver(Process):
 
     def _persist_records(self, series, entries):
         for row, payload in entries.items():
+            self._disk.remove_record((series, row[0]))
             self._disk.records[series, row[0]] = row, payload
-            self._disk.corrupt_addresses.discard((series, row[0]))
+            self.history.copies.record_sync((series, row[0]))
             self.history.record_sync(self.host.info.failure_domain, series, row)
 
     def _read_address(self, address):
-        """Return {row: payload}, or {} if the record is absent or corrupt."""
-        if address in self._disk.corrupt_addresses:
-            self.record_event("receiver: corrupt record dropped", address)
-            self._corrupt_record_count += 1
-            self._disk.corrupt_addresses.remove(address)
-            del self._disk.records[address]
-            self._inventory.record_change(address[0], BitMap([address[1]]), False)
-        return dict([self._disk.records[address]]) if address in self._disk.records else {}
+        """Return {row: payload}, or {} if the record is absent or cannot be read."""
+        disk = self._disk
+        if address not in disk.records:
+            return {}
+        is_valid = address not in disk.corrupt_addresses and address not in disk.unreadable_addresses
+        if is_valid == (address in disk.quarantined_addresses):
+            self.record_event(
+                "receiver: record readable again" if is_valid else "receiver: record quarantined", address
+            )
+            self._corrupt_record_count += not is_valid
+            disk.quarantined_addresses ^= {address}
+            self._inventory.record_change(address[0], BitMap([address[1]]), is_valid)
+        return dict([disk.records[address]]) if is_valid else {}
 
     def scrub_records(self):
-        for address in sorted(self._disk.corrupt_addresses):
+        disk = self._disk
+        for address in sorted(disk.corrupt_addresses | disk.unreadable_addresses | disk.quarantined_addresses):
             self._read_address(address)
 
     def _delete_collection(self, collection_id):
         self.history.check_deletion(collection_id)
         for address in [address for address in self._disk.records if address[0].collection_id == collection_id]:
-            del self._disk.records[address]
-            self._disk.corrupt_addresses.discard(address)
+            self._disk.remove_record(address)
         self._inventory.record_deletion(collection_id)
 
     # Single exchanges
@@ -211,9 +237,10 @@ class Receiver(Process):
         self._inventory.restart(self._disk.get_inventory)
         stream_key, sequence, descriptions = f"stream-{next(self.scheduler.identifiers)}", 0, []
         while True:
-            self._news = Future()
-            changes = self._inventory.take_changes()
-            fields = (self._applied_position, self._describe_health(), descriptions, list(self._task_ids))
+            self._sync_request = Future()
+            task_ids, changes = self._tasks.take_report(), self._inventory.take_changes()
+            quarantined = list_quarantined(group_addresses(sorted(self._disk.quarantined_addresses)))
+            fields = (self._applied_position, self._describe_health(), descriptions, *task_ids, quarantined)
             directive = yield from self._registry.call(
                 control.SyncReceiver(self.host.info, stream_key, sequence, *changes, *fields)
             )
@@ -226,8 +253,8 @@ class Receiver(Process):
             if not was_serving or descriptions:
                 yield 0.02
             else:
-                self.call_later(self.world.sync_interval, self._news.resolve)
-                yield self._news
+                self.call_later(self.world.sync_interval, self._sync_request.resolve)
+                yield self._sync_request
 
     def _describe_health(self):
         return ReceiverHealth(
@@ -253,12 +280,37 @@ class Receiver(Process):
         self.update_credits()
         for collection_id in directive.deleted_collection_ids:
             self.call_later(self.random.uniform(0, 0.1), self._delete_collection, collection_id)
-        for task in directive.repair_tasks:
-            if task.task_id not in self._task_ids:
-                self._task_ids[task.task_id] = None
-                self.start_task(self._run_repair(task))
+        runners = {control.Copy: self._run_copy, control.Verify: self._run_verification, control.Drop: self._run_drop}
+        for task in directive.tasks:
+            if self._tasks.accept_task(task, self._applied_position.epoch):
+                self.record_event(f"receiver: {type(task).__name__.lower()} accepted", task)
+                self.start_task(runners[type(task)](task))
 
-    def _run_repair(self, task):
+    def _draw_disk_delay(self):
+        """A stalled disk keeps a task pending across a takeover, a repair and a further trim."""
+        is_stalled = self.scheduler.draw_fault(DISK_STALL_PROBABILITY)
+        return self.random.uniform(1, 8) if is_stalled else self.host.sync_delay + self.world.sync_latency
+
+    def _run_verification(self, task):
+        addresses = [(task.records.series, number) for number in task.records.decode_numbers()]
+        valid_addresses = [address for address in addresses if self._read_address(address)]
+        self.history.copies.record_verification(self.host, valid_addresses)
+        yield self._draw_disk_delay()
+        self._tasks.finish_task(task, is_confirmed=valid_addresses == addresses)
+        self.call_later(0.02, self._sync_request.resolve)
+
+    def _run_drop(self, task):
+        yield self._draw_disk_delay()
+        series = task.records.series
+        for number in task.records.decode_numbers() if self._disk.disk_id in task.disk_ids else ():
+            if entry := self._disk.records.get((series, number)):
+                self._disk.remove_record((series, number))
+                self._inventory.record_change(series, BitMap([number]), False)
+                self.record_event("receiver: copy dropped", (series, number))
+                self.history.copies.check_drop(self.host, series, entry[0])
+        self._tasks.finish_drop(task, self._disk.select_held)
+
+    def _run_copy(self, task):
         entries = yield self.world.network.start_exchange(
             self, task.source, "read_for_repair", task.records, timeout=REPAIR_TIMEOUT
         )
@@ -266,5 +318,5 @@ class Receiver(Process):
             written = Future()
             self._append_records(task.records.series, entries, written.resolve, is_repair=True)
             yield written
-        del self._task_ids[task.task_id]
-        self.call_later(0.02, self._news.resolve)
+        self._tasks.finish_task(task)
+        self.call_later(0.02, self._sync_request.resolve)

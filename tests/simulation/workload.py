@@ -5,7 +5,7 @@ from pyroaring import BitMap
 from tests.simulation import records
 from tests.simulation.sender import Sender, create_row
 from tests.simulation.worker import PROCESSOR, Reader
-from wedgeline.errors import InvalidRequestError, UnavailableError
+from wedgeline.errors import InvalidRequestError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
@@ -105,9 +105,9 @@ class User(Reader):
                 if not runs:
                     return
 
-    def _create_run(self, source):
-        name = f"run-{next(self.scheduler.identifiers)}"
+    def _store_attachment(self, name):
         reservation = yield from self.registry.call_until_answered(control.ReserveRun(name, 1))
+        self.history.reserved_ids.add(reservation.run_id)
         pointer = ObjectPointer.create(reservation.run_id, reservation.object_ids[0], b"geometry")
         while True:
             try:
@@ -115,14 +115,30 @@ class User(Reader):
                 if {receiver.name for receiver in membership.receivers} >= set(reservation.primaries):
                     yield from records.write_object(self, pointer, b"geometry", reservation.primaries, membership)
                     break
+            except RunNotFoundError:
+                break  # `CreateRun` is refused too.
             except UnavailableError:
                 pass
             yield from self.registry.call_until_answered(control.GetMembership())
         self.record_event("user: attachment stored", pointer)
         if self.scheduler.draw_fault(0.1):
-            yield self.random.uniform(0.5, 2)  # Further attachments are being stored.
-        fields = PROCESSOR, self.random.randint(2, 5), b"{}", {"geometry": pointer}, None, source and source.run_id
-        run = yield from self.registry.call_until_answered(control.CreateRun(reservation.run_id, name, *fields))
+            yield self.random.uniform(0.5, 4)  # Further attachments are being stored.
+        return pointer
+
+    def _create_run(self, source):
+        name, run = f"run-{next(self.scheduler.identifiers)}", None
+        while run is None:
+            pointer = yield from self._store_attachment(name)
+            if self.scheduler.draw_fault(0.05):
+                self.record_event("fault: reservation abandoned", pointer)
+                continue
+            fields = PROCESSOR, self.random.randint(2, 5), b"{}", {"geometry": pointer}, None, source and source.run_id
+            try:
+                run = yield from self.registry.call_until_answered(
+                    control.CreateRun(pointer.collection_id, name, *fields)
+                )
+            except RunNotFoundError:
+                self.record_event("user: reservation expired", pointer)
         self.history.record_run(run)
         self.record_event("user: run created", run)
         if self.scheduler.draw_chance(0.25):

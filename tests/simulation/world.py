@@ -37,12 +37,17 @@ class World:
         domains = choose(["ab", "abc", "abc", "abc", "aab", "aabc", "abcd"])
         infos = [ReceiverInfo(f"receiver-{index}", "host", 1 + index, domain) for index, domain in enumerate(domains)]
         self.registry_settings = Settings(
-            infos, repair_delay=choose([0.3, 2.0]), pack_delay=choose([0.3, 1.0, 60.0]), admin_key=b"key"
+            infos,
+            repair_delay=choose([0.3, 2.0]),
+            pack_delay=choose([0.3, 1.0, 60.0]),
+            admin_key=b"key",
+            reservation_timeout=2.0,
         )
         self.operation_limit = choose([1, 3, 2000])
         self.sync_interval, self.sync_latency = choose([0.2, 0.5, 0.8, 0.8]), choose([0.002, 0.02, 0.08])
         self.coordinator_names = [f"coordinator-{index}" for index in range(choose([1, 2, 2, 2, 3]))]
         self.hosts = {info.name: ReceiverHost(info) for info in infos}
+        self.history.copies.hosts = self.hosts
         self.senders = []
         self.store = Store(self)
         for name in self.coordinator_names:
@@ -112,7 +117,6 @@ class Auditor(Reader):
                 request = control.GetFrameTable(run.run_id, 0, MAX_FRAME_COUNT)
                 rows = unpack_rows((yield from self.registry.call_until_answered(request)).table)
                 results = yield from self.read_results(run)
-                reply = yield from self.registry.call_until_answered(control.GetRequiredRecords(run.run_id))
                 if (len(rows), len(results)) == (status.saved_frame_count, status.completed_wedge_count):
                     break
         self.history.record_saved_rows(run, rows)
@@ -133,29 +137,62 @@ class Auditor(Reader):
         if len(saved) < status.frame_count:
             self.record_event("check: run with gaps")
         pointers = [result.pointer for result in results] + list(run.attachments.values())
-        addresses = [(pointer.series, pointer.row[0]) for pointer in pointers]
-        addresses += [(item.series, number) for item in reply.records for number in item.decode_numbers()]
-        yield from self._wait_until_clear(lambda: self._find_missing_copy(addresses))
+        yield from self._audit_copies(run, pointers)
         if rows:
             membership = yield from self.registry.get_membership()
             yield from records.read_records(self, run.frame_set_id, None, rows, run.primaries, membership)
 
-    def _find_missing_copy(self, addresses):
+    def _audit_copies(self, run, pointers):
+        """Wait until the stored bytes of the run have returned to their target, and status counts what is lost."""
+        while True:
+            reply = yield from self.registry.call_until_answered(control.GetRequiredRecords(run.run_id))
+            required = [(item.series, number) for item in reply.records for number in item.decode_numbers()]
+            unrequired = [pointer for pointer in pointers if (pointer.series, pointer.row[0]) not in required]
+            assert not unrequired, f"promise 1: the objects {unrequired} are not required"
+            if not (obstacle := self._find_missed_target(run, required)):
+                status = yield from self.read_status(run)
+                counts = status.lost_frame_count, status.lost_object_count
+                expected_counts = 0, len(self.history.copies.list_lost_contents(run.run_id))
+                if counts == expected_counts:
+                    return
+                obstacle = f"promise 5: status counts {counts} lost frames and objects, expected {expected_counts}"
+            self._obstacle = obstacle
+            yield POLL_INTERVAL
+
+    def _find_missed_target(self, run, required):
         hosts = [host for name, host in self.world.hosts.items() if name not in self.world.store.retired_names]
-        for address in addresses:
-            domains = {host.info.failure_domain for host in hosts if host.disk.has_valid_copy(address)}
-            assert domains, f"promise 1: record {address} is lost"
-            if len(domains) < 2:
-                return f"promise 1: record {address} is not repaired"
+        metadata_copy_count = min(len({host.info.failure_domain for host in hosts}), 5)
+        saved = {number for series, number in required if series.holds_frames}
+        lost = [(content[:2], content[2][0]) for content in self.history.copies.list_lost_contents(run.run_id)]
+        domains = {address: [] for address in required}
+        for host in hosts:
+            for address in host.disk.records:
+                if address[0].collection_id in (run.run_id, run.frame_set_id):
+                    domain = host.info.failure_domain if host.disk.has_valid_copy(address) else None
+                    domains.setdefault(address, []).append(domain)
+        for (series, number), holders in domains.items():
+            if (series, number) in lost:
+                continue
+            if (series, number) in required:
+                is_metadata = not series.holds_frames and not self.history.is_token(series.origin << 32 | number)
+                target = metadata_copy_count if is_metadata else 2
+            elif series.holds_frames and number not in saved:
+                continue  # A frame that arrived too late to be saved is kept until its run is deleted.
+            else:
+                target = 0
+            if not len(holders) == len(set(holders) - {None}) == target:
+                return f"target: record {number} of {series} is in {holders}, expected {target} failure domains"
         return None
 
     def _find_unfinished_maintenance(self):
         for name, host in self.world.hosts.items():
             if name in self.world.store.retired_names:
                 continue
-            if host.is_leaving:
+            if host.is_leaving and not host.is_drain_cancelled:
                 return f"the drain of {name} has not ended"
             if any(series.collection_id in self.history.deleted_ids for series, _ in host.disk.records):
                 return f"{name} holds records of a deleted run"
+            if any(series.collection_id in self.history.reserved_ids for series, _ in host.disk.records):
+                return f"target: {name} holds an attachment of a run that was never created"
         is_checked = any(self.scheduler.processes[name].check_reload() for name in self.world.coordinator_names)
         return None if is_checked else "no coordinator is idle"

@@ -9,11 +9,14 @@ from wedgeline.cli.progress import show_progress
 from wedgeline.cli.terminal import escape_text
 from wedgeline.client import verification
 from wedgeline.client.client import connect
+from wedgeline.errors import PreconditionError
 from wedgeline.export.intervals import format_intervals
 from wedgeline.protocol.placement import ReceiverState
+from wedgeline.protocol.status import ClusterStatus, ReceiverStatus
 from wedgeline.units import format_size
 
 POLL_INTERVAL = 0.2
+STALL_TIMEOUT = 5.0  # How long a drain may be unable to end before the command stops waiting for it.
 
 
 def verify_run(
@@ -50,23 +53,31 @@ def drain_receiver(
     /,
     *,
     dead: bool = False,
+    cancel: bool = False,
     detach: bool = False,
     timeout: Timeout = DEFAULT_TIMEOUT,
     cluster: ClusterFile = None,
 ) -> int:
     """Move a receiver's copies away, and wait until everything has two copies on receivers that stay.
 
+    The drain is refused if the copies do not fit on the other receivers, besides the space that new frames need.
+
     Parameters
     ----------
     dead
         The receiver will never return: retire it at once, and copy from the other receivers. This cannot be undone.
+    cancel
+        Return a draining receiver to service. The copies that were made meanwhile are dropped.
     detach
         Do not wait. The drain also continues after Ctrl-C.
     """
     with connect(cluster, timeout) as client:
-        client.drain_receiver(receiver, dead)
-        if detach:
+        client.drain_receiver(receiver, dead, timeout, cancel=cancel)
+        if cancel:
+            print(f"{receiver} is in service.")
+        if cancel or detach:
             return 0
+        stall_deadline = time.monotonic() + STALL_TIMEOUT
         with Console(stderr=True).status("Draining") as spinner:
             while True:
                 status = client.get_status()
@@ -75,6 +86,12 @@ def drain_receiver(
                 is_counted = not dead or not status.uncounted_record_count or any(r.sender_count for r in status.runs)
                 if state.state == ReceiverState.RETIRED and not remaining_count and is_counted:
                     break
+                if state.state == ReceiverState.ACTIVE:
+                    raise PreconditionError(f"the drain of {receiver} was cancelled")
+                if not (obstacle := _describe_obstacle(status, state)):
+                    stall_deadline = time.monotonic() + STALL_TIMEOUT
+                elif time.monotonic() > stall_deadline:
+                    raise PreconditionError(obstacle)
                 spinner.update(f"Draining {receiver}: {remaining_count:,} records remain")
                 time.sleep(POLL_INTERVAL)
     if status.lost_record_count:
@@ -82,3 +99,22 @@ def drain_receiver(
         return EXIT_FAILURE
     print(f"{receiver} is retired. It can be stopped and removed from the cluster file.")
     return 0
+
+
+def _describe_obstacle(status: ClusterStatus, receiver: ReceiverStatus) -> str | None:
+    """Return why the drain of `receiver` cannot end without an operator."""
+    name, is_draining = receiver.name, receiver.state == ReceiverState.DRAINING
+    if status.repair_shortfall_bytes:
+        return (
+            f"{name} is {receiver.state}, but the other receivers lack {format_size(status.repair_shortfall_bytes)} "
+            "for its copies, besides the space that stays free for new frames; copying continues when you delete a "
+            "run, or restart or add a receiver"
+            + (f"; `wedgeline drain {name} --cancel` ends it" if is_draining else "")
+        )
+    quarantined_count = receiver.health.quarantined_record_count if receiver.health else 0
+    if status.lost_record_count and 0 < receiver.remaining_record_count <= quarantined_count:
+        return (
+            f"{name} stays draining, because it has the only copy of {receiver.remaining_record_count:,} records and "
+            f"cannot read them; repair its disk, or give them up with `wedgeline drain {name} --dead`"
+        )
+    return None

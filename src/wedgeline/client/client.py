@@ -147,9 +147,14 @@ class Client:
     def get_status(self, timeout: float = DEFAULT_TIMEOUT) -> ClusterStatus:
         return self.registry.call(control.GetClusterStatus(), control.ClusterStatusReply, timeout).status
 
-    def drain_receiver(self, name: str, is_dead: bool = False, timeout: float = DEFAULT_TIMEOUT) -> None:
-        """Start moving the copies of a receiver away. `get_status` shows it as retired when that is done."""
-        self.registry.call(control.DrainReceiver(name, is_dead), control.Done, timeout)
+    def drain_receiver(
+        self, name: str, is_dead: bool = False, timeout: float = DEFAULT_TIMEOUT, *, cancel: bool = False
+    ) -> None:
+        """Start moving the copies of a receiver away. `get_status` shows it as retired when that is done.
+
+        Raises `PreconditionError` if they do not fit on the others. `cancel` returns a draining receiver to service.
+        """
+        self.registry.call(control.DrainReceiver(name, is_dead, cancel), control.Done, timeout)
 
     def _fetch_run_info(self, key: str | int, timeout: float = DEFAULT_TIMEOUT) -> control.RunInfo:
         return self.registry.call(control.GetRun(key), control.RunInfo, timeout)

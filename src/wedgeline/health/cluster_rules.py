@@ -14,7 +14,7 @@ from wedgeline.health.findings import (
 from wedgeline.health.run_rules import select_current_run
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import ClusterStatus, Finding, Health
-from wedgeline.units import format_count, format_duration
+from wedgeline.units import format_count, format_duration, format_size
 
 LOW_SPACE_SECONDS = 600.0
 
@@ -59,9 +59,22 @@ def check_copies(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Fin
         yield Finding(Health.CRITICAL, "Data unreachable", detail)
     if cluster.under_replicated_record_count:
         detail = f"the second copy of {format_count(cluster.under_replicated_record_count, 'record')} is missing"
-        if lacks_space := cluster.repair_bytes > 2 * cluster.free_frame_bytes:
-            detail += f", and no other failure domain can store it; {describe_storage_remedy(storage)}"
-        yield Finding(Health.WARNING, "One copy", detail, needs_action=lacks_space)
+        if shortfall := cluster.repair_shortfall_bytes:
+            detail += (
+                f", and no other failure domain can store it (repair lacks {format_size(shortfall)}, and leaves space "
+                f"for new frames); {describe_storage_remedy(storage)}"
+            )
+        yield Finding(Health.WARNING, "One copy", detail, needs_action=shortfall > 0)
+
+
+def check_drains(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:
+    for receiver in cluster.receivers:
+        if receiver.remaining_record_count and cluster.repair_shortfall_bytes:
+            detail = (
+                f"the other receivers lack {format_size(cluster.repair_shortfall_bytes)} to drain {receiver.name}; "
+                f"delete a run, add a receiver, or use `wedgeline drain {receiver.name} --cancel`"
+            )
+            yield Finding(Health.WARNING, "Drain blocked", detail, needs_action=True)
 
 
 def check_recovery(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:
@@ -81,7 +94,7 @@ def check_runs(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Findi
                 yield replace(finding, detail=f"run {run.name}: {finding.detail}", run_name=run.name)
 
 
-RULES = (check_space, check_registry, check_receivers, check_copies, check_recovery, check_runs)
+RULES = (check_space, check_registry, check_receivers, check_copies, check_drains, check_recovery, check_runs)
 
 
 def assess_cluster(cluster: ClusterStatus, storage: StorageStatus) -> None:

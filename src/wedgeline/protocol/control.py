@@ -503,10 +503,14 @@ class ClusterStatusReply(Message, frozen=True):
 
 
 class DrainReceiver(Message, frozen=True):
-    """Reply: `Done`. The receiver is draining, and is retired once it holds no needed copy; at once if `is_dead`."""
+    """Reply: `Done`. The receiver is draining, and is retired once it holds no needed copy; at once if `is_dead`.
+
+    A drain whose copies do not fit on the other receivers is a `PreconditionError`. `cancel` ends a drain.
+    """
 
     name: str
     is_dead: bool
+    cancel: bool = False
 
 
 class SyncReceiver(Message, frozen=True):
@@ -530,15 +534,35 @@ class SyncReceiver(Message, frozen=True):
     applied_position: Position
     health: ReceiverHealth
     descriptions: list[RecordTable] = []  # Answers to `describe`: the records among them that it holds.
-    repair_task_ids: list[int] = []  # Tasks that are queued or running. The records of any other are in the stream.
+    running_task_ids: list[int] = []  # Queued or running. The records of any other `Copy` are in the stream.
+    confirmed_task_ids: list[int] = []  # Each `Verify` that has found all its records valid since the last message.
+    quarantined: list[RecordSet] = []  # All the copies that it holds but cannot read. They are not in the inventory.
 
 
-class RepairTask(msgspec.Struct, frozen=True):
-    """Copy `records` from `source`."""
+class Copy(Message, frozen=True):
+    """Fetch `records` from `source`, and store them."""
 
     task_id: int
     source: str
     records: RecordSet
+
+
+class Verify(Message, frozen=True):
+    """Read `records` from disk, because the drop of another copy depends on them."""
+
+    task_id: int
+    records: RecordSet
+
+
+class Drop(Message, frozen=True):
+    """Delete the copies of `records` that are on `disk_ids`, unless a later epoch has answered the receiver."""
+
+    epoch: int
+    disk_ids: list[str]
+    records: RecordSet
+
+
+ReplicaTask = Copy | Verify | Drop
 
 
 class ReceiverDirective(Message, frozen=True):
@@ -550,7 +574,7 @@ class ReceiverDirective(Message, frozen=True):
     needs_full_inventory: bool = False
     deleted_collection_ids: list[int] = []  # Tombstones for collections in this receiver's inventory.
     describe: list[RecordSet] = []  # At most 65,536 records in all.
-    repair_tasks: list[RepairTask] = []  # New tasks. One that the next message does not list has ended.
+    tasks: list[ReplicaTask] = []  # New tasks. One that the next message does not list has ended.
 
 
 WorkerRequest = (

@@ -204,6 +204,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     under_replicated_record_count: int
     lost_record_count: int
     repair_bytes: int  # Estimate of the space that repair needs.
+    repair_shortfall_bytes: int = 0  # Estimate of the space that repair and drains lack, besides that for new frames.
     repair_eta_seconds: float | None
     problems: list[str]  # Each needs a person, and says what to do. Empty on a healthy cluster.
     uncounted_record_count: int = 0  # As in `RunStatus`.

@@ -1,5 +1,6 @@
 """The stream of inventory changes that a receiver sends to the coordinator. No I/O."""
 
+import itertools
 import threading
 from collections import defaultdict
 from collections.abc import Callable
@@ -9,6 +10,14 @@ from pyroaring import BitMap
 from wedgeline.protocol.records import RecordSet, Series
 
 MAX_MESSAGE_BYTES = 8 << 20
+MAX_QUARANTINE_BYTES = 1 << 20
+
+
+def list_quarantined(quarantined: dict[Series, BitMap]) -> list[RecordSet]:
+    """Return as many series as fit in a message. The others follow when those have been dropped."""
+    record_sets = [RecordSet.create(series, numbers) for series, numbers in quarantined.items()]
+    offsets = itertools.accumulate((len(records.bitmap) for records in record_sets), initial=0)
+    return [records for records, offset in zip(record_sets, offsets, strict=False) if offset < MAX_QUARANTINE_BYTES]
 
 
 class InventoryChanges:
@@ -19,6 +28,7 @@ class InventoryChanges:
         self._added: defaultdict[Series, BitMap] = defaultdict(BitMap)
         self._removed: defaultdict[Series, BitMap] = defaultdict(BitMap)
         self._highest_numbers: dict[Series, int] = {}
+        self._withheld: list[tuple[Series, BitMap]] = []  # One entry for each pending drop.
 
     def record_change(self, series: Series, numbers: BitMap, is_added: bool) -> None:
         with self._lock:
@@ -28,6 +38,27 @@ class InventoryChanges:
         with self._lock:
             for series in [series for series in self._highest_numbers if series.collection_id == collection_id]:
                 self._record_change(series, BitMap(range(self._highest_numbers.pop(series) + 1)), False)
+
+    def withhold_records(self, series: Series, numbers: BitMap) -> None:
+        """Report these records as absent until `release_records`, in this stream and in any later one."""
+        with self._lock:
+            self._record_change(series, numbers, False)
+            self._withheld.append((series, numbers))
+
+    def release_records(self, series: Series, numbers: BitMap, select_held: Callable[[Series, BitMap], BitMap]) -> None:
+        with self._lock:
+            self._withheld.remove((series, numbers))
+            self._record_change(series, select_held(series, numbers), True)
+
+    def is_any_withheld(self, series: Series, numbers: BitMap) -> bool:
+        with self._lock:
+            return self._omit_withheld(series, numbers) != numbers
+
+    def _omit_withheld(self, series: Series, numbers: BitMap) -> BitMap:
+        for withheld_series, withheld_numbers in self._withheld:
+            if withheld_series == series:
+                numbers = numbers - withheld_numbers
+        return numbers
 
     def restart(self, get_inventory: Callable[[], dict[Series, BitMap]]) -> None:
         """Replace the changes by the whole inventory."""
@@ -53,6 +84,8 @@ class InventoryChanges:
             return added, removed, not self._added and not self._removed
 
     def _record_change(self, series: Series, numbers: BitMap, is_added: bool) -> None:
+        if is_added:
+            numbers = self._omit_withheld(series, numbers)
         changes, opposite_changes = (self._added, self._removed) if is_added else (self._removed, self._added)
         changes[series] |= numbers
         if series in opposite_changes:

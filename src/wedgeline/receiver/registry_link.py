@@ -15,7 +15,9 @@ from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.protocol.records import RecordTable
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver.context import ReceiverContext
+from wedgeline.receiver.inventory import list_quarantined
 from wedgeline.receiver.repair import Repairer
+from wedgeline.receiver.tasks import TaskTracker
 from wedgeline.rpc.registry_client import RegistryClient
 
 logger = logging.getLogger(__name__)
@@ -38,7 +40,8 @@ class RegistryLink:
             cluster.registry_nodes, context.credential, store.registry_id, store.seen_position
         )
         self._sync_requested = threading.Event()
-        self._repairer = Repairer(context, self._sync_requested.set)
+        self._tasks = TaskTracker(context.inventory)
+        self._repairer = Repairer(context, self._tasks, self._sync_requested.set)
         # A slow disk must not delay the next message, or the receiver would count as down.
         self._disk_executor = ThreadPoolExecutor(1, "directives")
         self._deleting_ids: set[int] = set()
@@ -68,7 +71,7 @@ class RegistryLink:
         descriptions: list[RecordTable] = []
         while True:
             self._sync_requested.clear()
-            task_ids = list(self._repairer.task_ids)  # Before the changes, so that an ended task's records are in them.
+            running_task_ids, confirmed_task_ids = self._tasks.take_report()
             added, removed, is_complete = context.inventory.take_changes()
             request = control.SyncReceiver(
                 self._info,
@@ -80,7 +83,9 @@ class RegistryLink:
                 self._applied_position,
                 self._get_health(),
                 descriptions,
-                task_ids,
+                running_task_ids,
+                confirmed_task_ids,
+                list_quarantined(context.store.get_quarantined()),
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving
@@ -113,8 +118,9 @@ class RegistryLink:
         for collection_id in set(directive.deleted_collection_ids) - self._deleting_ids:
             self._deleting_ids.add(collection_id)
             self._disk_executor.submit(self._delete_collection, collection_id)
-        for task in directive.repair_tasks:
-            self._repairer.add_task(task)
+        for task in directive.tasks:
+            if self._tasks.accept_task(task, position.epoch):
+                self._repairer.start_task(task)
 
     def _delete_collection(self, collection_id: int) -> None:
         try:

@@ -1,4 +1,4 @@
-"""Copies records from other receivers, as the coordinator directs."""
+"""Copies, verifies and drops records, as the coordinator directs."""
 
 import logging
 from collections.abc import Callable, Iterator
@@ -7,11 +7,13 @@ from functools import partial
 
 from pyroaring import BitMap
 
+from wedgeline.errors import StorageError
 from wedgeline.protocol import data
-from wedgeline.protocol.control import RepairTask
+from wedgeline.protocol.control import Copy, Drop, ReplicaTask, Verify
 from wedgeline.protocol.records import RecordSet, Row, Series, pack_rows, unpack_rows
 from wedgeline.receiver.congestion import TrafficClass
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
+from wedgeline.receiver.tasks import TaskTracker
 from wedgeline.rpc.connection_pool import ConnectionPool, receive_reply
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
 
@@ -19,41 +21,73 @@ logger = logging.getLogger(__name__)
 
 THREAD_COUNT = 4
 BATCH_BYTES = 8 << 20
-SILENCE_TIMEOUT = 5.0
+SOURCE_SILENCE_TIMEOUT = 5.0
 
 
 class Repairer:
-    def __init__(self, context: ReceiverContext, on_task_ended: Callable[[], None]) -> None:
-        self._context, self._on_task_ended = context, on_task_ended
+    def __init__(self, context: ReceiverContext, tracker: TaskTracker, on_task_ended: Callable[[], None]) -> None:
+        self._context, self._tracker, self._on_task_ended = context, tracker, on_task_ended
         self._connections = ConnectionPool(context.credential)
-        self._executor = ThreadPoolExecutor(THREAD_COUNT, "repair")
-        self.task_ids: set[int] = set()
+        # A drop frees space for ingest, so it must not wait behind the tasks that yield to ingest.
+        self._copy_executor = ThreadPoolExecutor(THREAD_COUNT, "repair")
+        self._verify_executor = ThreadPoolExecutor(1, "confirm")
+        self._drop_executor = ThreadPoolExecutor(1, "drop")
 
-    def add_task(self, task: RepairTask) -> None:
-        if task.task_id not in self.task_ids:
-            self.task_ids.add(task.task_id)
-            self._executor.submit(self._run_task, task)
+    def start_task(self, task: ReplicaTask) -> None:
+        match task:
+            case Copy():
+                self._copy_executor.submit(self._run_copy, task)
+            case Verify():
+                self._verify_executor.submit(self._run_verification, task)
+            case Drop():
+                self._drop_executor.submit(self._run_drop, task)
 
-    def _run_task(self, task: RepairTask) -> None:
+    def _run_drop(self, task: Drop) -> None:
+        try:
+            self._context.store.drop_records(task.records.series, task.records.decode_numbers(), task.disk_ids)
+        except StorageError as error:
+            logger.warning("drop failed", extra={"error": str(error)})
+        finally:
+            self._tracker.finish_drop(task, self._select_held)
+
+    def _select_held(self, series: Series, numbers: BitMap) -> BitMap:
+        return BitMap(row[0] for row in self._list_rows(series, numbers))
+
+    def _list_rows(self, series: Series, numbers: BitMap) -> list[Row]:
+        return unpack_rows(self._context.store.describe(series, numbers, len(numbers)))
+
+    def _run_verification(self, task: Verify) -> None:
+        series, numbers, valid_numbers = task.records.series, task.records.decode_numbers(), BitMap()
+        try:
+            for rows in _split_rows(self._list_rows(series, numbers)):
+                with self._context.arbiter.admit_operation(TrafficClass.VERIFICATION, sum(row[1] for row in rows)):
+                    valid_numbers |= self._context.store.verify_records(series, BitMap(row[0] for row in rows))
+        except StorageError as error:
+            logger.warning("verification failed", extra={"error": str(error)})
+        finally:
+            self._tracker.finish_task(task, is_confirmed=valid_numbers == numbers)
+            self._on_task_ended()
+
+    def _run_copy(self, task: Copy) -> None:
         try:
             self._copy_records(task)
         except CONNECTION_ERRORS as error:  # The coordinator sees what is still missing, and plans again.
             logger.warning("repair task failed", extra={"source": task.source, "error": describe_error(error)})
         finally:
-            self.task_ids.discard(task.task_id)
+            self._tracker.finish_task(task)
             self._on_task_ended()
 
-    def _copy_records(self, task: RepairTask) -> None:
+    def _copy_records(self, task: Copy) -> None:
         source = self._context.admission.find_receiver(task.source)
         series, numbers = task.records.series, task.records.decode_numbers()
         while numbers and source:
             describe = partial(_describe_records, RecordSet.create(series, numbers))
-            rows = self._connections.run_exchange(source, SILENCE_TIMEOUT, describe)
+            rows = self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, describe)
             if not rows:
                 return
             for batch_rows in _split_rows(rows):
                 fetch = partial(self._fetch_entry, series, batch_rows)
-                if entry := self._connections.run_exchange(source, SILENCE_TIMEOUT, fetch):
+                if entry := self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, fetch):
                     with self._context.arbiter.admit_operation(TrafficClass.REPAIR_WRITE, len(entry.payload)):
                         entry.store_and_wait(self._context, is_repair=True)
                     self._context.totals["repaired_bytes"] += len(entry.payload)

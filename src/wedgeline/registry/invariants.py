@@ -6,7 +6,7 @@ from typing import Any
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.frame_set import FrameSet
 from wedgeline.registry.machine import StateMachine
-from wedgeline.registry.replicas.inventory import Inventory
+from wedgeline.registry.replicas.policy import Inventory
 from wedgeline.registry.runs.run import Run
 from wedgeline.registry.schema import SessionState
 
@@ -24,8 +24,10 @@ def check_invariants(machine: StateMachine) -> None:
     collection_ids = state.runs.keys() | state.frame_sets.keys()
     assert not collection_ids & state.tombstones, "no live collection has a tombstone"
     assert {series.collection_id for series in locations.required} <= collection_ids, "required records have an owner"
-    for inventory in (locations.under_replicated, locations.lost, locations.repairable):
+    for inventory in (*locations.judgments, locations.metadata):
         assert _is_subset(inventory, locations.required), "only required records are judged"
+    for series, numbers in locations.required.items():
+        assert not numbers.intersect(locations.get_discarded_records(series)), "no required record has the target none"
 
 
 def _is_subset(inventory: Inventory, other: Inventory) -> bool:
@@ -37,8 +39,9 @@ def _check_frame_set(machine: StateMachine, frame_set: FrameSet) -> None:
     addresses = [
         locations.required[series] for series in locations.list_series(frame_set.frame_set_id) if series.holds_frames
     ]
-    assert bitmaps.compute_union(addresses) == frame_set.saved, "each saved frame is required"
-    assert sum(map(len, addresses)) == len(frame_set.saved), "each saved frame has one address"
+    kept = frame_set.saved - locations.get_discarded_frames(frame_set.frame_set_id)
+    assert bitmaps.compute_union(addresses) == kept, "each saved frame is required or discarded"
+    assert sum(map(len, addresses)) == len(kept), "each saved frame has one address"
     packed_count = sum(part.entry_count for part in frame_set.parts)
     assert len(frame_set.rows.numbers) + packed_count == len(frame_set.saved), "each saved frame has one row"
     assert not frame_set.saved or frame_set.saved.max() < frame_set.extent, "the frame count covers each saved frame"
@@ -83,6 +86,8 @@ def describe_durable_state(machine: StateMachine) -> dict[str, Any]:
         "copies": state.copies.describe_durable_state(),
         "tombstones": state.tombstones,
         "required": state.locations.required,
+        "metadata": state.locations.metadata,
+        "orphans": state.locations.orphans,
         "sessions": machine.sessions.records,
         "frame_sets": {
             frame_set_id: (

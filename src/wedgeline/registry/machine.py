@@ -20,7 +20,6 @@ from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_message
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.messages import Failure, Position
-from wedgeline.protocol.placement import Membership
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.registry import schema
 from wedgeline.registry.exports.deletion import Deleter
@@ -36,8 +35,9 @@ from wedgeline.registry.packed_parts import PartMissError
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.replicas.inventory import Receiver
+from wedgeline.registry.replicas.orphans import OrphanCollector
 from wedgeline.registry.replicas.receivers import Receivers
-from wedgeline.registry.replicas.reconciler import RepairPlanner
+from wedgeline.registry.replicas.reconciler import Reconciler
 from wedgeline.registry.run_status import RunReporter
 from wedgeline.registry.runs.catalog import Catalog
 from wedgeline.registry.runs.exclusion import Excluder
@@ -58,10 +58,10 @@ class StateMachine:
         self.state = state
         self.scheduler = scheduler = Scheduler(state)
         self.sessions = sessions = Sessions(state)
-        self.planner = RepairPlanner(state)
         self._sealer = Sealer(state, sessions)
-        self._receivers = Receivers(state, sessions, self._sealer, self.planner, scheduler)
         self._packer = Packer(state)
+        self.reconciler = Reconciler(state, sessions, self._sealer, OrphanCollector(state, scheduler, self._packer))
+        self._receivers = Receivers(state, sessions, self._sealer, self.reconciler)
         self._finisher = Finisher(state, sessions)
         self.excluder = Excluder(state, scheduler)
         self._epochs: dict[int, schema.EpochRecord] = {}
@@ -75,9 +75,7 @@ class StateMachine:
         catalog, queries = Catalog(state), RunQueries(state, reporter)
         recorder = ExportRecorder(state)
         deleter = Deleter(state, sessions, scheduler)
-        self.overview = overview = Overview(
-            state, store_status, reporter, sessions, self._observer, self._receivers, self.planner
-        )
+        self.overview = overview = Overview(state, store_status, reporter, sessions, self._observer, self.reconciler)
         self._handlers: dict[type, Handler] = {
             control.GetMembership: lambda _call, _request: control.MembershipReply(state.membership),
             control.ReserveRun: catalog.reserve_run,
@@ -126,11 +124,9 @@ class StateMachine:
             case schema.EpochRecord():
                 self._epochs[record.epoch] = record
             case schema.MembershipRecord():
-                state.membership = Membership(record.version, [info for info, _ in record.receivers])
-                for info, disk_ids in record.receivers:
-                    state.locations.receivers[info.name] = Receiver(
-                        info, disk_ids, is_awaited=disk_ids is not None, drain_position=state.head.position
-                    )
+                self._receivers.restore_membership(record)
+            case schema.OrphanRecord():
+                self.reconciler.orphans.restore_record(record)
             case schema.TombstoneRecord():
                 state.tombstones.add(record.collection_id)
             case schema.FrameSetRecord():
@@ -245,10 +241,8 @@ class StateMachine:
         self.scheduler.expire_leases()
         self.sessions.seal_silent_sessions()
         self._receivers.expire_receivers()
-        state.locations.settle_records()
-        state.locations.assess_dirty_series()
-        self._sealer.advance_sealing()
-        self._receivers.advance_draining()
+        self.reconciler.advance_reconciliation()
+        self._receivers.retire_drained_receivers()
         self._finisher.apply_pending_finishes()
         self._packer.start_jobs()
         self._observer.sample_state()

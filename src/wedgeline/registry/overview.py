@@ -11,9 +11,9 @@ from wedgeline.protocol.status import ClusterStatus, ReceiverStatus, RunStatus
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.observer import Observer
 from wedgeline.registry.parking import PendingCall
-from wedgeline.registry.replicas.inventory import Inventory, Receiver
-from wedgeline.registry.replicas.receivers import Receivers
-from wedgeline.registry.replicas.reconciler import RepairPlanner
+from wedgeline.registry.replicas.inventory import Receiver
+from wedgeline.registry.replicas.policy import count_records
+from wedgeline.registry.replicas.reconciler import Reconciler
 from wedgeline.registry.run_status import RunReporter
 from wedgeline.registry.runs.run import Run
 from wedgeline.registry.state import State, StoreStatus
@@ -25,10 +25,6 @@ FAILING_WEDGE_LIMIT = 10
 MAX_SEARCH_LIMIT = 100
 
 
-def count_records(inventory: Inventory) -> int:
-    return sum(map(len, inventory.values()))
-
-
 class Overview:
     def __init__(
         self,
@@ -37,11 +33,10 @@ class Overview:
         reporter: RunReporter,
         sessions: Sessions,
         observer: Observer,
-        receivers: Receivers,
-        planner: RepairPlanner,
+        reconciler: Reconciler,
     ) -> None:
         self._state, self._store_status, self._reporter = state, store_status, reporter
-        self._sessions, self._observer, self._receivers, self._planner = sessions, observer, receivers, planner
+        self._sessions, self._observer, self._reconciler = sessions, observer, reconciler
 
     def get_cluster_status(self, _call: PendingCall, _request: control.GetClusterStatus) -> control.Reply:
         return control.ClusterStatusReply(self.describe_cluster())
@@ -66,7 +61,7 @@ class Overview:
             len(numbers | locations.under_replicated.get(series, numbers)) * locations.get_mean_size(series)
             for series, numbers in (locations.under_replicated | locations.repairable).items()
         )
-        repair_rate = self._planner.byte_rate.get_rate(now)
+        repair_rate = self._reconciler.copier.byte_rate.get_rate(now)
         runs = self._describe_runs()
         is_rate_known = ingest_rate and storage.is_confirmed and not any(run.is_recovering for run in runs)
         has_space = storage.free_frame_bytes > 0
@@ -88,6 +83,7 @@ class Overview:
             under_replicated_record_count=count_records(locations.under_replicated),
             lost_record_count=count_records(locations.lost),
             repair_bytes=repair_bytes,
+            repair_shortfall_bytes=self._reconciler.compute_repair_shortfall(),
             repair_eta_seconds=repair_bytes / repair_rate if repair_bytes and repair_rate else None,
             problems=[],
             uncounted_record_count=locations.count_unassessed_records(),
@@ -107,7 +103,7 @@ class Overview:
             is_up=receiver.is_up,
             health=receiver.health,
             write_bytes_per_second=receiver.write_rate.get_rate(self._state.clock.monotonic),
-            remaining_record_count=self._receivers.count_remaining_records(receiver) if is_draining else 0,
+            remaining_record_count=self._reconciler.drainer.count_remaining_records(receiver) if is_draining else 0,
         )
 
     def _describe_runs(self) -> list[RunStatus]:

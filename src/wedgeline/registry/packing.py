@@ -5,7 +5,7 @@ deletes the keys that the parts replace. Nothing is ever unpacked: a later chang
 of the summary, and the next job appends further parts.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 import msgspec
@@ -59,6 +59,10 @@ class Packer:
         self._state = state
         self._jobs: dict[int, Job] = {}  # By collection id.
 
+    def has_job(self, collection_id: int) -> bool:
+        """Whether a part of the collection that is not required may still become so."""
+        return collection_id in self._jobs
+
     def start_jobs(self) -> None:
         state = self._state
         for collection_id, change_time in list(state.change_times.items()):
@@ -102,8 +106,7 @@ class Packer:
             )
             return
         del self._jobs[collection_id], state.change_times[collection_id]
-        for part in job.parts:
-            state.locations.require_object(part.pointer, state.batches.position)
+        self._require_metadata(part.pointer for part in job.parts)
         if isinstance(job.collection, Run):
             self._summarize_run(job.collection, job.parts)
         else:
@@ -147,6 +150,7 @@ class Packer:
         run = self._state.runs[summary.run_id]
         self._state.locations.release_collection(run.run_id)  # The summary lists the attachments too.
         self._restore_required(summary.required)
+        self._require_metadata([*run.info.attachments.values(), *(part.pointer for part in summary.parts)])
         run.completed = decode_bitmap(summary.completed_wedges)
         run.ready -= run.completed
         run.advance_watermark()
@@ -156,6 +160,7 @@ class Packer:
     def restore_frame_set(self, summary: schema.FrameSummaryRecord) -> None:
         frame_set, locations = self._state.frame_sets[summary.frame_set_id], self._state.locations
         self._restore_required(summary.required)
+        self._require_metadata(part.pointer for part in summary.parts)
         frame_set.saved = bitmaps.compute_union(
             locations.required[series] for series in locations.list_series(summary.frame_set_id) if series.holds_frames
         )
@@ -167,3 +172,7 @@ class Packer:
             self._state.locations.require_records(
                 records.series, records.decode_numbers(), byte_count, self._state.batches.position
             )
+
+    def _require_metadata(self, pointers: Iterable[ObjectPointer]) -> None:
+        for pointer in pointers:
+            self._state.locations.require_metadata(pointer, self._state.batches.position)

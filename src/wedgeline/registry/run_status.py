@@ -6,7 +6,7 @@ from wedgeline.health.run_rules import assess_run
 from wedgeline.protocol.status import FailingWedge, RunStatus
 from wedgeline.registry.frame_sets.frame_set import GapClass, list_gaps
 from wedgeline.registry.observer import Observer, list_holder_ids
-from wedgeline.registry.replicas.inventory import Inventory
+from wedgeline.registry.replicas.policy import Inventory
 from wedgeline.registry.runs.run import Run
 from wedgeline.registry.schema import SessionState, WedgeRecord
 from wedgeline.registry.state import State

@@ -91,6 +91,16 @@ class PendingFinish(msgspec.Struct, frozen=True, array_like=True):
     client_ids: tuple[str, ...] = ()  # The clients that have requested it after a session of theirs was sealed.
 
 
+class OrphanRecord(Record):
+    """Objects of one series that nothing can refer to. The record is deleted when their copies have been dropped."""
+
+    KIND = "orphan"
+    KEY_FIELD_COUNT = 2
+    collection_id: int
+    origin: int
+    numbers: bytes
+
+
 class FrameSetRecord(Record):
     KIND = "frame-set"
     frame_set_id: int
@@ -259,6 +269,7 @@ LOAD_ORDER: tuple[type[Record], ...] = (
     EpochRecord,
     MembershipRecord,
     TombstoneRecord,
+    OrphanRecord,
     FrameSetRecord,
     *COPY_RECORD_TYPES,
     FrameSummaryRecord,

@@ -25,6 +25,7 @@ class Settings:
     repair_delay: float
     pack_delay: float
     admin_key: bytes = field(repr=False)
+    reservation_timeout: float = 60.0  # From the last new attachment of a run that is not created yet.
 
 
 @dataclass
@@ -73,7 +74,7 @@ class State:
         frame_set.run_ids.append(run.run_id)
         run.idle_start_time = self.clock.service
         for pointer in run.info.attachments.values():
-            self.locations.require_object(pointer, self.batches.position)
+            self.locations.require_metadata(pointer, self.batches.position)
         if frame_set.saved:
             run.discover_wedges(0, frame_set.saved.max())
         self.notify_run_waiters(run)

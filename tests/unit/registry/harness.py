@@ -190,6 +190,11 @@ class ModelReceiver:
         self.harness, self.info = harness, info
         self.client = ModelClient(harness, info.name)
         self.rows = {}  # By series, then by number.
+        self.corrupt, self.quarantined = (
+            {},
+            {},
+        )  # By series. A corrupt record is in `rows` until it is verified.
+        self.used_bytes = 0
         self.disk_id, self.free_bytes = f"disk-{info.name}", 1 << 40
         self.is_running, self.accepts_repair = True, True
         self.directive, self.applied_position, self.corrupt_record_count = None, Position(), 0
@@ -197,7 +202,7 @@ class ModelReceiver:
 
     def _start_stream(self):
         self._stream_key, self._sequence, self._reported = f"stream-{next(self.harness.identifiers)}", 0, {}
-        self._descriptions = []
+        self._descriptions, self._confirmed_ids = [], []
 
     def stop(self):
         self.is_running = False
@@ -210,13 +215,14 @@ class ModelReceiver:
             self.rows, self.disk_id = {}, f"disk-{next(self.harness.identifiers)}"
 
     def store_rows(self, series, rows):
+        self.quarantined.get(series, BitMap()).difference_update(BitMap(row[0] for row in rows))
         self.rows.setdefault(series, {}).update({row[0]: row for row in rows})
 
     def sync(self):
         current = {series: BitMap(rows) for series, rows in self.rows.items()}
         health = ReceiverHealth(
             disk_ids=[self.disk_id],
-            used_bytes=0,
+            used_bytes=self.used_bytes,
             free_bytes=self.free_bytes,
             written_bytes=0,
             read_bytes=0,
@@ -227,7 +233,8 @@ class ModelReceiver:
         )
         added, removed = subtract_inventories(current, self._reported), subtract_inventories(self._reported, current)
         fields = (self._stream_key, self._sequence, added, removed, True, self.applied_position, health)
-        directive = self.client.send(control.SyncReceiver(self.info, *fields, self._descriptions)).reply
+        reports = (self._descriptions, [], self._confirmed_ids, subtract_inventories(self.quarantined, {}))
+        directive = self.client.send(control.SyncReceiver(self.info, *fields, *reports)).reply
         if not isinstance(directive, control.ReceiverDirective):
             self.client.disconnect()
             self._start_stream()
@@ -242,10 +249,29 @@ class ModelReceiver:
         deleted_ids = directive.deleted_collection_ids
         self.rows = {series: rows for series, rows in self.rows.items() if series.collection_id not in deleted_ids}
         self._descriptions = [RecordTable(item.series, pack_rows(self.get_rows(item))) for item in directive.describe]
-        for task in directive.repair_tasks:
-            source = next(receiver for receiver in self.harness.receivers if receiver.info.name == task.source)
-            if source.is_running and self.accepts_repair:
-                self.store_rows(task.records.series, source.get_rows(task.records))
+        self._confirmed_ids = []
+        runners = {control.Copy: self._copy_rows, control.Verify: self._verify_rows, control.Drop: self._drop_rows}
+        for task in directive.tasks:
+            runners[type(task)](task, task.records.series, task.records.decode_numbers())
+
+    def _copy_rows(self, task, series, _):
+        source = next(receiver for receiver in self.harness.receivers if receiver.info.name == task.source)
+        if source.is_running and self.accepts_repair:
+            self.store_rows(series, rows := source.get_rows(task.records))
+            self.used_bytes += sum(row[1] for row in rows)
+            self.free_bytes -= sum(row[1] for row in rows)
+
+    def _verify_rows(self, task, series, numbers):
+        for number in numbers & self.corrupt.pop(series, BitMap()):
+            del self.rows[series][number]
+            self.quarantined.setdefault(series, BitMap()).add(number)
+        if len(self.get_rows(task.records)) == len(numbers):
+            self._confirmed_ids.append(task.task_id)
+
+    def _drop_rows(self, _, series, numbers):
+        self.quarantined.get(series, BitMap()).difference_update(numbers)
+        for number in numbers:
+            self.rows.get(series, {}).pop(number, None)
 
     def get_rows(self, records):
         rows = self.rows.get(records.series, {})

@@ -96,7 +96,7 @@ def test_archive_objects_are_repaired(harness, admin, drained_run):
     harness.restart_coordinator()
     harness.receivers[0].start(is_wiped=True)
     harness.advance_time(3)
-    assert [len(harness.list_holders(pointer.series, pointer.row[0])) for pointer in harness.archive_objects] == [2, 2]
+    assert [len(harness.list_holders(pointer.series, pointer.row[0])) for pointer in harness.archive_objects] == [3, 3]
 
 
 def test_unreachable_receivers_postpone_packing_and_fail_only_archive_reads(harness, admin, drained_run):

@@ -1,13 +1,14 @@
 from unittest import mock
 
 import pytest
+from pyroaring import BitMap
 
 from tests.unit.registry.harness import PACK_DELAY, REPAIR_DELAY, Harness
-from wedgeline.errors import InvalidRequestError
+from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.records import ObjectPointer, Series, decode_bitmap
-from wedgeline.registry.replicas import reconciler
+from wedgeline.registry.replicas import copying
 
 
 @pytest.fixture
@@ -151,13 +152,11 @@ def test_drain_moves_frames_that_are_acknowledged_but_not_reported(harness, admi
     assert harness.list_holders(Series(run.frame_set_id, session_id), 0) == [0, 1, 2]
 
 
-def test_drain_waits_for_a_result_that_is_stored_but_not_committed(harness, admin, run, series):
+def test_drain_moves_a_result_that_is_stored_but_not_committed(harness, admin, run, series):
     commit = admin.format_commit(admin.claim_wedge())
     admin.call(control.DrainReceiver("receiver-0", is_dead=False))
-    harness.advance_time(3)
-    assert get_state(admin, 0) == ReceiverState.DRAINING
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED, timeout=5)
     admin.call(commit)
-    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
     assert harness.list_holders(commit.result.series, commit.result.row[0]) == [0, 1, 2]
 
 
@@ -197,7 +196,90 @@ def test_repair_is_shared_by_every_target():
     run = admin.create_run()
     series = Series(run.frame_set_id, admin.save_frames(run, range(12 * 4096)))  # Twelve tasks of 4 MB.
     harness.advance_time(1)
-    with mock.patch.object(reconciler, "SYNC_BYTES", 6_000_000):
+    with mock.patch.object(copying, "SYNC_BYTES", 6_000_000):
         admin.call(control.DrainReceiver("receiver-0", is_dead=True))
         harness.wait_until(lambda: count_damage(admin, run) == (0, 0))
     assert [len(receiver.rows.get(series, ())) for receiver in harness.receivers[2:]] == [2 * 4096] * 6
+
+
+def test_drain_that_cannot_fit_is_refused(harness, admin, run, series):
+    harness.receivers[2].free_bytes = 10_500  # The ten frames would fit, but not with the headroom.
+    harness.restart_coordinator()
+    with pytest.raises(PreconditionError, match="lack 550 B for the copies on receiver-0"):
+        admin.wait_for_reply(control.DrainReceiver("receiver-0", is_dead=False))
+    assert get_state(admin, 0) == ReceiverState.ACTIVE
+
+
+def test_drain_that_stops_fitting_reports_its_shortfall_and_can_be_cancelled(harness, admin, run, series):
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.receivers[2].free_bytes = 5000
+    harness.advance_time(2)
+    assert (admin.get_cluster_status().repair_shortfall_bytes, len(harness.receivers[2].rows[series])) == (5500, 4)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False, cancel=True))
+    harness.restart_coordinator()
+    harness.advance_time(REPAIR_DELAY + 2)
+    assert (get_state(admin, 0), admin.get_cluster_status().repair_shortfall_bytes) == (ReceiverState.ACTIVE, 0)
+    assert [len(harness.list_holders(series, number)) for number in range(10)] == [2] * 10
+
+
+def test_retirement_cannot_be_cancelled(admin):
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    with pytest.raises(PreconditionError, match="already retired"):
+        admin.call(control.DrainReceiver("receiver-0", is_dead=False, cancel=True))
+
+
+def test_repair_leaves_the_space_that_an_open_run_expects(harness, admin, run, series):
+    run_id = admin.call(control.ReserveRun("live", 0)).run_id
+    live = admin.call(control.CreateRun(run_id, "live", "processor", 10, b"{}", {}, 91))
+    session_id = admin.open_session(live)
+    harness.store_frames(live, session_id, [0], holders=(1, 2))
+    admin.report_frames(session_id, [0])
+    harness.receivers[2].free_bytes = 93_000
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.advance_time(2)
+    assert (count_damage(admin, run), harness.receivers[2].free_bytes) == ((7, 0), 90_000)
+    admin.report_frames(session_id, is_final=True)
+    harness.wait_until(lambda: count_damage(admin, run) == (0, 0))
+
+
+def test_drain_keeps_a_receiver_whose_quarantined_copy_is_the_last(harness, admin, run, series):
+    row = harness.receivers[0].rows[series].pop(3)
+    harness.receivers[0].quarantined[series] = BitMap([3])
+    del harness.receivers[1].rows[series][3]
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.advance_time(60)
+    receiver = admin.get_cluster_status().receivers[0]
+    assert (receiver.state, receiver.remaining_record_count) == (ReceiverState.DRAINING, 1)
+    harness.receivers[0].quarantined = {}
+    harness.receivers[0].store_rows(series, [row])
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
+    assert harness.list_holders(series, 3) == [0, 1, 2]
+
+
+@pytest.mark.parametrize(("salt", "expected_damage"), [(0, (0, 0)), (1, (0, 1))], ids=["same bytes", "other bytes"])
+def test_unreported_repeat_restores_a_lost_frame(harness, admin, run, series, salt, expected_damage):
+    for receiver in harness.receivers[:2]:
+        del receiver.rows[series][3]
+    sender = harness.create_client()
+    repeat = Series(run.frame_set_id, sender.open_session(run))
+    harness.store_frames(run, repeat.origin, [3], salt=salt)
+    sender.disconnect()
+    admin.finish_run(run)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
+    harness.receivers[0].stop()
+    harness.restart_coordinator()
+    harness.advance_time(5)
+    assert (count_damage(admin, run), harness.list_holders(repeat, 3)) == (expected_damage, [0, 1, 2])
+
+
+def test_superseded_copy_restores_a_frame_whose_repeat_is_lost(harness, admin, run, series):
+    admin.save_frames(run, [3], holders=())
+    harness.advance_time(2)
+    session_id = admin.open_session(run)
+    for number in range(10, 80):  # The log is merged.
+        harness.store_frames(run, session_id, [number])
+        admin.report_frames(session_id, [number])
+    harness.restart_coordinator()
+    harness.advance_time(REPAIR_DELAY + 2)
+    assert (count_damage(admin, run), harness.list_holders(series, 3)) == ((0, 0), [0, 1])

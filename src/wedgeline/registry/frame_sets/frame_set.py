@@ -104,8 +104,12 @@ class FrameLog:
             record = self._merge_tail()
             self._tail = [record]
         if self._tail_size >= LOG_RECORD_SIZE:
-            self._tail, self._tail_size = [], 0
+            self.close_tail()
         batches.put_record(record)
+
+    def close_tail(self) -> None:
+        """Merge no later report with an earlier one. A merge keeps the order of reports only within each session."""
+        self._tail, self._tail_size = [], 0
 
     def _merge_tail(self) -> FrameLogRecord:
         tables: dict[int, list[bytes]] = {}

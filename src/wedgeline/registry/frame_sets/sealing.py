@@ -6,16 +6,22 @@ lost meanwhile. Every listed frame is adopted, because the sender may have had i
 
 A frame is adopted only when it has two copies, never into the partition of another active session, and never at or past
 a fixed frame count. The series of a sealed session is examined again whenever a receiver shows more of it.
+
+A saved frame that is lost at its address is *restored* from any other session that holds the same bytes: one whose
+sender repeated it and stopped before its report, or one that the repeat had superseded. One copy is enough for that.
 """
 
 from pyroaring import BitMap
 
+from wedgeline.errors import UnavailableError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, RecordTable, Series
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frame_sets.frame_set import parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.frame_sets.frame_set import Rows, parse_rows, select_rows, sort_unique_rows
 from wedgeline.registry.frame_sets.sessions import ActiveSession, Sessions
-from wedgeline.registry.replicas.inventory import Inventory, Receiver, find_copies
+from wedgeline.registry.packed_parts import PartMissError
+from wedgeline.registry.replicas.inventory import Receiver, find_copies
+from wedgeline.registry.replicas.policy import Inventory
 from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
@@ -28,6 +34,8 @@ class Sealer:
         self._state, self._sessions = state, sessions
         self.single_copy_frames: Inventory = {}  # To be adopted after repair has copied them.
         self._adoptable_frames: Inventory = {}  # To be adopted when a receiver has described them.
+        self._restorable_frames: Inventory = {}  # Likewise, to be restored.
+        self._conflicting_frames: Inventory = {}  # They have the number of a lost frame, but other bytes.
 
     def _list_readable_receivers(self) -> list[Receiver]:
         return [receiver for receiver in self._state.locations.receivers.values() if receiver.is_readable]
@@ -53,6 +61,32 @@ class Sealer:
                 once -= bitmaps.select_partition(once, record.partition)
         return once - twice, once & twice
 
+    def _find_restorable_frames(self) -> Inventory:
+        locations = self._state.locations
+        lost_frames: dict[int, BitMap] = {}
+        for series, numbers in locations.lost.items():
+            if series.holds_frames:
+                bitmaps.add_numbers(lost_frames, series.collection_id, numbers)
+        restorable: Inventory = {}
+        if not lost_frames:
+            self._conflicting_frames = {}
+            return restorable
+        open_session_ids = set(self._sessions.list_open_session_ids())
+        for series, numbers in locations.unclaimed.items():
+            if series.collection_id in lost_frames and series.holds_frames and series.origin not in open_session_ids:
+                frames = (numbers & lost_frames[series.collection_id]) - self._conflicting_frames.get(series, BitMap())
+                bitmaps.add_numbers(restorable, series, frames)
+        return restorable
+
+    def _has_quarantined_frames(self, session: ActiveSession) -> bool:
+        """Whether a frame that may have been acknowledged has no readable copy, but one that is still being retried."""
+        for receiver in self._list_readable_receivers():
+            if self._state.clock.service < receiver.quarantine_deadline:
+                frames = receiver.quarantined.get(session.series, BitMap()) - session.frame_set.saved
+                if frames != find_copies(session.series, frames, self._list_readable_receivers())[0]:
+                    return True
+        return False
+
     def list_unanswered_receivers(self, session: ActiveSession) -> list[Receiver]:
         return [
             receiver
@@ -71,17 +105,20 @@ class Sealer:
             bitmaps.add_numbers(self.single_copy_frames, series, single_copy_frames)
             bitmaps.add_numbers(self._adoptable_frames, series, adoptable_frames)
         self._sessions.adoption_series = dict.fromkeys([*self.single_copy_frames, *self._adoptable_frames])
+        self._restorable_frames = self._find_restorable_frames()
         for session in sealing:
             if self._is_sealing_complete(session):
                 self._sessions.end_session(session, SessionState.SEALED)
 
     def _is_sealing_complete(self, session: ActiveSession) -> bool:
-        if session.series in self._adoptable_frames:
+        if session.series in self._adoptable_frames or self._has_quarantined_frames(session):
             return False
         unanswered = self.list_unanswered_receivers(session)
         unanswered_domains = {receiver.info.failure_domain for receiver in unanswered}
         uncertain_domains = unanswered_domains | set(session.record.disk_loss_domains)
         elapsed = self._state.clock.service - session.contact_time
+        if session.series in self._restorable_frames and elapsed < LAST_DOMAIN_TIMEOUT:
+            return False
         if session.series in self.single_copy_frames:
             # Full disks must not block a run for ever. If no copy can be hidden or lost, these had no acknowledgment.
             return not uncertain_domains and elapsed >= SECOND_COPY_TIMEOUT
@@ -93,7 +130,7 @@ class Sealer:
     def list_frames_to_describe(self, receiver: Receiver) -> list[RecordSet]:
         record_sets = []
         remaining_count = MAX_REPORT_ROW_COUNT
-        for series, frames in self._adoptable_frames.items():
+        for series, frames in (*self._adoptable_frames.items(), *self._restorable_frames.items()):
             if held := bitmaps.take_lowest(frames & receiver.inventory.get(series, BitMap()), remaining_count):
                 record_sets.append(RecordSet.create(series, held))
                 remaining_count -= len(held)
@@ -109,3 +146,21 @@ class Sealer:
                 self._state.save_frames(frame_set, series.origin, select_rows(rows, frames), [])
                 self._state.batches.end_group()
                 bitmaps.remove_numbers(self._adoptable_frames, series, frames)
+            if series in self._restorable_frames:
+                self._restore_frames(series, rows)
+
+    def _restore_frames(self, series: Series, rows: Rows) -> None:
+        numbers = bitmaps.convert_to_bitmap(rows["number"]) & self._find_restorable_frames().get(series, BitMap())
+        if not numbers:
+            return
+        frame_set, rows = self._state.frame_sets[series.collection_id], select_rows(rows, numbers)
+        try:
+            is_equal = frame_set.get_rows(numbers) == rows
+        except (PartMissError, UnavailableError):
+            return  # The saved rows are in a packed part. The receiver is asked again.
+        bitmaps.add_numbers(self._conflicting_frames, series, bitmaps.convert_to_bitmap(rows["number"][~is_equal]))
+        if is_equal.any():
+            frame_set.log.close_tail()  # A frame may return to an earlier session, so the order of the log matters.
+            self._state.save_frames(frame_set, series.origin, rows[is_equal], [])
+            frame_set.log.close_tail()
+            self._state.batches.end_group()

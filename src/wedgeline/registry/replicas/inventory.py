@@ -7,6 +7,7 @@ Rules:
 - Copies are counted by failure domain, and only for the records whose copies may have changed.
 """
 
+import enum
 import itertools
 from collections import deque
 from collections.abc import Iterable
@@ -20,10 +21,16 @@ from wedgeline.protocol.records import Series
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.replicas.policy import COPY_COUNT, METADATA_COPY_COUNT, ReplicaPolicy
-from wedgeline.registry.replicas.policy import Inventory as Inventory
+from wedgeline.registry.replicas.policy import COPY_COUNT, METADATA_COPY_COUNT, Inventory, ReplicaPolicy
 
 ASSESSMENT_BUDGET = 1200  # Series times receivers in one step, which bounds it to some tens of milliseconds.
+
+
+class Liveness(enum.Enum):
+    AWAITED = enum.auto()  # It may be up, but has not sent its first inventory since the takeover.
+    UP = enum.auto()  # It is in contact, and its inventory is current.
+    SUSPECTED = enum.auto()  # It has been down for less than `repair_delay`, so its copies are not made again yet.
+    DOWN = enum.auto()
 
 
 @dataclass(eq=False)
@@ -31,7 +38,9 @@ class Receiver:
     info: ReceiverInfo
     disk_ids: list[str] | None = None  # None if it has never synced, and so has never accepted a write.
     inventory: Inventory = field(default_factory=dict)
+    dropping: Inventory = field(default_factory=dict)  # Out of `inventory`, from a `Drop` until the next message.
     quarantined: Inventory = field(default_factory=dict)  # Copies that it cannot read. They are not in `inventory`.
+    quarantine_deadline: float = 0.0  # The service time until which an unclaimed one of them is waited for.
     has_inventory: bool = False  # A stream has been completed in this epoch.
     collection_ids: set[int] = field(default_factory=set)  # Of `inventory`.
     stream_key: str = ""
@@ -39,13 +48,28 @@ class Receiver:
     staged_inventory: Inventory | None = None  # A stream that is not complete yet.
     applied_position: Position = field(default_factory=Position)  # Of its last complete message.
     connection_id: int | None = None
-    is_up: bool = False  # It is in contact, and `inventory` is current.
-    is_awaited: bool = False  # It may be up, but has not sent its first inventory since the takeover.
-    is_in_repair_delay: bool = False  # It is down, but its copies are not made again yet.
-    deadline: float = 0.0  # The service time at which the one of those three states that it is in ends.
+    liveness: Liveness = Liveness.DOWN
+    deadline: float = 0.0  # The service time at which `liveness` expires, unless it is DOWN.
+    up_time: float = 0.0  # The service time at which `liveness` last became UP.
     drain_position: Position = field(default_factory=Position)
     health: ReceiverHealth | None = None
     write_rate: RateMeter = field(default_factory=RateMeter)
+
+    def select_stored(self, series: Series, numbers: BitMap) -> BitMap:
+        """Return the `numbers` that take space on this receiver, whether it can read them or not."""
+        return (numbers & self.inventory.get(series, BitMap())) | (numbers & self.quarantined.get(series, BitMap()))
+
+    @property
+    def is_up(self) -> bool:
+        return self.liveness is Liveness.UP
+
+    @property
+    def is_awaited(self) -> bool:
+        return self.liveness is Liveness.AWAITED
+
+    @property
+    def has_failed_disk(self) -> bool:
+        return self.health is not None and self.health.problem is not None and not self.health.is_full
 
     @property
     def is_retired(self) -> bool:
@@ -61,7 +85,7 @@ class Receiver:
 
     @property
     def counts_as_replica(self) -> bool:
-        return self.info.state == ReceiverState.ACTIVE and (self.is_up or self.is_in_repair_delay)
+        return self.info.state == ReceiverState.ACTIVE and self.liveness in (Liveness.UP, Liveness.SUSPECTED)
 
 
 def count_overlaps(groups: Iterable[BitMap], limit: int) -> list[BitMap]:
@@ -74,18 +98,19 @@ def count_overlaps(groups: Iterable[BitMap], limit: int) -> list[BitMap]:
     return levels
 
 
-def _group_by_domain(series: Series, numbers: BitMap, receivers: Iterable[Receiver]) -> Iterable[BitMap]:
+def group_by_domain(series: Series, numbers: BitMap, receivers: Iterable[Receiver]) -> dict[str, BitMap]:
+    """Return the `numbers` that `receivers` hold in each failure domain."""
     by_domain: dict[str, BitMap] = {}
     for receiver in receivers:
         if series in receiver.inventory and (held := numbers & receiver.inventory[series]):
             domain = receiver.info.failure_domain
             by_domain[domain] = by_domain[domain] | held if domain in by_domain else held
-    return by_domain.values()
+    return by_domain
 
 
 def find_copies(series: Series, numbers: BitMap, receivers: Iterable[Receiver], limit: int = 2) -> list[BitMap]:
     """Return the `numbers` that `receivers` hold in at least 1, 2, ... `limit` failure domains."""
-    return count_overlaps(_group_by_domain(series, numbers, receivers), limit)
+    return count_overlaps(group_by_domain(series, numbers, receivers).values(), limit)
 
 
 class Locations(ReplicaPolicy):
@@ -103,7 +128,7 @@ class Locations(ReplicaPolicy):
         self.repairable: Inventory = {}  # Fewer than two copies on receivers that stay, and a source that is up.
         self.unspread_metadata: Inventory = {}  # Two copies on receivers that stay, but fewer than its target.
         self.surplus: Inventory = {}  # The target is met, and there is a further or a quarantined copy.
-        # Its results for the other records of receivers that are up.
+        # Its results for the other records of receivers that are up, quarantined ones included.
         self.discardable: Inventory = {}  # The target is none.
         self.unclaimed: Inventory = {}
         self.judgments = (self.under_replicated, self.lost, self.repairable, self.unspread_metadata, self.surplus)
@@ -126,12 +151,25 @@ class Locations(ReplicaPolicy):
     def list_writable_receivers(self) -> list[Receiver]:
         return [receiver for receiver in self.receivers.values() if receiver.is_writable]
 
+    def list_draining_receivers(self) -> list[Receiver]:
+        return [receiver for receiver in self.receivers.values() if receiver.info.state == ReceiverState.DRAINING]
+
+    def has_all_inventories(self) -> bool:
+        """Whether each receiver has sent its inventory since the takeover, or has timed out."""
+        return not any(receiver.is_awaited for receiver in self.receivers.values())
+
+    def withdraw_copies(self, receiver: Receiver, series: Series, numbers: BitMap) -> None:
+        """Stop counting copies that `receiver` is told to drop."""
+        bitmaps.remove_numbers(receiver.inventory, series, numbers)
+        bitmaps.add_numbers(receiver.dropping, series, numbers)
+        self.mark_dirty(series, numbers)
+
     def mark_dirty(self, series: Series, numbers: BitMap) -> None:
         bitmaps.add_numbers(self._dirty, series, numbers)
 
     def mark_receiver_dirty(self, receiver: Receiver) -> None:
         """Call after a change to the state, liveness or failure domain of `receiver`, and around a new inventory."""
-        self._wholly_dirty.update(dict.fromkeys(receiver.inventory))
+        self._wholly_dirty.update(dict.fromkeys([*receiver.inventory, *receiver.quarantined]))
         domains = {other.info.failure_domain for other in self.receivers.values() if other.counts_as_replica}
         copy_count = min(max(len(domains), COPY_COUNT), METADATA_COPY_COUNT)
         if copy_count != self.metadata_copy_count:
@@ -172,7 +210,12 @@ class Locations(ReplicaPolicy):
             return
         numbers, required = self._dirty.pop(series, BitMap()), self.required.get(series, BitMap())
         holders = [receiver for receiver in self.receivers.values() if series in receiver.inventory]
-        live_inventories = [receiver.inventory[series] for receiver in holders if receiver.is_up]
+        live_inventories = [
+            inventory[series]
+            for receiver in self.receivers.values()
+            for inventory in (receiver.inventory, receiver.quarantined)
+            if series in inventory and receiver.is_up
+        ]
         if series in self._wholly_dirty:
             del self._wholly_dirty[series]
             numbers, held = required, bitmaps.compute_union(live_inventories) - required

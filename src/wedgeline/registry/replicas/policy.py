@@ -5,7 +5,7 @@
 | Saved frames, at one address each, and accepted results | `COPY_COUNT` failure domains                 |
 | Metadata: attachments and packed parts                  | Every domain, up to `METADATA_COPY_COUNT`    |
 | Released and discarded frames, and orphaned objects     | None                                         |
-| Any other record is *unclaimed*                         | It is neither repaired nor given up          |
+| Any other record is *unclaimed*                         | Unknown: no copy is made, and none given up  |
 
 Every target follows from durable state. That a record is absent from the registry never gives it the target none: a
 writer may be about to report it, or a recovered registry may have forgotten it.
@@ -13,6 +13,7 @@ writer may be about to report it, or a recovered registry may have forgotten it.
 
 import itertools
 from abc import ABC, abstractmethod
+from collections.abc import Iterator
 
 from pyroaring import BitMap
 
@@ -135,6 +136,12 @@ class ReplicaPolicy(ABC):
     def list_series(self, collection_id: int) -> list[Series]:
         """Return the series of the collection that have required records."""
         return list(self._byte_counts.get(collection_id, ()))
+
+    def iter_current_addresses(self, series: Series, numbers: BitMap) -> Iterator[tuple[Series, BitMap]]:
+        """Yield the `numbers` of `series` that are *superseded*: frames that are required in another series."""
+        for other in self.list_series(series.collection_id) if series.holds_frames and numbers else ():
+            if other.holds_frames and other != series and (superseded := numbers & self.required[other]):
+                yield other, superseded
 
     def list_required(self, collection_id: int) -> list[tuple[RecordSet, int]]:
         """Return each series of the collection with its byte count."""

@@ -1,144 +1,91 @@
-"""Plans the copies that restore two failure domains.
+"""Compares the targets of `policy` with the inventories, and tells each receiver what to copy, verify and drop.
 
-A target is given tasks when it syncs and has fewer than `MAX_TASK_COUNT`, so faster receivers take more. Each task goes
-to the least busy source. After a failed task, that pair of source and target backs off, and others take the records.
+Repair, draining and sealing only state which records need a copy; trimming, orphan collection and the release of
+archived frames only state which copies are not needed. Every `Copy` and every `Drop` is issued here.
+
+A `Drop` can race a loss, so it is the dangerous half. It is issued for a record with the target none, or for a copy of
+a required record whose other copies have just been read from disk (`trimming`). Both follow from durable state, and
+like every answer, a directive leaves only when the writes before it are confirmed. A deposed coordinator issues none.
+
+From the moment of a `Drop`, no coordinator counts that copy, however long the receiver takes to execute it. This one
+moves it from `Receiver.inventory` to `Receiver.dropping` until the receiver's next message. That message, like each
+later one to any coordinator, is built after the directive was applied or given up for good, and omits the copies
+whose drop is pending (`receiver.tasks`). Such a copy is not confirmed either. So two drops, also of two epochs, never
+rely on each other's copy, and a loss that follows a confirmation is repaired like any other single loss.
 """
 
-from collections import Counter
-from collections.abc import Iterator
-from dataclasses import dataclass
+import itertools
 
 from pyroaring import BitMap
 
-from wedgeline.protocol.control import RepairTask
-from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
-from wedgeline.protocol.placement import ReceiverState
-from wedgeline.protocol.records import RecordSet, Series
+from wedgeline.protocol.control import Drop, ReplicaTask, SyncReceiver
+from wedgeline.protocol.records import RecordSet
 from wedgeline.registry import bitmaps
-from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.replicas.inventory import Inventory, Receiver
+from wedgeline.registry.frame_sets.sealing import Sealer
+from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.replicas.copying import CopyPlanner
+from wedgeline.registry.replicas.draining import Drainer
+from wedgeline.registry.replicas.inventory import Receiver
+from wedgeline.registry.replicas.orphans import OrphanCollector
+from wedgeline.registry.replicas.policy import Inventory
+from wedgeline.registry.replicas.space import SpaceBudget
+from wedgeline.registry.replicas.trimming import Trimmer
 from wedgeline.registry.state import State
 
-TASK_SIZE = 48_000_000
-MAX_TASK_COUNT = 16  # For one target. It syncs again as soon as a task ends.
-SYNC_BYTES = 3 * TASK_SIZE // 2  # No further task in one sync, or the first targets to sync would take all the work.
-UNKNOWN_RECORD_SIZE = 4_000_000
-SERIES_SCAN_BUDGET = 384  # Series that one sync of every receiver examines, together.
-INITIAL_BACKOFF = 0.5
-MAX_BACKOFF = 15.0
+MAX_DROP_SERIES_COUNT = 64  # Of records with the target none, in one directive.
+MAX_DROP_RECORD_COUNT = 65_536  # In each of those series.
 
 
-@dataclass(frozen=True, slots=True)
-class Task:
-    source: Receiver
-    series: Series
-    numbers: BitMap
-    byte_count: int
+class Reconciler:
+    def __init__(self, state: State, sessions: Sessions, sealer: Sealer, orphans: OrphanCollector) -> None:
+        self._state, self._locations, self._sealer = state, state.locations, sealer
+        task_ids = itertools.count(state.next_id)  # They hold the epoch, so no two coordinators use the same.
+        self._space = SpaceBudget(state, sessions)
+        self.orphans = orphans
+        self.copier = CopyPlanner(state, self._space, task_ids)
+        self.trimmer = Trimmer(state, sessions, task_ids)
+        self.drainer = Drainer(state.locations, self._space)
+        self._draining_records: list[Inventory] = []  # Unclaimed records that need a copy.
 
+    def advance_reconciliation(self) -> None:
+        """Take one bounded step."""
+        locations = self._locations
+        locations.settle_records()
+        locations.assess_dirty_series()
+        self._sealer.advance_sealing()
+        self.orphans.collect_orphans()
+        self.trimmer.plan_trim()
+        self._draining_records = list(map(self.drainer.find_unclaimed_records, locations.list_draining_receivers()))
 
-class RepairPlanner:
-    def __init__(self, state: State) -> None:
-        self._state = state
-        self._next_task_id = state.next_id
-        self.tasks: dict[str, dict[int, Task]] = {}  # By target name, then by task id.
-        self._assigned: Inventory = {}
-        self._source_loads: Counter[str] = Counter()
-        self._backoffs: dict[tuple[str, str], tuple[float, float]] = {}  # End time and length, by source and target.
-        self._scan_offsets: Counter[str] = Counter()
-        self.byte_rate = RateMeter()
-
-    def collect_ended_tasks(self, target: Receiver, running_task_ids: list[int]) -> None:
-        clock = self._state.clock
-        for task_id in sorted(self.tasks.get(target.info.name, {}).keys() - running_task_ids):
-            task = self._remove_task(target.info.name, task_id)
-            pair = (task.source.info.name, target.info.name)
-            end_time, backoff = self._backoffs.get(pair, (0.0, INITIAL_BACKOFF / 2))
-            if task.numbers <= target.inventory.get(task.series, BitMap()):
-                self.byte_rate.add_amount(clock.monotonic, task.byte_count)
-                self._backoffs.pop(pair, None)
-            elif end_time <= clock.service:
-                backoff = min(2 * backoff, MAX_BACKOFF)
-                self._backoffs[pair] = (clock.service + backoff, backoff)
+    def plan_tasks(self, receiver: Receiver, request: SyncReceiver) -> list[ReplicaTask]:
+        """`request` is a complete message that has just been applied, and is not a repeat."""
+        self.copier.collect_ended_tasks(receiver, request.running_task_ids)
+        self.trimmer.collect_confirmations(receiver, request.running_task_ids, request.confirmed_task_ids)
+        return [
+            *self._issue_drops(receiver),
+            *self.trimmer.take_verifications(receiver),
+            *self.copier.plan_copies(receiver, [self._sealer.single_copy_frames, *self._draining_records]),
+        ]
 
     def cancel_tasks(self, receiver: Receiver) -> None:
-        """Forget the tasks from and to `receiver`, so that their records are planned again."""
-        for target_name, tasks in self.tasks.items():
-            for task_id, task in list(tasks.items()):
-                if target_name == receiver.info.name or task.source is receiver:
-                    self._remove_task(target_name, task_id)
+        """Forget the tasks that involve `receiver`, so that their records are planned again."""
+        self.copier.cancel_copies(receiver)
+        self.trimmer.cancel_trims(receiver)
 
-    def _remove_task(self, target_name: str, task_id: int) -> Task:
-        task = self.tasks[target_name].pop(task_id)
-        self._source_loads[task.source.info.name] -= 1
-        bitmaps.remove_numbers(self._assigned, task.series, task.numbers)
-        return task
+    def _issue_drops(self, receiver: Receiver) -> list[Drop]:
+        locations, records = self._locations, self.trimmer.take_drops(receiver)
+        for series in locations.discardable:
+            if len(records) < MAX_DROP_SERIES_COUNT:
+                numbers = receiver.select_stored(series, locations.get_discarded_records(series))
+                bitmaps.add_numbers(records, series, bitmaps.take_lowest(numbers, MAX_DROP_RECORD_COUNT))
+        for series, numbers in records.items():
+            locations.withdraw_copies(receiver, series, numbers & receiver.inventory.get(series, BitMap()))
+        epoch, disk_ids = self._state.head.position.epoch, receiver.disk_ids or []
+        return [Drop(epoch, disk_ids, RecordSet.create(series, numbers)) for series, numbers in records.items()]
 
-    def plan_tasks(self, target: Receiver, unreported_records: list[Inventory]) -> list[RepairTask]:
-        """`unreported_records` are not required yet, but need another copy. They go first."""
-        if not target.is_up or target.info.state != ReceiverState.ACTIVE:
-            return []
-        self.tasks.setdefault(target.info.name, {})
-        planned: list[RepairTask] = []
-        byte_limit = self._count_planned_bytes(target) + SYNC_BYTES
-        work = self._iter_work(target, unreported_records)
-        while self._accepts_task(target, byte_limit) and (item := next(work, None)):
-            series, numbers = item
-            if unassigned := numbers - self._assigned.get(series, BitMap()):
-                planned += self._plan_series(target, series, unassigned, byte_limit)
-        return planned
-
-    def _count_planned_bytes(self, target: Receiver) -> int:
-        return sum(task.byte_count for task in self.tasks[target.info.name].values())
-
-    def _accepts_task(self, target: Receiver, byte_limit: int) -> bool:
-        return len(self.tasks[target.info.name]) < MAX_TASK_COUNT and self._count_planned_bytes(target) < byte_limit
-
-    def _iter_work(self, target: Receiver, unreported_records: list[Inventory]) -> Iterator[tuple[Series, BitMap]]:
-        for inventory in unreported_records:
-            yield from inventory.items()
-        locations = self._state.locations
-        if any(receiver.is_in_repair_delay and not receiver.has_inventory for receiver in locations.receivers.values()):
-            return  # What that receiver holds is unknown since the takeover, and it may be about to return.
-        series_list = list(locations.repairable)
-        if self._scan_offsets[target.info.name] >= len(series_list):
-            self._scan_offsets[target.info.name] = 0
-        offset = self._scan_offsets[target.info.name]
-        scan_count = max(SERIES_SCAN_BUDGET // len(locations.receivers), 1)
-        for series in sorted(series_list[offset : offset + scan_count], key=lambda series: series.holds_frames):
-            locations.assess_series(series)
-            yield series, locations.repairable.get(series, BitMap())
-        self._scan_offsets[target.info.name] += scan_count
-
-    def _plan_series(self, target: Receiver, series: Series, numbers: BitMap, byte_limit: int) -> list[RepairTask]:
-        state, tasks = self._state, self.tasks[target.info.name]
-        holders = [receiver for receiver in state.locations.receivers.values() if series in receiver.inventory]
-        for holder in holders:
-            if holder.counts_as_replica and holder.info.failure_domain == target.info.failure_domain:
-                numbers -= holder.inventory[series]
-        sources = [
-            holder
-            for holder in holders
-            if holder.is_up
-            and self._backoffs.get((holder.info.name, target.info.name), (0.0, 0.0))[0] <= state.clock.service
-        ]
-        record_size = max(state.locations.get_mean_size(series), 1) if series in state.locations.required else None
-        planned = []
-        while numbers and sources and self._accepts_task(target, byte_limit):
-            free_bytes = target.health.free_bytes - self._count_planned_bytes(target) if target.health else 0
-            if free_bytes < (record_size or 1):
-                break
-            record_count = min(TASK_SIZE, free_bytes) // (record_size or UNKNOWN_RECORD_SIZE)
-            source = min(sources, key=lambda source: self._source_loads[source.info.name])
-            selected = bitmaps.take_lowest(
-                numbers & source.inventory[series], max(1, min(record_count, MAX_BATCH_RECORD_COUNT))
-            )
-            if not selected:
-                sources.remove(source)
-                continue
-            numbers -= selected
-            bitmaps.add_numbers(self._assigned, series, selected)
-            self._source_loads[source.info.name] += 1
-            self._next_task_id += 1
-            tasks[self._next_task_id] = Task(source, series, selected, len(selected) * (record_size or 1))
-            planned.append(RepairTask(self._next_task_id, source.info.name, RecordSet.create(series, selected)))
-        return planned
+    def compute_repair_shortfall(self) -> int:
+        """Estimate the spare bytes that the receivers lack to finish the present repairs and drains."""
+        if not self._locations.has_all_inventories():
+            return 0
+        targets = [receiver for receiver in self._locations.receivers.values() if receiver.counts_as_replica]
+        return self._space.compute_shortfall(self._locations.repairable, targets)

@@ -1,0 +1,155 @@
+"""Plans the copies that bring records up to their target.
+
+A target is given tasks when it syncs and has fewer than `MAX_TASK_COUNT`, so faster receivers take more. Each task goes
+to the least busy source. After a failed task, that pair of source and target backs off, and others take the records.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from wedgeline.protocol.control import Copy
+from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
+from wedgeline.protocol.records import RecordSet, Series
+from wedgeline.registry import bitmaps
+from wedgeline.registry.clock import RateMeter
+from wedgeline.registry.replicas.inventory import Liveness, Receiver
+from wedgeline.registry.replicas.policy import Inventory
+from wedgeline.registry.replicas.space import SpaceBudget
+from wedgeline.registry.state import State
+
+TASK_SIZE = 48_000_000
+MAX_TASK_COUNT = 16  # For one target. It syncs again as soon as a task ends.
+SYNC_BYTES = 3 * TASK_SIZE // 2  # No further task in one sync, or the first targets to sync would take all the work.
+UNKNOWN_RECORD_SIZE = 4_000_000
+SERIES_SCAN_BUDGET = 384  # Series that one sync of every receiver examines, together.
+INITIAL_BACKOFF = 0.5
+MAX_BACKOFF = 15.0
+
+
+@dataclass(frozen=True, slots=True)
+class Task:
+    source: Receiver
+    series: Series
+    numbers: BitMap
+    byte_count: int
+
+
+class CopyPlanner:
+    def __init__(self, state: State, space: SpaceBudget, task_ids: Iterator[int]) -> None:
+        self._state, self._space, self._task_ids = state, space, task_ids
+        self.tasks: dict[str, dict[int, Task]] = {}  # By target name, then by task id.
+        self._assigned: Inventory = {}
+        self._source_loads: Counter[str] = Counter()
+        self._backoffs: dict[tuple[str, str], tuple[float, float]] = {}  # End time and length, by source and target.
+        self._scan_offsets: Counter[str] = Counter()
+        self.byte_rate = RateMeter()
+
+    def collect_ended_tasks(self, target: Receiver, running_task_ids: list[int]) -> None:
+        clock = self._state.clock
+        for task_id in sorted(self.tasks.get(target.info.name, {}).keys() - running_task_ids):
+            task = self._remove_task(target.info.name, task_id)
+            pair = (task.source.info.name, target.info.name)
+            end_time, backoff = self._backoffs.get(pair, (0.0, INITIAL_BACKOFF / 2))
+            if task.numbers <= target.inventory.get(task.series, BitMap()):
+                self.byte_rate.add_amount(clock.monotonic, task.byte_count)
+                self._backoffs.pop(pair, None)
+            elif end_time <= clock.service:
+                backoff = min(2 * backoff, MAX_BACKOFF)
+                self._backoffs[pair] = (clock.service + backoff, backoff)
+
+    def cancel_copies(self, receiver: Receiver) -> None:
+        for target_name, tasks in self.tasks.items():
+            for task_id, task in list(tasks.items()):
+                if target_name == receiver.info.name or task.source is receiver:
+                    self._remove_task(target_name, task_id)
+
+    def _remove_task(self, target_name: str, task_id: int) -> Task:
+        task = self.tasks[target_name].pop(task_id)
+        self._source_loads[task.source.info.name] -= 1
+        bitmaps.remove_numbers(self._assigned, task.series, task.numbers)
+        return task
+
+    def plan_copies(self, target: Receiver, unclaimed_records: list[Inventory]) -> list[Copy]:
+        """`unclaimed_records` are not required yet, but need another copy. They go first."""
+        if not target.is_writable:
+            return []
+        self.tasks.setdefault(target.info.name, {})
+        planned: list[Copy] = []
+        byte_limit = self._count_planned_bytes(target) + SYNC_BYTES
+        work = self._iter_work(target, unclaimed_records)
+        while self._accepts_task(target, byte_limit) and (item := next(work, None)):
+            series, numbers = item
+            if unassigned := numbers - self._assigned.get(series, BitMap()):
+                planned += self._plan_series(target, series, unassigned, byte_limit)
+        return planned
+
+    def _count_planned_bytes(self, target: Receiver) -> int:
+        return sum(task.byte_count for task in self.tasks[target.info.name].values())
+
+    def _accepts_task(self, target: Receiver, byte_limit: int) -> bool:
+        return len(self.tasks[target.info.name]) < MAX_TASK_COUNT and self._count_planned_bytes(target) < byte_limit
+
+    def _iter_work(self, target: Receiver, unclaimed_records: list[Inventory]) -> Iterator[tuple[Series, BitMap]]:
+        for inventory in unclaimed_records:
+            yield from inventory.items()
+        locations = self._state.locations
+        if not (series_list := list(locations.repairable | locations.unspread_metadata)):
+            return
+        for receiver in locations.receivers.values():
+            if receiver.liveness == Liveness.SUSPECTED and not receiver.has_inventory:
+                return  # What that receiver holds is unknown since the takeover, and it may be about to return.
+        if self._scan_offsets[target.info.name] >= len(series_list):
+            self._scan_offsets[target.info.name] = 0
+        offset = self._scan_offsets[target.info.name]
+        scan_count = max(SERIES_SCAN_BUDGET // len(locations.receivers), 1)
+        for series in sorted(series_list[offset : offset + scan_count], key=lambda series: series.holds_frames):
+            locations.assess_series(series)
+            yield series, locations.repairable.get(series, BitMap()) | locations.unspread_metadata.get(series, BitMap())
+        self._scan_offsets[target.info.name] += scan_count
+
+    def _plan_series(self, target: Receiver, series: Series, numbers: BitMap, byte_limit: int) -> list[Copy]:
+        state, tasks = self._state, self.tasks[target.info.name]
+        holders = [receiver for receiver in state.locations.receivers.values() if series in receiver.inventory]
+        for holder in holders:
+            if holder.counts_as_replica and holder.info.failure_domain == target.info.failure_domain:
+                numbers -= holder.inventory[series]
+        sources = [
+            holder
+            for holder in holders
+            if holder.is_up
+            and self._backoffs.get((holder.info.name, target.info.name), (0.0, 0.0))[0] <= state.clock.service
+        ]
+        record_size = max(state.locations.get_mean_size(series), 1) if series in state.locations.required else None
+        usable_bytes = self._compute_usable_bytes(target, series, numbers)
+        planned = []
+        while numbers and sources and self._accepts_task(target, byte_limit):
+            free_bytes = usable_bytes - self._count_planned_bytes(target)
+            if free_bytes < (record_size or 1):
+                break
+            record_count = min(TASK_SIZE, free_bytes) // (record_size or UNKNOWN_RECORD_SIZE)
+            source = min(sources, key=lambda source: self._source_loads[source.info.name])
+            selected = bitmaps.take_lowest(
+                numbers & source.inventory[series], max(1, min(record_count, MAX_BATCH_RECORD_COUNT))
+            )
+            if not selected:
+                sources.remove(source)
+                continue
+            numbers -= selected
+            bitmaps.add_numbers(self._assigned, series, selected)
+            self._source_loads[source.info.name] += 1
+            task_id = next(self._task_ids)
+            tasks[task_id] = Task(source, series, selected, len(selected) * (record_size or 1))
+            planned.append(Copy(task_id, source.info.name, RecordSet.create(series, selected)))
+        return planned
+
+    def _compute_usable_bytes(self, target: Receiver, series: Series, numbers: BitMap) -> int:
+        """Objects and unclaimed frames are few, and a run waits for them, so they do not yield to open senders."""
+        locations = self._state.locations
+        if not numbers.intersect(locations.required.get(series, BitMap())):
+            return target.health.free_bytes if target.health else 0
+        receiver_count = len(locations.list_writable_receivers())
+        ingest_bytes = self._space.estimate_ingest_bytes(receiver_count) if series.holds_frames else 0
+        return self._space.compute_spare_bytes(target, ingest_bytes)

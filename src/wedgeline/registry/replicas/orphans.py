@@ -1,0 +1,96 @@
+"""Gives the target none to objects that nothing can ever refer to.
+
+An object becomes required only through the lease, packing job or reservation for which its id was issued. It is an
+orphan when this registry issued its id, and that lease or job has ended without requiring it. A reservation has no end
+of its own, so one that stays unused is ended by a tombstone, which also refuses a late `CreateRun`.
+
+The decision is persisted, and a `Drop` follows only from the persisted record. Nothing is decided for an id from before
+`registry recover`, because the registry may have forgotten the commit or the run that refers to it.
+"""
+
+from pyroaring import BitMap
+
+from wedgeline.protocol.records import ID_COUNTER_BITS, Series, decode_bitmap
+from wedgeline.registry import bitmaps
+from wedgeline.registry.packing import Packer
+from wedgeline.registry.runs.scheduler import Scheduler
+from wedgeline.registry.schema import OrphanRecord, TombstoneRecord
+from wedgeline.registry.state import State
+
+SCAN_INTERVAL = 1.0
+MAX_DECISION_COUNT = 4096  # Objects of one series in one scan.
+
+
+class OrphanCollector:
+    def __init__(self, state: State, scheduler: Scheduler, packer: Packer) -> None:
+        self._state, self._scheduler, self._packer = state, scheduler, packer
+        self._scan_time = 0.0
+        self._reservations: dict[int, tuple[int, float]] = {}  # Attachment count and deadline, by run id.
+
+    def restore_record(self, record: OrphanRecord) -> None:
+        self._state.locations.discard_objects(
+            Series(record.collection_id, record.origin), decode_bitmap(record.numbers)
+        )
+
+    def collect_orphans(self) -> None:
+        state, locations = self._state, self._state.locations
+        if state.clock.service < self._scan_time or not locations.has_all_inventories():
+            return
+        self._scan_time = state.clock.service + SCAN_INTERVAL
+        self._forget_dropped_orphans()
+        issued_ids = range(max(state.head.recovery_epoch, 1) << ID_COUNTER_BITS, state.next_id)
+        attachment_counts: dict[int, int] = {}
+        for series in [series for series in locations.unclaimed if not series.holds_frames]:
+            collection_id = series.collection_id
+            if collection_id in state.runs or collection_id in state.frame_sets:
+                self._discard_objects(series, issued_ids)
+            elif collection_id in issued_ids and collection_id not in state.tombstones:
+                count = len(locations.unclaimed[series])
+                attachment_counts[collection_id] = attachment_counts.get(collection_id, 0) + count
+        self._expire_reservations(attachment_counts)
+
+    def _discard_objects(self, series: Series, issued_ids: range) -> None:
+        state, locations = self._state, self._state.locations
+        locations.assess_series(series)
+        numbers = bitmaps.take_lowest(locations.unclaimed.get(series, BitMap()), MAX_DECISION_COUNT)
+        first_id = series.origin << ID_COUNTER_BITS
+        if orphans := BitMap(
+            number
+            for number in numbers
+            if first_id + number in issued_ids and not self._is_in_use(series.collection_id, first_id + number)
+        ):
+            locations.discard_objects(series, orphans)
+            state.batches.put_record(OrphanRecord(*series, bitmaps.serialize_bitmap(locations.orphans[series])))
+            state.batches.end_group()
+
+    def _is_in_use(self, collection_id: int, object_id: int) -> bool:
+        return object_id in self._scheduler.leases or self._packer.has_job(collection_id)
+
+    def _forget_dropped_orphans(self) -> None:
+        """If a copy appears later, the decision is made again."""
+        state, receivers = self._state, self._state.locations.receivers.values()
+        for series, numbers in list(state.locations.orphans.items()):
+            if not any(
+                numbers.intersect(inventory.get(series, BitMap()))
+                for receiver in receivers
+                if receiver.is_up
+                for inventory in (receiver.inventory, receiver.quarantined, receiver.dropping)
+            ):
+                del state.locations.orphans[series]
+                state.locations.mark_dirty(series, numbers)
+                state.batches.delete_key(OrphanRecord.format_key(*series))
+                state.batches.end_group()
+
+    def _expire_reservations(self, attachment_counts: dict[int, int]) -> None:
+        state, now = self._state, self._state.clock.service
+        previous, self._reservations = self._reservations, {}
+        for run_id, count in attachment_counts.items():
+            previous_count, deadline = previous.get(run_id, (0, now))
+            if count > previous_count:
+                self._reservations[run_id] = count, now + state.settings.reservation_timeout
+            elif now < deadline or any(series.holds_frames for series in state.locations.list_unclaimed_series(run_id)):
+                self._reservations[run_id] = previous[run_id]
+            else:
+                state.tombstones.add(run_id)
+                state.batches.put_record(TombstoneRecord(run_id))
+                state.batches.end_group()

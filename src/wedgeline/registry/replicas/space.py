@@ -1,0 +1,55 @@
+"""How much of the receivers' free space repair may take. A refused frame is lost for certain, so ingest comes first."""
+
+from collections import Counter
+
+from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.replicas.inventory import Receiver, group_by_domain
+from wedgeline.registry.replicas.policy import COPY_COUNT, Inventory
+from wedgeline.registry.state import State
+
+HEADROOM_SHARE = 0.1  # Of a receiver's size. It stays free for the next run, also while no sender is open.
+MAX_HEADROOM = 100_000_000_000
+INGEST_HORIZON = 20.0  # Seconds of ingest that are assumed to remain in a run without an expected frame count.
+
+
+class SpaceBudget:
+    def __init__(self, state: State, sessions: Sessions) -> None:
+        self._state, self._sessions = state, sessions
+
+    def estimate_ingest_bytes(self, receiver_count: int) -> int:
+        """Return the bytes that the open senders will still write to each of `receiver_count` receivers."""
+        state, byte_count = self._state, 0.0
+        for frame_set in dict.fromkeys(session.frame_set for session in self._sessions.active.values()):
+            expected_counts = (state.runs[run_id].info.expected_frame_count or 0 for run_id in frame_set.run_ids)
+            saved_count = len(frame_set.saved)
+            remaining_count = (frame_set.record.frame_count or max(expected_counts)) - saved_count
+            if remaining_count >= 0 and saved_count:
+                byte_count += remaining_count * frame_set.saved_bytes / saved_count
+            else:
+                byte_count += INGEST_HORIZON * frame_set.byte_rate.get_rate(state.clock.monotonic)
+        return int(COPY_COUNT * byte_count / max(receiver_count, 1))
+
+    @staticmethod
+    def compute_spare_bytes(receiver: Receiver, ingest_bytes: int) -> int:
+        if (health := receiver.health) is None:
+            return 0
+        headroom = min(int(HEADROOM_SHARE * (health.used_bytes + health.free_bytes)), MAX_HEADROOM)
+        return max(health.free_bytes - max(headroom, ingest_bytes), 0)
+
+    def compute_shortfall(self, records: Inventory, targets: list[Receiver]) -> int:
+        """Estimate the bytes that `targets` lack for two copies of `records`, which have fewer than two on them."""
+        ingest_bytes = self.estimate_ingest_bytes(len(targets)) if records else 0
+        spare_bytes: Counter[str] = Counter()
+        for target in targets:
+            spare_bytes[target.info.failure_domain] += self.compute_spare_bytes(target, ingest_bytes)
+        mean_sizes = {series: self._state.locations.get_mean_size(series) for series in records}
+        record_bytes = sum(len(numbers) * mean_sizes[series] for series, numbers in records.items())
+        if sum(min(spare, record_bytes) for spare in spare_bytes.values()) >= (COPY_COUNT + 1) * record_bytes:
+            return 0  # Wherever the present copies are.
+        held_bytes: Counter[str] = Counter()
+        for series, numbers in records.items():
+            for domain, held in group_by_domain(series, numbers, targets).items():
+                held_bytes[domain] += len(held) * mean_sizes[series]
+        # A failure domain can take one copy of each record that it does not hold.
+        usable_bytes = sum(min(spare, record_bytes - held_bytes[domain]) for domain, spare in spare_bytes.items())
+        return max(COPY_COUNT * record_bytes - held_bytes.total() - usable_bytes, 0)

@@ -1,0 +1,191 @@
+"""Removes the copies of a required record beyond its target: surplus, quarantined and superseded ones.
+
+A trim has two phases. Each receiver whose copy stays is sent a `Verify`, and reads that copy from disk. When all have
+confirmed, each other holder is sent a `Drop`, if the confirmed copies are still listed by receivers that are up and
+stay. An inventory alone is not enough, because it also lists a copy that has become corrupt since its last read.
+
+The copies that stay are the first in the record's preference list. Readers ask those receivers first, and the others
+usually hold repair copies, whose segments can then be deleted whole.
+"""
+
+import itertools
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from pyroaring import BitMap
+
+from wedgeline.protocol.control import Verify
+from wedgeline.protocol.placement import Placement, get_object_stripe, get_stripe
+from wedgeline.protocol.records import RecordSet, Series
+from wedgeline.registry import bitmaps
+from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.replicas.inventory import Receiver, count_overlaps
+from wedgeline.registry.replicas.policy import COPY_COUNT, Inventory
+from wedgeline.registry.state import State
+
+TRIM_SIZE = 128_000_000
+MAX_STRIPE_COUNT = 128  # In one trim.
+SERIES_SCAN_BUDGET = 16  # Series that one step examines.
+TRIM_TIMEOUT = 120.0
+RETRY_DELAY = 2.0  # Before the records of a trim that has ended can be in another.
+
+
+@dataclass(eq=False, slots=True)
+class Trim:
+    series: Series  # Of the copies to drop.
+    kept_series: Series  # The required address. It differs from `series` for superseded frames.
+    deadline: float
+    numbers: BitMap = field(default_factory=BitMap)
+    kept: dict[Receiver, BitMap] = field(default_factory=dict)
+    dropped: dict[Receiver, BitMap] = field(default_factory=dict)  # Those that have not been sent their `Drop`.
+    unasked: set[Receiver] = field(default_factory=set)  # This and the next are subsets of `kept`.
+    unconfirmed: set[Receiver] = field(default_factory=set)
+
+
+class Trimmer:
+    def __init__(self, state: State, sessions: Sessions, task_ids: Iterator[int]) -> None:
+        self._state, self._locations, self._sessions, self._task_ids = state, state.locations, sessions, task_ids
+        self.trims: dict[int, Trim] = {}  # By task id.
+        self._assigned: Inventory = {}
+        self._ended_trims: deque[Trim] = deque()  # Their records stay assigned until `deadline`.
+        self._unscanned_series: list[Series] = []
+
+    # Planning
+
+    def plan_trim(self) -> None:
+        """Take one bounded step, which starts one trim at most."""
+        locations, now = self._locations, self._state.clock.service
+        for task_id in [task_id for task_id, trim in self.trims.items() if trim.deadline <= now]:
+            self._end_trim(task_id)
+        while self._ended_trims and self._ended_trims[0].deadline <= now:
+            ended = self._ended_trims.popleft()
+            bitmaps.remove_numbers(self._assigned, ended.series, ended.numbers)
+        if len(self.trims) >= len(locations.receivers):
+            return
+        self._unscanned_series = self._unscanned_series or [
+            series for series in (*locations.unclaimed, *locations.surplus) if self._may_have_candidates(series)
+        ]
+        for _ in range(min(len(self._unscanned_series), SERIES_SCAN_BUDGET)):
+            series = self._unscanned_series.pop()
+            if any(self._start_trim(series, *candidate) for candidate in self._iter_candidates(series)):
+                return
+
+    def _may_have_candidates(self, series: Series) -> bool:
+        return series in self._locations.surplus or (series.holds_frames and series.origin not in self._sessions.active)
+
+    def _iter_candidates(self, series: Series) -> Iterator[tuple[Series, BitMap]]:
+        """Yield records of `series` that may have a copy to drop, with the series in which they are required."""
+        locations = self._locations
+        locations.assess_series(series)
+        if series in locations.surplus:
+            yield series, locations.surplus[series]
+        if series.origin not in self._sessions.active:  # Its sender may be counting a repeat that it has not reported.
+            for current_series, numbers in locations.iter_current_addresses(
+                series, locations.unclaimed.get(series, BitMap())
+            ):
+                deficient = (locations.unsettled, locations.lost, locations.under_replicated, locations.repairable)
+                yield current_series, numbers.difference(*(entry.get(current_series, BitMap()) for entry in deficient))
+
+    def _start_trim(self, series: Series, kept_series: Series, numbers: BitMap) -> bool:
+        state, locations = self._state, self._locations
+        numbers = numbers - self._assigned.get(series, BitMap())
+        receivers = locations.list_writable_receivers()
+        for receiver in receivers:  # One that has only just returned may fail again.
+            if state.clock.service - receiver.up_time < state.settings.repair_delay:
+                numbers -= receiver.inventory.get(kept_series, BitMap())
+        if not numbers:
+            return False
+        metadata = numbers & locations.metadata.get(series, BitMap())
+        copy_count = locations.metadata_copy_count if metadata else COPY_COUNT
+        record_size = max(locations.get_mean_size(kept_series), 1)
+        numbers = bitmaps.take_lowest(metadata or numbers, max(TRIM_SIZE // record_size, 1))
+        trim = Trim(series, kept_series, state.clock.service + TRIM_TIMEOUT)
+        holders = {receiver.info.name: receiver for receiver in receivers if kept_series in receiver.inventory}
+        for stripe, names in itertools.islice(self._iter_stripes(kept_series, numbers, record_size), MAX_STRIPE_COUNT):
+            self._select_kept_copies(trim, stripe, [holders[name] for name in names if name in holders], copy_count)
+        for receiver in receivers:
+            dropped = receiver.select_stored(series, trim.numbers)
+            if series == kept_series:
+                dropped -= trim.kept.get(receiver, BitMap())
+            bitmaps.add_numbers(trim.dropped, receiver, dropped)
+        if trim.dropped:
+            trim.unasked, trim.unconfirmed = set(trim.kept), set(trim.kept)
+            bitmaps.add_numbers(self._assigned, series, trim.numbers)
+            self.trims[next(self._task_ids)] = trim
+        return bool(trim.dropped)
+
+    def _iter_stripes(self, series: Series, numbers: BitMap, record_size: int) -> Iterator[tuple[BitMap, list[str]]]:
+        """Yield the `numbers` of each stripe, with the names in its preference list."""
+        state, collection_id = self._state, series.collection_id
+        frame_set = state.frame_sets.get(collection_id) or state.runs[collection_id].frame_set
+        placement = Placement(collection_id, frame_set.record.primaries, state.membership)
+        stripe_size = get_object_stripe(0, record_size)[0]
+        if series.holds_frames:
+            stripe_size = frame_set.record.stripe_size or get_stripe(0, record_size)[0]
+        while numbers:
+            stripe_index = numbers.min() // stripe_size
+            stripe = numbers & bitmaps.create_range(stripe_index * stripe_size, (stripe_index + 1) * stripe_size)
+            numbers = numbers - stripe
+            yield stripe, [info.name for info in placement.get_preference_list(stripe_index)]
+
+    @staticmethod
+    def _select_kept_copies(trim: Trim, numbers: BitMap, holders: list[Receiver], copy_count: int) -> None:
+        """Add to `trim` the `numbers` that `holders` have in `copy_count` domains, and the first such copies."""
+        kept: dict[Receiver, BitMap] = {}
+        by_domain: dict[str, BitMap] = {}
+        remaining = numbers
+        for holder in sorted(holders, key=lambda holder: holder.has_failed_disk):
+            domain = holder.info.failure_domain
+            kept[holder] = (remaining & holder.inventory[trim.kept_series]) - by_domain.get(domain, BitMap())
+            if kept[holder]:
+                bitmaps.add_numbers(by_domain, domain, kept[holder])
+                remaining = numbers - count_overlaps(by_domain.values(), copy_count)[-1]
+        trim.numbers |= numbers - remaining
+        for holder, kept_numbers in kept.items():
+            bitmaps.add_numbers(trim.kept, holder, kept_numbers - remaining)
+
+    # Exchanges with receivers
+
+    def take_verifications(self, receiver: Receiver) -> list[Verify]:
+        verifications = []
+        for task_id, trim in self.trims.items():
+            if receiver in trim.unasked:
+                trim.unasked.remove(receiver)
+                verifications.append(Verify(task_id, RecordSet.create(trim.kept_series, trim.kept[receiver])))
+        return verifications
+
+    def collect_confirmations(self, receiver: Receiver, running_ids: list[int], confirmed_ids: list[int]) -> None:
+        for task_id, trim in list(self.trims.items()):
+            if receiver not in trim.unconfirmed or receiver in trim.unasked:
+                continue
+            if task_id in confirmed_ids:
+                trim.unconfirmed.remove(receiver)
+            elif task_id not in running_ids:
+                self._end_trim(task_id)
+
+    def take_drops(self, receiver: Receiver) -> Inventory:
+        drops: Inventory = {}
+        for task_id, trim in list(self.trims.items()):
+            if receiver in trim.dropped and not trim.unconfirmed:
+                bitmaps.add_numbers(drops, trim.series, self._select_still_kept(trim, trim.dropped.pop(receiver)))
+                if not trim.dropped:
+                    self._end_trim(task_id)
+        return drops
+
+    def _select_still_kept(self, trim: Trim, numbers: BitMap) -> BitMap:
+        """Return the `numbers` whose confirmed copies are still listed, and are still at the required address."""
+        numbers = numbers & self._locations.required.get(trim.kept_series, BitMap())
+        for holder, kept_numbers in trim.kept.items():
+            numbers -= kept_numbers - holder.inventory.get(trim.kept_series, BitMap())
+        return numbers
+
+    def cancel_trims(self, receiver: Receiver) -> None:
+        for task_id, trim in list(self.trims.items()):
+            if receiver in trim.kept or receiver in trim.dropped:
+                self._end_trim(task_id)
+
+    def _end_trim(self, task_id: int) -> None:
+        trim = self.trims.pop(task_id)
+        trim.deadline = self._state.clock.service + RETRY_DELAY
+        self._ended_trims.append(trim)
