@@ -16,7 +16,8 @@ from prometheus_client.parser import text_string_to_metric_families
 import wedgeline
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.synthetic.detector import Detector, DetectorSummary, Schedule
-from wedgeline.synthetic.frames import FrameSettings, FrameSource
+from wedgeline.synthetic.frames import FrameSettings
+from wedgeline.synthetic.images import create_image_format, load_source
 from wedgeline.synthetic.integration import IntegrationSettings, compute_result
 
 NO_INTEGRATION_COST = IntegrationSettings(frame_seconds=0, hit_seconds=0)
@@ -81,13 +82,18 @@ class Stream:
         max_frame_size=None,
         burst_size=1,
         integration=NO_INTEGRATION_COST,
+        images=None,
         **run_options,
     ):
         index = next(_run_indexes)
-        frames = FrameSettings(frame_size=frame_size, max_frame_size=max_frame_size, seed=index)
+        frames = FrameSettings(frame_size=frame_size, max_frame_size=max_frame_size, seed=index, images=images)
         metadata = frames.to_metadata() | integration.to_metadata()
-        run = client.create_run(f"benchmark-{index}", **{"processor": "synthetic", **run_options}, metadata=metadata)
-        return cls(run, Detector(FrameSource(frames), range(frame_count), Schedule(rate, burst_size)))
+        run = client.create_run(
+            f"benchmark-{index}",
+            **{"processor": "synthetic", "image_format": create_image_format(frames), **run_options},
+            metadata=metadata,
+        )
+        return cls(run, Detector(load_source(metadata), range(frame_count), Schedule(rate, burst_size)))
 
     def send_frames(self, **sender_options):
         """Stream every frame and finish the run. The registry must agree with what the sender was told."""

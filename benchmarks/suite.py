@@ -6,7 +6,7 @@ from pathlib import Path
 
 import cyclopts
 
-from benchmarks import disruptions, harness, throughput
+from benchmarks import disruptions, harness, images, throughput
 
 MEASUREMENTS = {
     "ingest": throughput.measure_ingest,
@@ -17,6 +17,9 @@ MEASUREMENTS = {
     "frame-sizes": throughput.measure_frame_sizes,
     "low-rate": throughput.measure_low_rate_latency,
     "fetch": throughput.measure_fetch,
+    "photon-images": images.measure_photon_images,
+    "dense-images": images.measure_dense_images,
+    "image-readers": images.measure_image_readers,
     "failover": disruptions.measure_failover,
     "join-storm": disruptions.measure_join_storm,
     "overload": disruptions.measure_overload,

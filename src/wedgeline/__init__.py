@@ -27,6 +27,8 @@ _LAZY_NAMES = {
     "client.lease": ("Frame", "Lease"),
     "client.run": ("Result", "Run"),
     "sender.api": ("Sender",),
+    "formats.geometry": ("Geometry", "Module"),
+    "formats.image_format": ("ImageFormat",),
     "protocol.placement": ("Partition",),
     "protocol.status": ("ClusterStatus", "Gap", "RunStatus"),
 }
@@ -35,6 +37,8 @@ if TYPE_CHECKING:
     from wedgeline.client.client import Client, connect
     from wedgeline.client.lease import Frame, Lease
     from wedgeline.client.run import Result, Run
+    from wedgeline.formats.geometry import Geometry, Module
+    from wedgeline.formats.image_format import ImageFormat
     from wedgeline.protocol.placement import Partition
     from wedgeline.protocol.status import ClusterStatus, Gap, RunStatus
     from wedgeline.sender.api import Sender
@@ -61,9 +65,12 @@ __all__ = [
     "FrameConflictError",
     "FrameRefusedError",
     "Gap",
+    "Geometry",
+    "ImageFormat",
     "IncompleteRunError",
     "InvalidRequestError",
     "Lease",
+    "Module",
     "Partition",
     "PartitionHeldError",
     "PreconditionError",

@@ -20,14 +20,14 @@ def run_demo(*, directory: Path | None = None, json: JsonFlag = False) -> int:
     Parameters
     ----------
     directory
-        Where to put the temporary cluster, which takes up to 10 GB. Default: the first of $TMPDIR, /var/tmp and
+        Where to put the temporary cluster, which takes about 2 GB. Default: the first of $TMPDIR, /var/tmp and
         the current directory that is on a disk with room.
     """
     parent = select_directory([directory] if directory else [Path(tempfile.gettempdir()), Path("/var/tmp"), Path.cwd()])
     scenario = fit_scenario(len(os.sched_getaffinity(0)), read_available_memory(), get_usable_bytes(parent))
     load = scenario.load
     print_diagnostic(
-        f"Streaming {load.frame_count} frames of {format_size(load.frame_size)} into "
+        f"Streaming {load.frame_count} modelled images of {format_size(load.frame_size)} into "
         f"{scenario.cluster.receiver_count} receivers under {escape_text(str(parent))}. This takes about a minute."
     )
     output_directory = Path(tempfile.mkdtemp(prefix="wedgeline-demo-", dir=parent))

@@ -28,7 +28,8 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.sender.api import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 from wedgeline.synthetic.detector import Detector, DetectorSummary, Schedule
-from wedgeline.synthetic.frames import FrameSettings, FrameSource
+from wedgeline.synthetic.frames import FrameSettings, ImageKind
+from wedgeline.synthetic.images import create_source
 from wedgeline.synthetic.integration import SYNTHETIC_PROCESSOR, IntegrationSettings
 from wedgeline.synthetic.runs import create_or_resume_run, finish_if_last_sender, list_unsaved_frames
 from wedgeline.units import format_duration, format_size
@@ -45,6 +46,7 @@ def simulate_detector(
     frames: int,
     frame_size: Size = 9_000_000,
     max_frame_size: Annotated[int | None, SIZE] = None,
+    images: ImageKind | None = None,
     rate: float | None = None,
     burst_size: int = 1,
     seed: int = 0,
@@ -75,6 +77,8 @@ def simulate_detector(
         The size of each frame, or of the smallest with --max-frame-size.
     max_frame_size
         Vary the sizes log-uniformly up to this.
+    images
+        Send modelled diffraction images, as photon counts or raw ADC values. --frame-size is before compression.
     rate
         Frames per second, of all partitions together. Default: as fast as the cluster accepts them.
     burst_size
@@ -106,14 +110,16 @@ def simulate_detector(
     """
     validate_range("--frames", frames, 0, MAX_FRAME_COUNT)
     schedule = Schedule(math.inf if rate is None else rate, burst_size)
-    frame_settings = FrameSettings(frame_size=frame_size, max_frame_size=max_frame_size, seed=seed)
+    frame_settings = FrameSettings(frame_size=frame_size, max_frame_size=max_frame_size, seed=seed, images=images)
     integration = IntegrationSettings(
         hit_rate=hit_rate, frame_seconds=frame_cost, hit_seconds=hit_cost, sleep_seconds=frame_sleep
     )
     share = parse_partition(partition, partition_block_size)
     if stream_v2 is not None:
-        if share.count > 1 or burst_size > 1 or max_frame_size is not None:
-            raise InvalidRequestError("--partition, --burst-size and --max-frame-size do not apply to --stream-v2")
+        if share.count > 1 or burst_size > 1 or max_frame_size is not None or images:
+            raise InvalidRequestError(
+                "--images, --partition, --burst-size and --max-frame-size do not apply to --stream-v2"
+            )
         return _emit_stream_v2(stream_v2, frames, rate, hit_rate, seed, json)
     if run is None:
         raise InvalidRequestError("no run was named; use `wedgeline simulate RUN --frames N`")
@@ -122,7 +128,8 @@ def simulate_detector(
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with connect(cluster, connect_timeout) as client:
         target = create_or_resume_run(client, run, processor, wedge_size, frames, frame_settings, integration)
-        source, problem = FrameSource(frame_settings), None
+        source = create_source(frame_settings, IntegrationSettings.from_metadata(target.metadata).hit_rate)
+        problem = None
         try:
             with target.open_sender(buffer, on_overflow, share, timeout=30) as sender:
                 frame_numbers = list_unsaved_frames(target.get_status(), frames, share)

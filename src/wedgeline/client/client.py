@@ -7,7 +7,7 @@ import secrets
 import socket
 import time
 from collections.abc import Mapping
-from typing import Any, Self
+from typing import TYPE_CHECKING, Any, Self
 
 from wedgeline.client.lease import Lease
 from wedgeline.client.run import Run, create_run
@@ -19,6 +19,9 @@ from wedgeline.protocol.records import Payload
 from wedgeline.protocol.status import ClusterStatus
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
+
+if TYPE_CHECKING:
+    from wedgeline.formats.image_format import ImageFormat
 
 DEFAULT_LEASE_DURATION = 10.0
 DEFAULT_WEDGE_SIZE = 100
@@ -67,11 +70,12 @@ class Client:
         expected_frame_count: int | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
         exist_ok: bool = False,
+        image_format: "ImageFormat | None" = None,
     ) -> Run:
         """Create an open run. `metadata` is JSON data; larger or binary data belongs in `attachments`.
 
         With `processor` None, the frames are only stored. With `exist_ok`, an existing run that has the same name and
-        parameters is returned, so each of several senders can make the same call.
+        parameters is returned, so each of several senders can make the same call. `send_image` needs `image_format`.
         """
         return create_run(
             self.registry,
@@ -84,6 +88,7 @@ class Client:
             expected_frame_count,
             source_run_id=None,
             exist_ok=exist_ok,
+            image_format=image_format,
             timeout=timeout,
         )
 

@@ -4,7 +4,7 @@ import functools
 import math
 import time
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
@@ -28,6 +28,9 @@ from wedgeline.protocol.status import Gap, RunStatus
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
 from wedgeline.sender.api import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
+
+if TYPE_CHECKING:
+    from wedgeline.formats.image_format import ImageFormat
 
 PAGE_SIZE = 50_000
 BULK_READ_PRIORITY = 2**63 - 1  # After every worker, whose priority is its token.
@@ -56,10 +59,17 @@ def create_run(
     source_run_id: int | None,
     timeout: float | None,
     exist_ok: bool = False,
+    image_format: "ImageFormat | None" = None,
 ) -> "Run":
     """Reserve ids, store the attachments under them, and only then make the run visible."""
     validate_name("run name", name)
     validate_range("wedge_size", wedge_size, 1, limits.MAX_WEDGE_SIZE)
+    format_attachments = {}
+    if image_format is not None:
+        from wedgeline.formats.image_format import encode_attachments  # Imports NumPy, which opaque frames do not need.
+
+        format_attachments = encode_attachments(image_format, attachments)
+        attachments = {**attachments, **format_attachments}
     validate_range("the number of attachments", len(attachments), 0, limits.MAX_ATTACHMENT_COUNT)
     try:
         metadata_json = msgspec.json.encode(dict(metadata))
@@ -80,17 +90,24 @@ def create_run(
         request = control.CreateRun(
             run_id, name, processor, wedge_size, metadata_json, pointers, expected_frame_count, source_run_id
         )
-        return Run(registry, records, registry.call(request, control.RunInfo, timeout))
+        run = Run(registry, records, registry.call(request, control.RunInfo, timeout))
+        if image_format is not None:
+            run.image_format = image_format
+        return run
     except RunExistsError:
         if not exist_ok:
             raise
     run = Run(registry, records, registry.call(control.GetRun(name), control.RunInfo, timeout))
     checksums = {key: (len(view), compute_checksum(view)) for key, view in views.items()}
+    stored_checksums = {key: pointer.row[1:] for key, pointer in run.info.attachments.items()}
+    # The attachment of an image format has its creation time, so the format is compared instead.
+    compared_keys = (checksums.keys() | stored_checksums.keys()) - format_attachments.keys()
     for parameter, is_equal in (
         ("processor", run.processor == processor),
         ("wedge_size", run.wedge_size == wedge_size),
         ("metadata", run.metadata == msgspec.json.decode(metadata_json)),
-        ("attachments", {key: pointer.row[1:] for key, pointer in run.info.attachments.items()} == checksums),
+        ("attachments", all(stored_checksums.get(key) == checksums.get(key) for key in compared_keys)),
+        ("image_format", image_format is None or run.image_format == image_format),
         ("expected_frame_count", run.info.expected_frame_count == expected_frame_count),
     ):
         if not is_equal:
@@ -131,6 +148,13 @@ class Run:
     def __repr__(self) -> str:
         return f"Run(name={self.name!r})"
 
+    @functools.cached_property
+    def image_format(self) -> "ImageFormat | None":
+        """The format that `create_run` was given. It is fetched on first use."""
+        from wedgeline.formats.image_format import load_image_format
+
+        return load_image_format(self.attachments)
+
     def open_sender(
         self,
         buffer_bytes: int = DEFAULT_BUFFER_BYTES,
@@ -143,7 +167,15 @@ class Run:
         A frame fails with `UnavailableError` once nothing could be acknowledged for `timeout` seconds. The default is
         10 minutes.
         """
-        return Sender(self._registry, self.info, partition or Partition(), buffer_bytes, on_overflow, timeout)
+        return Sender(
+            self._registry,
+            self.info,
+            partition or Partition(),
+            buffer_bytes,
+            on_overflow,
+            timeout,
+            lambda: self.image_format,
+        )
 
     def finish(
         self,

@@ -20,7 +20,7 @@ from wedgeline.formats.compression import compress_array, get_max_chunk_size, lo
 from wedgeline.formats.geometry import Geometry, resolve_modules
 from wedgeline.formats.pixel_validity import convert_mask
 from wedgeline.formats.pixels import MAX_MODULE_COUNT, TYPE_TAGS, create_array_item
-from wedgeline.formats.stream_v2 import StartMessage, parse_start
+from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage, parse_start
 from wedgeline.protocol.limits import MAX_METADATA_SIZE, validate_range
 
 if TYPE_CHECKING:
@@ -116,6 +116,21 @@ class ImageFormat:
                 "modules": msgspec.to_builtins(geometry.modules) or None,
             }
         return {name: value for name, value in fields.items() if value is not None}
+
+
+def encode_attachments(image_format: ImageFormat, other_attachments: Mapping[str, object]) -> dict[str, bytes]:
+    """Return the attachments that store `image_format` in a new run."""
+    if not isinstance(image_format, ImageFormat):
+        raise InvalidRequestError(f"image_format is {type(image_format).__name__}, expected an ImageFormat")
+    if START_ATTACHMENT in other_attachments:
+        raise InvalidRequestError(f"image_format is stored as the attachment {START_ATTACHMENT}; pass only one of them")
+    return {START_ATTACHMENT: image_format.encode_start()}
+
+
+def load_image_format(attachments: Mapping[str, bytes]) -> ImageFormat | None:
+    if START_ATTACHMENT not in attachments:
+        return None
+    return ImageFormat.from_start(parse_start(attachments[START_ATTACHMENT]))
 
 
 class ImageEncoder:

@@ -9,7 +9,7 @@ from wedgeline.qualification import history
 from wedgeline.qualification.audit import audit_run, wait_for_two_copies
 from wedgeline.qualification.context import POLL_SECONDS, Context, get_marker_name, retry_call, sleep_until
 from wedgeline.qualification.processor import PROCESSOR_NAME
-from wedgeline.synthetic.frames import FrameSettings
+from wedgeline.synthetic.images import create_image_format
 
 LEAD_SECONDS = 2.0  # From the creation of a run to its first frame, so that every sender has a session by then.
 
@@ -73,15 +73,12 @@ class Driver:
 
     def _create_run(self, run_index: int, start_time: float) -> Run:
         load, processing = self._scenario.load, self._scenario.processing
-        seed = self._scenario.seed << 20 | run_index
-        frames = FrameSettings(
-            frame_size=int(load.frame_size), max_frame_size=load.max_frame_size and int(load.max_frame_size), seed=seed
-        )
+        frames = load.create_frame_settings(self._scenario.seed, run_index)
         metadata = frames.to_metadata() | {
             "qualification": self._context.name,
             "run_index": run_index,
             "start_time": start_time,
-            "seed": seed,
+            "seed": frames.seed,
             "wedge_time": float(processing.wedge_time),
             "skew": processing.skew,
             "failure_fraction": processing.failure_fraction,
@@ -90,7 +87,12 @@ class Driver:
         name = f"{self._context.name}.{run_index}"
         self._record(history.RunCreated(name, load.frame_count, load.wedge_size))
         return self._context.ensure_run(
-            name, PROCESSOR_NAME, wedge_size=load.wedge_size, metadata=metadata, expected_frame_count=load.frame_count
+            name,
+            PROCESSOR_NAME,
+            wedge_size=load.wedge_size,
+            metadata=metadata,
+            expected_frame_count=load.frame_count,
+            image_format=create_image_format(frames),
         )
 
     def _finish_run(self, run: Run) -> None:

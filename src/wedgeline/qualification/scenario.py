@@ -15,7 +15,7 @@ from wedgeline.config import ByteCount, Seconds, load_toml
 from wedgeline.errors import ConfigurationError
 from wedgeline.protocol import limits
 from wedgeline.synthetic.detector import Schedule
-from wedgeline.synthetic.frames import FrameSettings
+from wedgeline.synthetic.frames import FrameSettings, ImageKind
 
 SCENARIO_DIRECTORY = Path(__file__).with_name("scenarios")
 MAX_SEED = 2**40
@@ -82,6 +82,7 @@ class Load(_Section, frozen=True, kw_only=True):
     frame_rate: Annotated[float, Meta(gt=0)]  # Mean frames per second, all senders together.
     frame_size: ByteCount
     max_frame_size: ByteCount | None = None  # If set, sizes are log-uniform from `frame_size` to this.
+    images: ImageKind | None = None  # If set, modelled images of `frame_size` bytes go through `send_image`.
     burst_size: PositiveCount = 1  # Frames that are emitted at the same instant.
     wedge_size: Annotated[int, Meta(ge=1, le=limits.MAX_WEDGE_SIZE)] = 100
     run_count: PositiveCount = 1
@@ -89,8 +90,16 @@ class Load(_Section, frozen=True, kw_only=True):
     stored_run_count: Annotated[int, Meta(ge=2)] = 3  # Older runs are read back, then deleted.
 
     def __post_init__(self) -> None:
-        FrameSettings(frame_size=self.frame_size, max_frame_size=self.max_frame_size)
+        self.create_frame_settings(0, 0)
         Schedule(self.frame_rate, self.burst_size)
+
+    def create_frame_settings(self, scenario_seed: int, run_index: int) -> FrameSettings:
+        return FrameSettings(
+            frame_size=int(self.frame_size),
+            max_frame_size=self.max_frame_size and int(self.max_frame_size),
+            seed=scenario_seed << 20 | run_index,
+            images=self.images,
+        )
 
     @property
     def run_seconds(self) -> float:

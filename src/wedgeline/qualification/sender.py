@@ -19,7 +19,8 @@ from wedgeline.qualification.context import POLL_SECONDS, Context, get_marker_na
 from wedgeline.qualification.history import Outcome
 from wedgeline.qualification.scenario import Load
 from wedgeline.synthetic.detector import Schedule
-from wedgeline.synthetic.frames import FrameSettings, FrameSource
+from wedgeline.synthetic.frames import FrameSource
+from wedgeline.synthetic.images import ImageSource, load_source
 
 BATCH_SECONDS = 0.005  # Frames that are due within this interval share one history event.
 BATCH_BYTES = 16 << 20
@@ -27,6 +28,7 @@ COMPLETION_SECONDS = 0.05
 MAX_LATENCY = 60_000.0  # Fits float16.
 FILL_PASS_COUNT = 3
 
+Source = FrameSource | ImageSource
 Send = tuple[int, bytes | memoryview, float]  # Frame number, payload, scheduled emission time or NaN.
 
 
@@ -41,7 +43,8 @@ def classify_error(error: BaseException | None) -> Outcome:
 class RecordingSender:
     """A `Sender` whose sends and outcomes go to the history."""
 
-    def __init__(self, context: Context, run: Run, partition: Partition) -> None:
+    def __init__(self, context: Context, run: Run, partition: Partition, source: Source) -> None:
+        self._source = source
         self.acknowledged_numbers: list[int] = []
         self._recorder, self._run_name = context.recorder, run.name
         self._sender_id = secrets.randbits(48)
@@ -69,7 +72,11 @@ class RecordingSender:
         )
         for number, payload, emission_time in sends:
             callback = functools.partial(self._note_completion, next(self._send_indexes), number, emission_time)
-            self._sender.send_frame(number, payload).add_done_callback(callback)
+            if isinstance(self._source, ImageSource) and not math.isnan(emission_time):
+                future = self._source.send_frame(self._sender, number)  # `send_image` must store exactly `payload`.
+            else:
+                future = self._sender.send_frame(number, payload)
+            future.add_done_callback(callback)
 
     def close(self) -> None:
         is_flushed, unsaved_ranges = True, []
@@ -118,10 +125,10 @@ def _iter_schedule(load: Load, run: Run, partition: Partition, resume_time: floa
                 yield number, emission_time
 
 
-def _stream_frames(context: Context, run: Run, partition: Partition, source: FrameSource, resume_time: float) -> None:
+def _stream_frames(context: Context, run: Run, partition: Partition, source: Source, resume_time: float) -> None:
     settings, run_index = context.scenario.senders, run.metadata["run_index"]
     generator = random.Random(f"{context.scenario.seed}/{run_index}/{partition.index}")
-    sender = RecordingSender(context, run, partition)
+    sender = RecordingSender(context, run, partition, source)
     sends: list[Send] = []
     batch_bytes = 0
     for number, emission_time in _iter_schedule(context.scenario.load, run, partition, resume_time):
@@ -141,9 +148,9 @@ def _stream_frames(context: Context, run: Run, partition: Partition, source: Fra
     sender.close()
 
 
-def _fill_gaps(context: Context, run: Run, partition: Partition, source: FrameSource) -> bool:
+def _fill_gaps(context: Context, run: Run, partition: Partition, source: Source) -> bool:
     """In a new session, send the frames that are not saved. Return whether anything was missing."""
-    sender = RecordingSender(context, run, partition)
+    sender = RecordingSender(context, run, partition, source)
     status = retry_call(run.get_status)
     ranges = [range(gap.first_frame, gap.last_frame + 1) for gap in status.gaps]
     # The gaps of an open run end at the highest frame that was saved or that failed.
@@ -163,6 +170,8 @@ def _fill_gaps(context: Context, run: Run, partition: Partition, source: FrameSo
 def run_sender(context: Context, index: int, resume_time: float) -> None:
     settings = context.scenario.senders
     partition = Partition(index, settings.count, settings.block_size)
+    first_frames = context.scenario.load.create_frame_settings(context.scenario.seed, 0)
+    load_source(first_frames.to_metadata())  # Computes and caches the images before the first one is due.
     context.create_marker(get_marker_name(context.name, index))
     ended_run_names = set()
     while True:
@@ -171,7 +180,7 @@ def run_sender(context: Context, index: int, resume_time: float) -> None:
                 continue
             with context.tolerate_outage(run.name):
                 if not (context.find_run(get_marker_name(run.name, index)) or run.get_status(0).is_finished):
-                    source = FrameSource(FrameSettings.from_metadata(run.metadata))
+                    source = load_source(run.metadata)
                     _stream_frames(context, run, partition, source, resume_time)
                     is_odd_run = run.metadata["run_index"] % 2
                     if settings.fill_gaps == "always" or (settings.fill_gaps == "alternate" and is_odd_run):

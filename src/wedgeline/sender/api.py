@@ -4,9 +4,10 @@ import contextlib
 import operator
 import queue
 import secrets
-from collections.abc import Callable, Iterable, MutableSequence, Sequence
+import threading
+from collections.abc import Callable, Iterable, Mapping, MutableSequence, Sequence
 from concurrent.futures import Future
-from typing import Literal, Self
+from typing import TYPE_CHECKING, Any, Literal, Self
 
 import msgspec
 from pyroaring import BitMap
@@ -22,8 +23,13 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 from wedgeline.sender import events
 from wedgeline.sender.driver import SenderDriver
 from wedgeline.sender.futures import FutureList
-from wedgeline.sender.intake import Reservation
 from wedgeline.sender.pool import is_pooled
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+    from wedgeline.formats.image_format import ImageFormat
+    from wedgeline.sender.images import ImagePipeline
 
 # At 9.9 GB/s, every frame waits out a 0.25 s failover (2.5 GB) on top of 0.1 s of acknowledgment latency.
 DEFAULT_BUFFER_BYTES = 4 << 30
@@ -55,6 +61,7 @@ class Sender:
         buffer_bytes: int,
         on_overflow: OverflowPolicy,
         timeout: float | None,
+        get_image_format: Callable[[], "ImageFormat | None"],
     ) -> None:
         if on_overflow not in ("block", "refuse"):
             raise InvalidRequestError(f"on_overflow is {on_overflow!r}, expected 'block' or 'refuse'")
@@ -67,6 +74,9 @@ class Sender:
         opened = self._open_session()
         self._driver = SenderDriver(registry, run, partition, opened, buffer_bytes, is_blocking, frame_timeout)
         self._intake = self._driver.intake
+        self._get_image_format = get_image_format
+        self._image_lock = threading.Lock()
+        self._image_pipeline: ImagePipeline | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -125,24 +135,17 @@ class Sender:
             )
         return futures
 
-    def reserve_frame(self, frame_number: int, size: int) -> Reservation:
-        """Apply the overflow policy to a frame of about `size` bytes, whose payload another thread will produce.
+    def send_image(
+        self, frame_number: int, array: "NDArray[Any]", metadata: Mapping[str, Any] | None = None, copy: bool = True
+    ) -> Future[None]:
+        """Like `send_frame`, for an array with the shape and dtype of the run's `image_format`.
 
-        Unless the reservation's future is done, `complete_frame` or `fail_frame` must follow. `flush` waits for that.
+        With `copy=False`, `array` must stay unchanged until the future is done.
         """
-        return self._intake.reserve_frame(self._validate_frame(frame_number, size), size)
-
-    def complete_frame(self, reservation: Reservation, payload: Payload) -> None:
-        """Never blocks. `payload` is flat bytes, and must stay unchanged."""
-        try:
-            validate_range("the size of a frame", len(payload), 1, MAX_FRAME_SIZE)
-        except InvalidRequestError as error:
-            self.fail_frame(reservation, error)
-        else:
-            self._intake.complete_reservation(reservation, payload)
-
-    def fail_frame(self, reservation: Reservation, error: WedgelineError) -> None:
-        self._intake.fail_reservation(reservation, error)
+        pipeline = self._image_pipeline or self._start_image_pipeline()
+        number = self._validate_frame(frame_number, pipeline.encoder.image_size)
+        array = pipeline.encoder.validate_array(array)
+        return pipeline.submit_image(number, pipeline.encoder.encode_header(number, metadata), array, copy)
 
     def report_gaps(self, frame_numbers: Iterable[int], reason: str) -> None:
         """Tell the registry why frames will not be sent, so that status shows `reason` for their gaps."""
@@ -183,6 +186,10 @@ class Sender:
             self._abort()
             if not isinstance(cause, UnavailableError) or not self.get_status().failed_frame_count:
                 raise
+        finally:
+            with self._image_lock:
+                if self._image_pipeline is not None:
+                    self._image_pipeline.close()
         with self._driver.core_lock:
             ledger = self._driver.core.ledger
             unsaved_frames = ledger.get_unsaved_frames()
@@ -217,6 +224,18 @@ class Sender:
         except (UnavailableError, KeyboardInterrupt):
             keys[target] = request.request_key
             raise
+
+    def _start_image_pipeline(self) -> "ImagePipeline":
+        from wedgeline.sender.images import ImagePipeline  # Imports NumPy, which opaque frames do not need.
+
+        if (image_format := self._get_image_format()) is None:
+            raise InvalidRequestError(f"run {self._run.name} has no image_format; pass one to create_run")
+        with self._image_lock:
+            if self._intake.is_closed:
+                raise InvalidRequestError("the sender is closed")
+            if self._image_pipeline is None:
+                self._image_pipeline = ImagePipeline(image_format, self._intake, self._driver.loop.pool)
+            return self._image_pipeline
 
     def _validate_frame(self, number: int, size: int) -> int:
         if type(number) is not int:
@@ -266,7 +285,7 @@ class Sender:
         """Without a final report, the registry seals the session and adopts its frames."""
         error = UnavailableError("the sender was closed before the acknowledgment")
         for reservation in self._intake.list_reservations():
-            self.fail_frame(reservation, error)
+            self._intake.fail_reservation(reservation, error)
         self._intake.post_event(events.Aborted(error))
         self._wait_for_outcomes(is_final=True)
 

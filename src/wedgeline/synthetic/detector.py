@@ -19,6 +19,7 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
 from wedgeline.sender.api import Sender
 from wedgeline.synthetic.frames import FrameSource
+from wedgeline.synthetic.images import ImageSource
 
 MIN_SLEEP_SECONDS = 0.0005  # Frames that become due during one sleep are sent together.
 MAX_BATCH_FRAME_COUNT = 512
@@ -61,7 +62,7 @@ class DetectorSummary(msgspec.Struct, frozen=True, kw_only=True):
 class Detector:
     """Emits the ascending `frame_numbers` once. Other threads may read the attributes and call `stop`."""
 
-    def __init__(self, source: FrameSource, frame_numbers: Sequence[int], schedule: Schedule) -> None:
+    def __init__(self, source: FrameSource | ImageSource, frame_numbers: Sequence[int], schedule: Schedule) -> None:
         self.source, self.frame_numbers, self.schedule = source, frame_numbers, schedule
         self.start_time = math.nan  # On the `time.monotonic` clock.
         self.latencies = array("f", [math.nan]) * len(frame_numbers)  # By index. NaN unless acknowledged.
@@ -99,7 +100,7 @@ class Detector:
         # One frame at a time: a callback that was attached after a blocked `send_frames` would record a late time.
         record_outcome = self._record_outcome  # One object for all frames: the garbage collector visits each.
         for index, number in enumerate(self.frame_numbers[first_index:end_index], first_index):
-            future = sender.send_frame(number, self.source.get_frame(number))
+            future = self.source.send_frame(sender, number)
             self._indexes[future] = index
             self.sent_frame_count = index + 1
             future.add_done_callback(record_outcome)

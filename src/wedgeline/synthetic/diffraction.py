@@ -50,7 +50,9 @@ class DiffractionModel:
             sensor_thickness=10e-6,  # The model has no parallax.
             beam_center=(shape[1] / 2, shape[0] / 2),
         )
-        self.image_format = ImageFormat(shape, "uint16", pixel_mask=self._is_hot * np.uint8(8), geometry=geometry)
+        self.image_format = ImageFormat(
+            shape, "uint16", pixel_mask=self._is_hot * np.uint8(8), geometry=geometry, saturation_value=MAX_COUNT - 1
+        )
 
     def compute_blank(self, index: int) -> NDArray[np.uint16]:
         image = np.asarray(np.random.default_rng([self._seed, 1, index]).poisson(self._background), np.uint16)

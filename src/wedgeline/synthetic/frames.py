@@ -5,12 +5,22 @@ A frame is a read-only slice of one pseudorandom pool, at an offset that no othe
 
 import hashlib
 import math
+from concurrent.futures import Future
+from typing import Literal
 
+import xxhash
+
+from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol.limits import MAX_FRAME_SIZE, validate_range
+from wedgeline.sender.api import Sender
 from wedgeline.synthetic.settings import RunSettings
 
 OFFSET_BITS = 25  # Each block of 2**25 frame numbers has its own pool.
 MIN_SLICE_SIZE = 16  # Shorter slices of a pseudorandom pool could be equal by chance.
+MIN_IMAGE_SIZE = 512
+MAX_IMAGE_SIZE = 128 << 20
+
+ImageKind = Literal["photons", "raw"]
 
 _OFFSET_MASK = (1 << OFFSET_BITS) - 1
 _MULTIPLIER = 0x9E3779B97F4A7C15F39CC0605CEDC835  # Odd, so that multiplication permutes the integers modulo 2**k.
@@ -23,12 +33,20 @@ class FrameSettings(RunSettings, frozen=True, kw_only=True):
     frame_size: int
     max_frame_size: int | None = None  # If set, sizes are log-uniform from `frame_size` to this.
     seed: int = 0
+    images: ImageKind | None = None  # If set, the frames are those of `ImageSource`.
 
     def __post_init__(self) -> None:
         validate_range("frame_size", self.frame_size, 1, MAX_FRAME_SIZE)
         if self.max_frame_size is not None:
             validate_range("max_frame_size", self.max_frame_size, self.frame_size, MAX_FRAME_SIZE)
         validate_range("seed", self.seed, 0, 2**63 - 1)
+        if self.images is not None:
+            validate_range("frame_size of an image", self.frame_size, MIN_IMAGE_SIZE, MAX_IMAGE_SIZE)
+            if self.max_frame_size is not None:
+                raise InvalidRequestError("max_frame_size does not apply to images, which all have one shape")
+
+    def hash_frame_number(self, frame_number: int) -> int:
+        return xxhash.xxh3_64_intdigest(frame_number.to_bytes(8), self.seed)
 
 
 class FrameSource:
@@ -58,6 +76,9 @@ class FrameSource:
         if pool_index not in self._pools:
             self._pools[pool_index] = self._create_pool(pool_index)
         return self._pools[pool_index][offset : offset + size]
+
+    def send_frame(self, sender: Sender, frame_number: int) -> Future[None]:
+        return sender.send_frame(frame_number, self.get_frame(frame_number))
 
     def _create_pool(self, pool_index: int) -> memoryview:
         generator = hashlib.shake_128(b"pool %d %d" % (self.settings.seed, pool_index))

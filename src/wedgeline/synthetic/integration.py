@@ -1,7 +1,7 @@
 """The fake integration behind `--processor synthetic`. It accepts any frames.
 
-Whether a frame is a hit, and what it costs, follow from its checksum. The result is therefore a pure function of the
-frames and `hit_rate`, and `compute_result` gives it without the cost.
+Whether a frame is a hit, and what it costs, follow from its checksum; for a synthetic image, which is also decoded,
+from its number. The result is therefore a pure function of the frames and the run's metadata; see `compute_result`.
 """
 
 import time
@@ -13,6 +13,7 @@ import xxhash
 
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.records import Payload, Row, compute_checksum, pack_rows
+from wedgeline.synthetic.frames import FrameSettings
 from wedgeline.synthetic.settings import RunSettings
 from wedgeline.worker.wedge import Wedge
 
@@ -48,33 +49,47 @@ class IntegrationSettings(RunSettings, frozen=True, kw_only=True, forbid_unknown
 
 def integrate_wedge(wedge: Wedge) -> bytes:
     settings = IntegrationSettings.from_metadata(wedge.metadata)
-    rows = []
+    image_settings = _get_image_settings(wedge.metadata)
+    rows, hit_frames = [], []
     for frame in wedge.iter_frames():
-        checksum = compute_checksum(frame.payload)
-        rows.append((frame.number, len(frame.payload), checksum))
-        wedge.counters["hits"] += settings.is_hit(checksum)
-        _consume_cpu_time(settings.compute_cpu_seconds(checksum))
+        rows.append(row := (frame.number, len(frame.payload), compute_checksum(frame.payload)))
+        if image_settings:
+            frame.to_array()
+        if settings.is_hit(digest := _get_digest(row, image_settings)):
+            hit_frames.append(frame.number)
+        _consume_cpu_time(settings.compute_cpu_seconds(digest))
         if settings.sleep_seconds:
             time.sleep(settings.sleep_seconds)
-    return encode_result(rows, settings)
+    wedge.counters["hits"] += len(hit_frames)
+    wedge.hit_frames.update(hit_frames)
+    return encode_result(rows, settings, image_settings)
 
 
 def compute_result(frames: Iterable[tuple[int, Payload]], metadata: Mapping[str, Any]) -> bytes:
     """Return what `integrate_wedge` returns for these (number, payload) pairs in a run with `metadata`."""
     rows = [(number, len(payload), compute_checksum(payload)) for number, payload in frames]
-    return encode_result(rows, IntegrationSettings.from_metadata(metadata))
+    return encode_result(rows, IntegrationSettings.from_metadata(metadata), _get_image_settings(metadata))
 
 
-def encode_result(rows: list[Row], settings: IntegrationSettings) -> bytes:
+def encode_result(rows: list[Row], settings: IntegrationSettings, image_settings: FrameSettings | None = None) -> bytes:
     """Return one line of JSON for the (number, size, checksum) rows of a wedge."""
     summary = {
         "first_frame": rows[0][0],
         "frame_count": len(rows),
         "byte_count": sum(size for _, size, _ in rows),
-        "hit_count": sum(settings.is_hit(checksum) for _, _, checksum in rows),
+        "hit_count": sum(settings.is_hit(_get_digest(row, image_settings)) for row in rows),
         "digest": xxhash.xxh3_128_hexdigest(pack_rows(rows)),
     }
     return msgspec.json.encode(summary) + b"\n"
+
+
+def _get_image_settings(metadata: Mapping[str, Any]) -> FrameSettings | None:
+    has_images = metadata.get(FrameSettings.METADATA_KEY, {}).get("images")
+    return FrameSettings.from_metadata(metadata) if has_images else None
+
+
+def _get_digest(row: Row, image_settings: FrameSettings | None) -> int:
+    return image_settings.hash_frame_number(row[0]) if image_settings else row[2]
 
 
 def _consume_cpu_time(seconds: float) -> None:

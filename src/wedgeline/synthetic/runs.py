@@ -12,6 +12,7 @@ from wedgeline.errors import InvalidRequestError, RunExistsError
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.status import RunStatus
 from wedgeline.synthetic.frames import FrameSettings
+from wedgeline.synthetic.images import create_image_format
 from wedgeline.synthetic.integration import SYNTHETIC_PROCESSOR, IntegrationSettings
 
 
@@ -27,16 +28,22 @@ def create_or_resume_run(
     """An existing run keeps its processor, wedge size and integration settings. Its frames must be these frames."""
     with contextlib.suppress(RunExistsError):
         metadata = frames.to_metadata() | integration.to_metadata()
-        return client.create_run(name, processor, wedge_size, metadata, expected_frame_count=frame_count)
+        image_format = create_image_format(frames)
+        return client.create_run(
+            name, processor, wedge_size, metadata, expected_frame_count=frame_count, image_format=image_format
+        )
     run = client.get_run(name)
     status = run.get_status(gap_limit=0)
     if FrameSettings.METADATA_KEY in run.metadata:
         if (existing := FrameSettings.from_metadata(run.metadata)) != frames:
-            max_option = f" --max-frame-size {existing.max_frame_size}" if existing.max_frame_size else ""
+            options = f" --max-frame-size {existing.max_frame_size}" if existing.max_frame_size else ""
+            options += f" --images {existing.images}" if existing.images else ""
             raise RunExistsError(
-                f"run {name} was sent with --frame-size {existing.frame_size}{max_option} --seed {existing.seed}; "
+                f"run {name} was sent with --frame-size {existing.frame_size}{options} --seed {existing.seed}; "
                 "repeat these options or use another name"
             )
+    elif frames.images:
+        raise RunExistsError(f"run {name} was not created with --images; use another name")
     elif status.saved_frame_count and run.processor != SYNTHETIC_PROCESSOR:
         raise RunExistsError(f"run {name} holds frames that are not synthetic; use another name")
     if status.frame_count not in (None, frame_count):

@@ -1,0 +1,127 @@
+"""Modelled 9 MB images through `send_image`, each next to its reference from the same run."""
+
+import contextlib
+import statistics
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+
+import wedgeline
+from benchmarks.harness import Stream, get_cpu_seconds, list_pids
+from benchmarks.throughput import DETECTOR_RATE, FRAME_SIZE
+from wedgeline.formats.compression import CHUNK_HEADER, get_address, load_codec
+from wedgeline.formats.stream_v2 import parse_image, parse_start
+from wedgeline.formats.wedge_file import write_wedge_file
+from wedgeline.synthetic.frames import FrameSettings
+from wedgeline.synthetic.images import ImageSource, create_source
+from wedgeline.synthetic.integration import IntegrationSettings
+from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
+
+WORKER_COUNT = 10
+COMPRESSED_SIZE = 900_000
+
+
+class RandomImageSource(ImageSource):
+    def compute_variant(self, index):
+        return list(np.random.default_rng(index).integers(0, 2**16, (2, *self.image_format.shape), np.uint16))
+
+
+def check_images(stream):
+    stream.check_frames()
+    for frame in stream.run.iter_frames(range(20)):
+        assert np.array_equal(frame.to_array(), stream.detector.source.get_image(frame.number))
+
+
+def measure_photon_images(settings):
+    """Photon counts, open loop at the detector's rate while workers decode each image; then the peak rate."""
+    frame_count = int(0.7 * settings.byte_count / COMPRESSED_SIZE)
+    with settings.start_cluster(worker_count=WORKER_COUNT) as (cluster, client):
+        stream = Stream.create(client, frame_count, rate=DETECTOR_RATE, images="photons")
+        pids = list_pids(cluster, "receiver")
+        receiver_start, sender_start = get_cpu_seconds(pids), time.process_time()
+        summary = stream.send_frames(on_overflow="refuse")
+        figures = {
+            "frames/s": summary.frames_per_second,
+            "gaps": summary.failed_frame_count,
+            "latency p50 ms": summary.latency_p50_seconds * 1000,
+            "latency max ms": summary.latency_max_seconds * 1000,
+            "emission delay max ms": summary.max_emission_delay_seconds * 1000,
+            "sender cores": (time.process_time() - sender_start) / summary.elapsed_seconds,
+            "receiver cores": (get_cpu_seconds(pids) - receiver_start) / summary.elapsed_seconds,
+        }
+        stream.run.wait_until_complete(120, allow_gaps=True)
+        drain_seconds = time.monotonic() - stream.detector.start_time - summary.elapsed_seconds
+        stream.check_results(allow_gaps=True)
+        check_images(stream)
+        stream = Stream.create(client, frame_count // 2, images="photons")
+        peak_rate = stream.send_frames().frames_per_second
+        stream.check_results()
+    sizes = [len(stream.detector.source.get_frame(number)) for number in range(1000)]
+    return figures | {
+        "last result after last frame s": drain_seconds,
+        "peak frames/s": peak_rate,
+        "compression ratio": stream.detector.source.get_size(0) / statistics.mean(sizes),
+    }
+
+
+def measure_dense_images(settings):
+    """The peak rates of raw ADC values and of random pixels, as multiples of that of opaque frames before and after."""
+    frame_count, rates = int(settings.byte_count / FRAME_SIZE), []
+    for kind in (None, "raw", "random", None):
+        with settings.start_cluster() as (_, client):
+            stream = Stream.create(client, frame_count, images=kind and "raw")
+            if kind == "random":
+                stream.detector.source = RandomImageSource(stream.detector.source.settings, IntegrationSettings())
+            rates.append(stream.send_frames().frames_per_second)
+            (check_images if kind else Stream.check_frames)(stream)
+    opaque_rate = (rates[0] + rates[3]) / 2
+    return {
+        "opaque frames/s, before": rates[0],
+        "opaque frames/s, after": rates[3],
+        "raw ADC over opaque": rates[1] / opaque_rate,
+        "random over opaque": rates[2] / opaque_rate,
+    }
+
+
+@contextlib.contextmanager
+def record_seconds(durations):
+    start_time = time.perf_counter()
+    yield
+    durations.append(time.perf_counter() - start_time)
+
+
+def compare_with_codec(payloads, expected_images):
+    """Time `to_array` and the bare codec, which also writes to a new array, alternately."""
+    array_seconds, codec_seconds = [], []
+    for payload, expected in list(zip(payloads, expected_images, strict=True)) * 10:
+        chunk = parse_image(payload).get_channel().chunk
+        address, block_length = get_address(chunk) + CHUNK_HEADER.size, CHUNK_HEADER.unpack_from(chunk)[1] // 2
+        with record_seconds(array_seconds):
+            array = wedgeline.Frame(0, payload).to_array()
+        assert np.array_equal(array, expected)
+        with record_seconds(codec_seconds):
+            array = np.empty_like(expected)
+            load_codec().bshuf_decompress_lz4(address, array.ctypes.data, array.size, 2, block_length)
+        assert np.array_equal(array, expected)
+    return statistics.median(array_seconds), statistics.median(codec_seconds)
+
+
+def measure_image_readers(settings):
+    """`to_array` against the codec alone, and the wedge file of 100 images for an external program. No cluster."""
+    source, figures = create_source(FrameSettings(frame_size=FRAME_SIZE, images="photons"), 0.1), {}
+    images = [source.get_image(number) for number in range(16)]
+    payloads = [bytes(source.get_frame(number)) for number in range(100)]
+    messages = [SyntheticSeries(1).encode_image(0, data={"one": encode_array(image, "bslz4")}) for image in images]
+    for origin, sample in (("send_image", payloads[:16]), ("gateway", messages)):
+        array_seconds, codec_seconds = compare_with_codec(sample, images)
+        figures[f"{origin} to_array ms"] = array_seconds * 1000
+        figures[f"{origin} to_array share of codec"] = codec_seconds / array_seconds
+    start, durations = parse_start(source.image_format.encode_start()), []
+    for _ in range(5):
+        with tempfile.TemporaryDirectory(dir=settings.directory) as name:
+            with record_seconds(durations):
+                write_wedge_file(path := Path(name, "wedge.h5"), "run", range(100), enumerate(payloads), start)
+            figures["wedge file size over compressed size"] = path.stat().st_size / sum(map(len, payloads))
+    return figures | {"wedge file s": statistics.median(durations)}

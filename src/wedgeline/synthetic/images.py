@@ -1,0 +1,85 @@
+"""Synthetic images for `send_image`. An image is a pure function of the run's metadata and the frame number."""
+
+import functools
+import math
+from collections.abc import Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wedgeline.formats.image_format import ImageEncoder, ImageFormat
+from wedgeline.sender.api import Sender
+from wedgeline.synthetic.diffraction import DiffractionModel
+from wedgeline.synthetic.frames import FrameSettings, FrameSource
+from wedgeline.synthetic.integration import IntegrationSettings
+
+VARIANT_COUNT = 16  # Distinct blanks, and distinct hits. Computing an image takes much longer than sending it.
+MAX_VARIANT_BYTES = 160 << 20  # Of the blanks, and of the hits.
+FIRST_PULSE_ID = 9_000_000_000
+
+
+class ImageSource:
+    """Thread-safe. Square 16-bit images of at least `settings.frame_size` bytes."""
+
+    def __init__(self, settings: FrameSettings, integration: IntegrationSettings) -> None:
+        self.settings, self._integration = settings, integration
+        self._model = _create_model(settings)
+        self.image_format = self._model.image_format
+        self._encoder = ImageEncoder(self.image_format)
+        self._encoded_pixels: dict[tuple[int, bool], bytes] = {}
+        variant_count = min(VARIANT_COUNT, max(MAX_VARIANT_BYTES // settings.frame_size, 1))
+        with ThreadPoolExecutor() as executor:
+            self._variants = list(executor.map(self.compute_variant, range(variant_count)))
+
+    def is_hit(self, frame_number: int) -> bool:
+        return self._integration.is_hit(self.settings.hash_frame_number(frame_number))
+
+    def get_image(self, frame_number: int) -> NDArray[np.uint16]:
+        return self._variants[frame_number % len(self._variants)][self.is_hit(frame_number)]
+
+    def get_metadata(self, frame_number: int) -> dict[str, Any]:
+        return {"pulse_id": FIRST_PULSE_ID + frame_number, "laser_on": frame_number % 2 == 0}
+
+    def get_size(self, frame_number: int) -> int:
+        """Return the size before compression."""
+        return self._encoder.image_size
+
+    def get_frame(self, frame_number: int) -> memoryview:
+        """Return the payload that the cluster stores."""
+        header = self._encoder.encode_header(frame_number, self.get_metadata(frame_number))
+        variant = frame_number % len(self._variants), self.is_hit(frame_number)
+        if variant not in self._encoded_pixels:
+            self._encoded_pixels[variant] = self._encoder.create_message(b"", self.get_image(frame_number))
+        return memoryview(header + self._encoded_pixels[variant])
+
+    def send_frame(self, sender: Sender, frame_number: int) -> Future[None]:
+        return sender.send_image(frame_number, self.get_image(frame_number), self.get_metadata(frame_number))
+
+    def compute_variant(self, index: int) -> list[NDArray[np.uint16]]:
+        """Return a blank and a hit."""
+        blank = self._model.compute_blank(index)
+        images = [blank, self._model.add_crystal(blank, index)]
+        if self.settings.images == "raw":
+            return [self._model.convert_to_adc(image, index) for image in images]
+        return images
+
+
+def _create_model(settings: FrameSettings) -> DiffractionModel:
+    side_length = math.ceil(math.sqrt(settings.frame_size / 2))
+    return DiffractionModel((side_length, side_length), settings.seed)
+
+
+def create_image_format(settings: FrameSettings) -> ImageFormat | None:
+    return _create_model(settings).image_format if settings.images else None
+
+
+@functools.lru_cache(maxsize=1)
+def create_source(settings: FrameSettings, hit_rate: float) -> FrameSource | ImageSource:
+    return ImageSource(settings, IntegrationSettings(hit_rate=hit_rate)) if settings.images else FrameSource(settings)
+
+
+def load_source(metadata: Mapping[str, Any]) -> FrameSource | ImageSource:
+    """Return the source of the synthetic run with `metadata`."""
+    return create_source(FrameSettings.from_metadata(metadata), IntegrationSettings.from_metadata(metadata).hit_rate)

@@ -1,0 +1,143 @@
+"""`send_image`, from NumPy arrays to processors and exports."""
+
+import secrets
+import threading
+
+import h5py
+import numpy as np
+import pytest
+
+import wedgeline
+from tests.support import run_cli, wait_until
+from wedgeline import ImageFormat, InvalidRequestError
+from wedgeline.formats.image_format import ImageEncoder
+from wedgeline.synthetic.images import load_source
+from wedgeline.synthetic.integration import compute_result
+
+SHAPE = (2, 256, 300)  # Large enough to be compressed on the sender's threads.
+FORMAT = ImageFormat(SHAPE, "uint16")
+
+
+def create_image(seed, shape=SHAPE):
+    return np.random.default_rng(seed).poisson(0.5, shape).astype("uint16")
+
+
+def create_run(client, image_format=FORMAT, **options):
+    return client.create_run(f"images-{secrets.token_hex(4)}", None, 4, image_format=image_format, **options)
+
+
+@pytest.fixture
+def resume_encoding(monkeypatch):
+    """An event. Until it is set, the encoding of an image whose first pixel is 9 does not return."""
+    event, write_message = threading.Event(), ImageEncoder.write_message
+
+    def write_when_resumed(encoder, header, array, output):
+        assert array.flat[0] != 9 or event.wait(120)
+        return write_message(encoder, header, array, output)
+
+    monkeypatch.setattr(ImageEncoder, "write_message", write_when_resumed)
+    return event
+
+
+@pytest.mark.parametrize(("shape", "compression"), [(SHAPE, "bslz4"), (SHAPE, None), ((5, 7), "bslz4")])
+def test_images_from_a_reused_array_reach_readers_and_the_export(client, shared_cluster, tmp_path, shape, compression):
+    image_format = ImageFormat(shape, "uint16", compression, create_image(99, shape) > 1)
+    run = client.get_run(create_run(client, image_format).name)
+    images, array = [create_image(number, shape) for number in range(10)], np.empty(shape, "uint16")
+    metadata = [{"pulse_id": 9000 + number, "laser_on": number % 2 == 0} for number in range(10)]
+    with run.open_sender() as sender:
+        for number, array[...] in enumerate(images):
+            sender.send_image(number, array, metadata[number])
+    run.finish()
+    frames = list(run.iter_frames(range(10)))
+    np.testing.assert_array_equal([frame.to_array() for frame in frames], images)
+    assert ([frame.metadata for frame in frames], run.image_format) == (metadata, image_format)
+    assert (len(frames[0].payload) < array.nbytes / 4) == ((shape, compression) == (SHAPE, "bslz4"))
+    run_cli("export", "frames", run.name, tmp_path, "--jobs", 1, cluster=shared_cluster)
+    with h5py.File(tmp_path / f"{run.name}_master.h5") as file:
+        np.testing.assert_array_equal(file["/entry/data/data"], images)
+        np.testing.assert_array_equal(file["/entry/instrument/detector/pixel_mask"], image_format.pixel_mask)
+        assert file["/entry/metadata/pulse_id"][()].tolist() == list(range(9000, 9010))
+    wait_until(lambda: not any(thread.name.startswith("image-") for thread in threading.enumerate()))
+
+
+def test_invalid_image_is_refused_at_once_and_leaves_no_gap(client):
+    run, image = create_run(client), create_image(0)
+    with run.open_sender() as sender:
+        for arguments, message in [
+            ((5, image[0]), r"shape \(256, 300\), expected \(2, 256, 300\)"),
+            ((5, image.astype("int16")), "dtype int16, expected uint16"),
+            ((5, image.astype(">u2")), "dtype >u2"),
+            ((5, image.tobytes()), "expected a NumPy array"),
+            ((5, image, {"key": object()}), "metadata"),
+            ((-1, image), "frame_number"),
+        ]:
+            with pytest.raises(InvalidRequestError, match=message):
+                sender.send_image(*arguments)
+        sender.send_image(0, image)
+    with pytest.raises(InvalidRequestError, match="closed"):
+        sender.send_image(1, image)
+    run.finish()
+    assert (run.get_status().frame_count, run.get_status().gaps) == (1, [])
+    with create_run(client, None).open_sender() as sender, pytest.raises(InvalidRequestError, match="no image_format"):
+        sender.send_image(0, image)
+
+
+def test_format_is_part_of_the_identity_of_a_run(client):
+    run = create_run(client)
+    assert client.create_run(run.name, None, 4, exist_ok=True, image_format=FORMAT).info == run.info
+    for other_format in (ImageFormat(SHAPE, "int16"), None):
+        with pytest.raises(wedgeline.RunExistsError, match="differs"):
+            client.create_run(run.name, None, 4, exist_ok=True, image_format=other_format)
+    with pytest.raises(InvalidRequestError, match="only one of them"):
+        create_run(client, attachments={"start.cbor": b""})
+
+
+def test_first_image_with_a_number_wins_and_a_repeat_is_acknowledged(client, resume_encoding):
+    run, first_image = create_run(client), np.full(SHAPE, 9, "uint16")
+    with pytest.raises(wedgeline.UnsavedFramesError, match="different bytes"), run.open_sender() as sender:
+        futures = [sender.send_image(0, image) for image in (first_image, create_image(1), first_image)]
+        sender.send_image(1, create_image(1)).result(120)
+        resume_encoding.set()
+    assert [type(future.exception()) for future in futures] == [type(None), wedgeline.FrameConflictError, type(None)]
+    with client.get_run(run.name).open_sender() as sender:
+        sender.send_image(0, first_image).result(120)
+
+
+def test_images_that_await_compression_count_against_the_buffer(client, resume_encoding):
+    run, image = create_run(client), np.full(SHAPE, 9, "uint16")
+    sender = run.open_sender(int(4.5 * image.nbytes), "refuse")
+    futures = [sender.send_image(number, image) for number in range(6)]
+    assert [future.done() for future in futures] == [False] * 4 + [True] * 2
+    resume_encoding.set()
+    with pytest.raises(wedgeline.UnsavedFramesError) as error:
+        sender.close()
+    assert error.value.ranges == [range(4, 6)]
+    assert [(gap.first_frame, gap.last_frame) for gap in run.get_status().gaps] == [(4, 5)]
+
+
+def test_encoding_error_fails_only_its_image(client, monkeypatch):
+    sender = create_run(client).open_sender()
+    with monkeypatch.context() as patch:
+        patch.setattr(ImageEncoder, "write_message", lambda *_: bytes(2**62))
+        assert "could not be encoded: MemoryError" in str(sender.send_image(0, create_image(0)).exception(120))
+    sender.send_image(1, create_image(1))
+    with pytest.raises(wedgeline.UnsavedFramesError) as error:
+        sender.close()
+    assert error.value.ranges == [range(1)]
+
+
+@pytest.mark.parametrize(("kind", "min_ratio", "max_ratio"), [("photons", 7, 12), ("raw", 1.3, 1.5)])
+def test_simulated_images_are_decoded_and_their_hits_have_spots(cluster, kind, min_ratio, max_ratio):
+    options = "--frames", 20, "--frame-size", "2MB", "--hit-rate", 0.3, "--images", kind
+    run_cli("simulate", "modelled", *options, cluster=cluster)
+    run_cli("worker", "--processor", "synthetic", "--exit-when-idle", cluster=cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.get_run("modelled")
+        frames, result, is_valid = list(run.iter_frames(range(20))), run.get_result(0), run.image_format.pixel_mask == 0
+    source = load_source(run.metadata)
+    assert [frame.payload for frame in frames] == [source.get_frame(number) for number in range(20)]
+    assert min_ratio < 20 * 2e6 / sum(len(frame.payload) for frame in frames) < max_ratio
+    assert result.payload == compute_result([(frame.number, frame.payload) for frame in frames], run.metadata)
+    threshold = 30 if kind == "photons" else 18_000
+    assert result.hit_frames == [frame.number for frame in frames if frame.to_array()[is_valid].max() > threshold] != []
