@@ -163,6 +163,7 @@ class StateMachine:
         if not state.membership.version:
             state.locations.receivers.update({info.name: Receiver(info) for info in state.settings.receivers})
             state.save_membership()
+        self.sessions.finish_restore()
         self.restart_timers()
 
     def has_position(self, position: Position) -> bool:

@@ -88,6 +88,8 @@ class Finisher:
             self._examined_versions[frame_set.frame_set_id] = -1
         elif frame_set.active_sessions:
             return self._seal_sessions(call, run, finish)
+        elif self._sessions.awaits_forgotten_frames(frame_set):
+            return Topic(TopicKind.SESSION, frame_set.frame_set_id)
         else:
             self._fix_frame_count(frame_set, finish, reason)
         return control.Done()
@@ -172,7 +174,9 @@ class Finisher:
             finish = frame_set.record.pending_finish if frame_set else None
             if frame_set is None or finish is None:
                 del self._examined_versions[frame_set_id]
-            elif frame_set.version != version and not frame_set.active_sessions:
+            elif frame_set.active_sessions or self._sessions.awaits_forgotten_frames(frame_set):
+                continue
+            elif frame_set.version != version:
                 self._examined_versions[frame_set_id] = frame_set.version
                 if not awaits_partitions(frame_set, finish):
                     self._fix_frame_count(frame_set, finish, frame_set.record.finish_reason)

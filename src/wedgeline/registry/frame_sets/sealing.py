@@ -17,6 +17,7 @@ from wedgeline.errors import UnavailableError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, RecordTable, Series
 from wedgeline.registry import bitmaps
+from wedgeline.registry.frame_sets.forgotten import ForgottenRuns
 from wedgeline.registry.frame_sets.frame_set import Rows, parse_rows, select_rows, sort_unique_rows
 from wedgeline.registry.frame_sets.sessions import ActiveSession, Sessions
 from wedgeline.registry.packed_parts import PartMissError
@@ -32,6 +33,7 @@ SECOND_COPY_TIMEOUT = 10.0  # How long it waits for second copies of frames that
 class Sealer:
     def __init__(self, state: State, sessions: Sessions) -> None:
         self._state, self._sessions = state, sessions
+        self._forgotten_runs = ForgottenRuns(state)
         self.single_copy_frames: Inventory = {}  # To be adopted after repair has copied them.
         self._adoptable_frames: Inventory = {}  # To be adopted when a receiver has described them.
         self._restorable_frames: Inventory = {}  # Likewise, to be restored.
@@ -43,10 +45,11 @@ class Sealer:
     def _is_adoptable(self, series: Series) -> bool:
         if not series.holds_frames or series.collection_id not in self._state.frame_sets:
             return False
-        if record := self._sessions.records.get(series.origin):
-            is_sealed = record.state in (SessionState.SEALING, SessionState.SEALED)
-            return is_sealed and record.frame_set_id == series.collection_id
-        return series.origin >> ID_COUNTER_BITS < self._state.head.recovery_epoch
+        record = self._sessions.records.get(series.origin)
+        if record and (record.state == SessionState.OPEN or record.frame_set_id != series.collection_id):
+            return False
+        may_have_forgotten_reports = series.origin >> ID_COUNTER_BITS < self._state.head.recovery_epoch
+        return may_have_forgotten_reports or (record is not None and record.state != SessionState.ENDED)
 
     def _find_candidates(self, series: Series) -> tuple[BitMap, BitMap]:
         """Return the frames that may be adopted from `series`: those with one copy, and those with two."""
@@ -97,6 +100,7 @@ class Sealer:
         ]
 
     def advance_sealing(self) -> None:
+        self._sessions.adoption_series |= dict.fromkeys(self._forgotten_runs.create_next_run())
         sealing = [session for session in self._sessions.active.values() if session.record.state != SessionState.OPEN]
         examined_series = self._sessions.adoption_series | dict.fromkeys(session.series for session in sealing)
         self.single_copy_frames, self._adoptable_frames = {}, {}
@@ -130,7 +134,8 @@ class Sealer:
     def list_frames_to_describe(self, receiver: Receiver) -> list[RecordSet]:
         record_sets = []
         remaining_count = MAX_REPORT_ROW_COUNT
-        for series, frames in (*self._adoptable_frames.items(), *self._restorable_frames.items()):
+        inventories = (self._forgotten_runs.undescribed_attachments, self._adoptable_frames, self._restorable_frames)
+        for series, frames in (item for inventory in inventories for item in inventory.items()):
             if held := bitmaps.take_lowest(frames & receiver.inventory.get(series, BitMap()), remaining_count):
                 record_sets.append(RecordSet.create(series, held))
                 remaining_count -= len(held)
@@ -140,6 +145,9 @@ class Sealer:
         # If two forgotten sessions wrote one frame, the later session is the one that may have had an acknowledgment.
         for description in sorted(descriptions, key=lambda description: description.series, reverse=True):
             series = description.series
+            if not series.holds_frames:
+                self._forgotten_runs.record_description(description)
+                continue
             rows = sort_unique_rows(parse_rows(description.table))[:MAX_REPORT_ROW_COUNT]
             if frames := bitmaps.convert_to_bitmap(rows["number"]) & self._find_candidates(series)[1]:
                 frame_set = self._state.frame_sets[series.collection_id]

@@ -15,7 +15,7 @@ from wedgeline.errors import FrameConflictError, InvalidRequestError, PartitionH
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.records import Series, decode_bitmap
+from wedgeline.protocol.records import ID_COUNTER_BITS, Series, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
 from wedgeline.registry.frame_sets.report_barrier import record_report
@@ -27,6 +27,7 @@ SILENCE_TIMEOUT = 10.0
 MAX_REPORT_FAILURE_SIZE = 2 << 20
 # After this many reports over SILENCE_TIMEOUT seconds, a sender has reported each acknowledgment from before them.
 CATCH_UP_REPORT_COUNT = 10
+FORGOTTEN_FRAMES_TIMEOUT = 60.0  # From a takeover: how long a finish or a new session waits for their adoption.
 
 
 @dataclass(eq=False, slots=True)
@@ -49,6 +50,27 @@ class Sessions:
         self.records: dict[int, SessionRecord] = {}
         self.active: dict[int, ActiveSession] = {}
         self.adoption_series: dict[Series, None] = {}  # Series that may have frames to adopt.
+        self._forgotten_frames_deadline = 0.0
+
+    def finish_restore(self) -> None:
+        """Seal the sessions from before `registry recover`. Their senders would not repeat a forgotten report."""
+        self._forgotten_frames_deadline = self._state.clock.service + FORGOTTEN_FRAMES_TIMEOUT
+        for session_id, session in self.active.items():
+            if session_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch:
+                self.start_sealing(session)
+
+    def awaits_forgotten_frames(self, frame_set: FrameSet) -> bool:
+        """Whether frames that the registry has forgotten through `registry recover` may be about to be adopted."""
+        state, frame_set_id = self._state, frame_set.frame_set_id
+        if frame_set_id >> ID_COUNTER_BITS >= state.head.recovery_epoch:
+            return False
+        is_adopting = any(
+            series.collection_id == frame_set_id
+            for series in self.adoption_series
+            if series.holds_frames and series.origin not in self.active
+        )
+        is_pending = is_adopting or not state.locations.has_all_inventories()
+        return is_pending and state.clock.service < self._forgotten_frames_deadline
 
     def add_session(self, record: SessionRecord) -> None:
         frame_set = self._state.frame_sets[record.frame_set_id]
@@ -76,7 +98,8 @@ class Sessions:
                     f"another sender holds partition {holder.partition.index}/{holder.partition.count} of run "
                     f"{run.info.name}; close that sender, or choose a partition that does not overlap it"
                 )
-        if holders or Topic(TopicKind.FINISH, frame_set.frame_set_id) in state.parked.by_topic:
+        is_finishing = Topic(TopicKind.FINISH, frame_set.frame_set_id) in state.parked.by_topic
+        if holders or is_finishing or self.awaits_forgotten_frames(frame_set):
             return Topic(TopicKind.SESSION, frame_set.frame_set_id)
         record = SessionRecord(
             frame_set.frame_set_id, state.allocate_id(), call.client_id, request.request_key, request.partition
