@@ -150,8 +150,8 @@ COMPARISONS = {
     },
     "timeouts": {
         "adaptive": (measure_timeouts, Settings(), contextlib.nullcontext),
-        "fixed 0.2 s": (measure_timeouts, Settings(), partial(set_failover, latency_factor=0)),
-        "fixed 1 s": (measure_timeouts, Settings(), partial(set_failover, latency_factor=0, minimum_stall_timeout=1)),
+        "fixed 0.2 s": (measure_timeouts, Settings(), partial(set_failover, pause_factor=0, minimum_stall_timeout=0.2)),
+        "fixed 1 s": (measure_timeouts, Settings(), partial(set_failover, pause_factor=0, minimum_stall_timeout=1)),
     },
     "batching": {
         **{f"stripe {size}": (measure_batching, Settings(), partial(set_stripe_size, size)) for size in (8, 64, 256)},

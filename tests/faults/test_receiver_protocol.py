@@ -93,7 +93,7 @@ def test_acknowledgment_waits_for_fdatasync_of_each_copy(create_cluster, tmp_pat
 def test_receiver_refuses_frames_of_an_ended_session(shared_cluster, client):
     run = client.create_run("ended-session", processor="ended-session")
     with run.open_sender() as sender:
-        series = Series(run.info.frame_set_id, sender._session.session_id)
+        series = Series(run.info.frame_set_id, sender._driver.core.session_id)
         sender.send_frame(0, b"a").result(60)
         assert write_frame(shared_cluster, series) is None
     failure = wait_until(
@@ -112,7 +112,7 @@ def test_session_that_ends_during_fdatasync_gets_no_acknowledgment(create_cluste
         run = client.create_run("run", processor="run")
         try:
             with run.open_sender() as sender:
-                series = Series(run.info.frame_set_id, sender._session.session_id)
+                series = Series(run.info.frame_set_id, sender._driver.core.session_id)
                 sender.send_frame(0, b"a").result(60)
                 gate_path.touch()
                 outcome = executor.submit(write_frame, cluster, series)

@@ -135,3 +135,17 @@ def test_internal_error_on_a_thread_of_the_sender_fails_its_frames(client, monke
     assert "internal error" in str(error)
     with pytest.raises(wedgeline.UnsavedFramesError):
         sender.close()
+
+
+def test_senders_of_one_client_share_their_threads(client):
+    runs = [client.create_run(f"shared-threads-{index}", processor="shared-threads") for index in range(10)]
+    senders = [runs[0].open_sender()]
+    senders[0].send_frame(1, b"frame").result(60)
+    thread_count = threading.active_count()
+    senders += [run.open_sender() for run in runs[1:]]
+    assert threading.active_count() < thread_count + len(runs) - 1
+    for run, sender in zip(runs, senders, strict=True):
+        sender.send_frame(0, run.name.encode())
+    for run, sender in zip(runs, senders, strict=True):
+        sender.close()
+        assert run.read_frame(0) == run.name.encode()

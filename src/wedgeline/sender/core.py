@@ -39,6 +39,8 @@ PROBLEM_DELAY = 1.0  # Frames that have waited less than this are merely on thei
 WARNING_DELAY = 2.0
 WARNING_INTERVAL = 10.0
 EXPIRY_INTERVAL = 0.05
+MIN_OVERLOAD_DELAY = 0.1  # With a shorter queue, a missing frame is no sign of overload.
+OVERLOAD_SECONDS = 20.0  # How long after a missing frame another is expected.
 MAX_CHECKSUM_FAILURE_COUNT = 6
 MAX_UNREPORTED_FRAME_COUNT = 1 << 25  # Bounds memory during a registry outage, at 32 bytes a frame.
 OVERFLOW_MESSAGE = "the sender's buffer is full"
@@ -118,6 +120,7 @@ class SenderCore:
         self._closing_error: errors.WedgelineError = errors.UnavailableError("the sender is closed")
         self._report_time = self._acknowledgment_time = self._registry_progress_time = now
         self._next_heartbeat_time = self._next_warning_time = self._next_expiry_time = now
+        self._overload_deadline = now
         self._apply_membership(membership)
 
     def handle_event(self, event: events.Event, now: float) -> list[events.Action]:
@@ -272,12 +275,24 @@ class SenderCore:
 
     def _record_missing_frames(self, numbers: AbstractBitMap) -> None:
         if self._settings.is_shedding:
+            if self.queue_delay > MIN_OVERLOAD_DELAY:
+                self._overload_deadline = self._now + OVERLOAD_SECONDS
             self.queue.record_missing_frames(numbers - self._pending_numbers - self.ledger.saved_frames)
+
+    def _is_holding_back(self) -> bool:
+        """Only unsent frames can be shed, so in overload half of the frames, up to two wedges, stay unsent."""
+        if self._now >= self._overload_deadline or not self._in_flight:
+            return False
+        unsent_count = self.queue.frame_count
+        sent_count = len(self._pending_numbers) - unsent_count
+        if unsent_count == self.queue.sheddable_frame_count:
+            return 3 * sent_count > unsent_count
+        return unsent_count < min(sent_count, 2 * self._run.wedge_size)
 
     def _dispatch_batches(self) -> None:
         failover, now = self.failover, self._now
         failover.retry_batches(now)
-        while batch := self.queue.get_next_batch():
+        while (batch := self.queue.get_next_batch()) and not self._is_holding_back():
             receivers = self._placement.get_preference_list(batch.numbers[0] // (self.stripe_size or 1))
             if not failover.start_batch(self._next_batch_id, batch.size, receivers, now):
                 break

@@ -3,13 +3,18 @@
 Rules:
 - A batch is acknowledged when receivers in two failure domains have each reported a synced copy, and never otherwise.
 - A batch is sent only when two failure domains can take it, and only within the credit of each receiver.
-- A *route* is (connected receiver, storing receiver): the two are equal unless the copy is forwarded. A route that
-  makes no progress for much longer than the other receivers take is *stalled*. Its attempts are abandoned and made
-  again elsewhere, and it gets nothing new until it has answered them all. An abandoned attempt still counts if it
-  succeeds.
-- The stall timeout is relative, and stalls draw on a retry budget, so general overload ends in backpressure.
+- A receiver that is *behind* the others is passed over, so it sets neither the rate nor the latency of the run. That
+  costs no resent byte, only one more request to a reader.
+- A *route* is (connected receiver, storing receiver): the two are equal unless the copy is forwarded. A route is
+  *stalled* when its storing receiver confirms nothing, on any route, for much longer than the others ever pause. Its
+  attempts are then abandoned and made again elsewhere, and it gets nothing new until it has answered them all. An
+  abandoned attempt still counts if it succeeds.
+- Every timeout is relative, and stalls draw on a retry budget, so general overload ends in backpressure.
+
+See journal/sender-flow-control.md.
 """
 
+import itertools
 import statistics
 from collections import deque
 from collections.abc import Iterable, Sequence
@@ -20,13 +25,16 @@ from wedgeline.protocol.placement import ReceiverInfo
 
 COPY_COUNT = 2
 BATCH_OVERHEAD_BYTES = 64 << 10  # Counted against credit, so that credit also bounds the number of batches.
+PAUSE_HALF_LIFE = 2.0
+MIN_BACKLOG_AGE = 0.05  # A receiver whose attempts are all younger than this is not behind.
 
 
 @dataclass(frozen=True)
 class FailoverSettings:
-    minimum_stall_timeout: float = 0.2
-    latency_factor: float = 4.0  # The stall timeout, as a multiple of the median latency of the other receivers.
-    slow_attempt_factor: float = 10.0  # An attempt this many stall timeouts old stalls its route despite progress.
+    minimum_stall_timeout: float = 0.125
+    pause_factor: float = 3.0  # The stall timeout, as a multiple of the longest recent pause of a typical receiver.
+    # An attempt stalls its route despite other progress when its age exceeds this many stall timeouts and latencies.
+    slow_attempt_factor: float = 6.0
     failure_backoff: float = 0.25
     retry_budget_bytes: int = 512 << 20
     retry_budget_share: float = 0.1  # Of acknowledged bytes.
@@ -68,6 +76,18 @@ class _Peer:
     problem: str | None = "not connected yet"
     outstanding_cost: int = 0
     latency: float = 0.0
+    start_times: dict[_Attempt, float] = field(default_factory=dict)  # Of the copies that it owes, oldest first.
+    progress_time: float = 0.0
+    longest_pause: float = 0.0  # Between answers while it owed a copy. Decays with `PAUSE_HALF_LIFE`.
+
+    def get_backlog_age(self, now: float) -> float:
+        return now - next(iter(self.start_times.values()), now)
+
+    def get_pause(self, now: float) -> float:
+        return min(self.get_backlog_age(now), now - self.progress_time)
+
+    def has_credit(self, cost: int) -> bool:
+        return not self.outstanding_cost or self.outstanding_cost + cost <= self.credit
 
 
 @dataclass(slots=True, eq=False)
@@ -76,9 +96,13 @@ class _Route:
     target: _Peer
     attempts: dict[int, _Attempt] = field(default_factory=dict)  # Oldest first.
     abandoned_ids: set[int] = field(default_factory=set)
-    progress_time: float = 0.0
+    stall_pause: float = 0.0  # The pause at which it stalled.
     backoff_deadline: float = 0.0
     last_failure: str | None = None
+
+    def get_age(self, now: float) -> float:
+        """Return the age of the oldest attempt that has started."""
+        return now - next((entry.start_time for entry in self.attempts.values() if entry.start_time is not None), now)
 
     def is_usable(self, now: float) -> bool:
         return not self.abandoned_ids and now >= self.backoff_deadline
@@ -96,6 +120,7 @@ class FailoverPolicy:
         self._sends: list[Send] = []
         self._retry_budget = float(settings.retry_budget_bytes)
         self._tick_time: float | None = None
+        self._median_latency = 0.0
         self.resent_bytes = 0
 
     def set_receivers(self, receivers: Iterable[ReceiverInfo]) -> None:
@@ -108,7 +133,7 @@ class FailoverPolicy:
         if self._queue or (targets := self._choose_targets(batch, now)) is None:
             return False
         self._batches[batch_id] = batch
-        self._start_attempts(batch, targets, now, self._sends)
+        self._start_attempts(batch, targets, now)
         return True
 
     def cancel_batch(self, batch_id: int) -> None:
@@ -135,15 +160,20 @@ class FailoverPolicy:
         route = self._routes.get((via, name))
         if route is None or (batch_id not in route.attempts and batch_id not in route.abandoned_ids):
             return False
-        route.progress_time, route.last_failure = now, failure
+        peer = route.target
+        # An answer after a stall shows that the receiver was only slow, so its next timeout is longer.
+        peer.longest_pause = max(peer.longest_pause, peer.get_pause(now), route.stall_pause)
+        peer.progress_time = now
+        route.stall_pause = 0.0
+        route.last_failure = failure
         route.abandoned_ids.discard(batch_id)
         if attempt := route.attempts.get(batch_id):
             self._end_attempt(attempt)
-            if via == name and attempt.start_time is not None:
-                route.target.latency += (now - attempt.start_time - route.target.latency) / 4
+            if attempt.start_time is not None:
+                peer.latency += (now - attempt.start_time - peer.latency) / (8 if peer.latency else 1)
             for other in attempt.batch.attempts:
-                if other.start_time is None and other.route.via is route.target:
-                    other.start_time = now
+                if other.start_time is None and other.route.via is peer:
+                    other.start_time = other.route.target.start_times[other] = now
         if failure is not None:
             route.backoff_deadline = now + self._settings.failure_backoff
         batch = self._batches.get(batch_id)
@@ -162,21 +192,28 @@ class FailoverPolicy:
     def on_tick(self, now: float) -> None:
         """Detect stalled routes. Call it several times in each minimum stall timeout."""
         settings = self._settings
-        refill = (now - (self._tick_time or now)) * settings.retry_budget_bytes_per_second
+        elapsed, self._tick_time = now - (self._tick_time or now), now
+        refill = elapsed * settings.retry_budget_bytes_per_second
         self._retry_budget = min(self._retry_budget + refill, settings.retry_budget_bytes)
-        self._tick_time = now
-        start_times = {
-            route: start_time
-            for route in self._routes.values()
-            if route.attempts and (start_time := next(iter(route.attempts.values())).start_time) is not None
-        }
-        latencies = self._estimate_latencies(now) if start_times else {}
-        for route, start_time in start_times.items():
-            if now - start_time < settings.minimum_stall_timeout or self._retry_budget <= 0:
+        pauses: dict[_Peer, float] = {}
+        latencies: dict[_Peer, float] = {}
+        for peer in self._peers.values():
+            peer.longest_pause *= 0.5 ** (elapsed / PAUSE_HALF_LIFE)
+            # Only direct attempts count: a late forwarded copy may be the fault of its primary.
+            age = self._get_route(peer, peer).get_age(now)
+            if peer.credit and (age or peer.latency):  # One that has had no batch says nothing.
+                pauses[peer] = max(peer.longest_pause, min(age, now - peer.progress_time))
+                latencies[peer] = max(peer.latency, age)
+        self._median_latency = _get_median(latencies)
+        for route in self._routes.values():
+            if (age := route.get_age(now)) <= settings.minimum_stall_timeout or self._retry_budget <= 0:
                 continue
-            timeout = self._get_stall_timeout(route.target, latencies)
-            is_silent = now - max(start_time, route.progress_time) > timeout
-            if is_silent or now - start_time > timeout * settings.slow_attempt_factor:
+            peer = route.target
+            usual_pause = max(_get_median(pauses, peer), peer.longest_pause * 2 / 3)
+            timeout = max(settings.minimum_stall_timeout, settings.pause_factor * usual_pause)
+            age_limit = settings.slow_attempt_factor * max(timeout, peer.latency, _get_median(latencies, peer))
+            if (pause := min(age, now - peer.progress_time)) > timeout or age > age_limit:
+                route.stall_pause = pause
                 self._stall_route(route)
 
     def retry_batches(self, now: float) -> None:
@@ -186,7 +223,7 @@ class FailoverPolicy:
                 targets = self._choose_targets(batch, now)
                 if targets is None:
                     break
-                self._start_attempts(batch, targets, now, self._sends)
+                self._start_attempts(batch, targets, now)
             self._queue.popleft().is_queued = False
 
     def take_sends(self) -> list[Send]:
@@ -218,18 +255,6 @@ class FailoverPolicy:
         route = self._get_route(peer, peer)
         return None if route.is_usable(now) else "not answering" if route.abandoned_ids else route.last_failure
 
-    def _estimate_latencies(self, now: float) -> dict[_Peer, float]:
-        latencies = {}
-        for peer in self._peers.values():
-            oldest = next(iter(self._get_route(peer, peer).attempts.values()), None)
-            if peer.credit and (oldest or peer.latency):  # One that has had no batch says nothing about the latency.
-                latencies[peer] = max(peer.latency, now - (oldest.start_time or now) if oldest else 0)
-        return latencies
-
-    def _get_stall_timeout(self, suspect: _Peer, latencies: dict[_Peer, float]) -> float:
-        median_latency = statistics.median_high([0.0, *(latencies[peer] for peer in latencies if peer is not suspect)])
-        return max(self._settings.minimum_stall_timeout, self._settings.latency_factor * median_latency)
-
     def _stall_route(self, stalled: _Route) -> None:
         is_direct = stalled.via is stalled.target
         for route in self._routes.values():
@@ -246,6 +271,7 @@ class FailoverPolicy:
     def _end_attempt(self, attempt: _Attempt) -> None:
         del attempt.route.attempts[attempt.batch.batch_id]
         attempt.batch.attempts.remove(attempt)
+        attempt.route.target.start_times.pop(attempt, None)
         attempt.route.target.outstanding_cost -= attempt.batch.cost
 
     def _requeue(self, batch: _Batch) -> None:
@@ -257,42 +283,59 @@ class FailoverPolicy:
         """Return the receivers for the missing copies, or None if the batch must wait."""
         domains = {*batch.copies.values(), *(attempt.route.target.info.failure_domain for attempt in batch.attempts)}
         targets: list[_Peer] = []
-        for peer in self._iter_candidates(batch):
-            if len(domains) >= COPY_COUNT:
-                break
-            if peer.info.failure_domain in domains or self._get_problem(peer, now):
-                continue
-            if peer.outstanding_cost and peer.outstanding_cost + batch.cost > peer.credit:
-                is_slow = peer.latency > self._settings.minimum_stall_timeout
-                if is_slow and peer.latency > self._get_stall_timeout(peer, self._estimate_latencies(now)):
-                    continue  # One slow disk must not set the rate of the run.
-                return None
-            domains.add(peer.info.failure_domain)
-            targets.append(peer)
+        for is_avoiding in (True, False):
+            for peer in self._iter_candidates(batch, is_avoiding):
+                if len(domains) >= COPY_COUNT:
+                    return targets
+                if peer.info.failure_domain in domains or self._get_problem(peer, now):
+                    continue
+                if is_avoiding and self._is_behind(peer, batch.cost, now):
+                    continue
+                if peer.has_credit(batch.cost):
+                    domains.add(peer.info.failure_domain)
+                    targets.append(peer)
+                elif is_avoiding:
+                    return None  # The others are about as busy, so waiting keeps the placement at no cost.
         return targets if len(domains) >= COPY_COUNT else None
 
-    def _iter_candidates(self, batch: _Batch) -> Iterable[_Peer]:
-        """Yield the preference list, then receivers that joined later, then those already tried for this batch."""
-        for receiver in batch.preference_list:
-            if receiver.name not in batch.tried_names:
-                yield self._peers[receiver.name]
-        yield from sorted(self._peers.values(), key=lambda peer: peer.info.name in batch.tried_names)
+    def _is_behind(self, peer: _Peer, cost: int, now: float) -> bool:
+        age = peer.get_backlog_age(now)
+        if age > 3 * self._median_latency + MIN_BACKLOG_AGE:
+            return True
+        has_credit = peer.has_credit(cost)
+        if has_credit and age <= max(self._median_latency, MIN_BACKLOG_AGE):
+            return False
+        lowest_cost = min(other.outstanding_cost for other in self._peers.values() if not self._get_problem(other, now))
+        return peer.outstanding_cost > 1.5 * lowest_cost + (2 * cost if has_credit else 0)
 
-    def _start_attempts(self, batch: _Batch, targets: list[_Peer], now: float, sends: list[Send]) -> None:
+    def _iter_candidates(self, batch: _Batch, is_untried_only: bool) -> Iterable[_Peer]:
+        """Yield the preference list, then receivers that joined later, then those already tried for this batch."""
+        names = itertools.chain((receiver.name for receiver in batch.preference_list), self._peers)
+        yield from (self._peers[name] for name in names if name not in batch.tried_names)
+        if not is_untried_only:
+            yield from self._peers.values()
+
+    def _start_attempts(self, batch: _Batch, targets: list[_Peer], now: float) -> None:
         if batch.tried_names:
             self.resent_bytes += (batch.cost - BATCH_OVERHEAD_BYTES) * len(targets)
         if len(targets) == 2 and self._settings.is_forwarding and self._get_route(*targets).is_usable(now):
             primary, secondary = targets
             self._add_attempt(batch, self._get_route(primary, primary), now)
             self._add_attempt(batch, self._get_route(primary, secondary), None)
-            sends.append(Send(batch.batch_id, primary.info.name, secondary.info.name))
+            self._sends.append(Send(batch.batch_id, primary.info.name, secondary.info.name))
         else:
             for peer in targets:
                 self._add_attempt(batch, self._get_route(peer, peer), now)
-                sends.append(Send(batch.batch_id, peer.info.name, None))
+                self._sends.append(Send(batch.batch_id, peer.info.name, None))
 
     def _add_attempt(self, batch: _Batch, route: _Route, start_time: float | None) -> None:
         route.attempts[batch.batch_id] = attempt = _Attempt(batch, route, start_time)
         route.target.outstanding_cost += batch.cost
+        if start_time is not None:
+            route.target.start_times[attempt] = start_time
         batch.attempts.append(attempt)
         batch.tried_names.add(route.target.info.name)
+
+
+def _get_median(values: dict[_Peer, float], excluded: _Peer | None = None) -> float:
+    return statistics.median_high([0.0, *(value for peer, value in values.items() if peer is not excluded)])

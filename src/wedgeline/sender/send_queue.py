@@ -23,9 +23,10 @@ class SendQueue:
         self._intact: deque[FrameBatch] = deque()
         self._sheddable: deque[FrameBatch] = deque()
         self._missing_frames = BitMap()
-        self.sheddable_bytes = self.sheddable_frame_count = 0
+        self.frame_count = self.sheddable_bytes = self.sheddable_frame_count = 0
 
     def add_batch(self, batch: FrameBatch) -> None:
+        self.frame_count += len(batch.numbers)
         if not self._missing_frames:
             self._intact.append(batch)
             return
@@ -50,23 +51,30 @@ class SendQueue:
         return self._intact[0] if self._intact else self._sheddable[0] if self._sheddable else None
 
     def remove_next_batch(self) -> None:
+        self.frame_count -= len((self._intact or self._sheddable)[0].numbers)
         if self._intact:
             self._intact.popleft()
         else:
             self._count_sheddable(self._sheddable.popleft(), -1)
 
     def shed_batches(self, byte_count: int, frame_count: int) -> list[FrameBatch]:
-        """Remove and return the newest sheddable batches, until they hold `byte_count` and `frame_count`."""
+        """Remove and return the oldest sheddable batches, until they hold `byte_count` and `frame_count`."""
         batches = []
         while self._sheddable and (byte_count > 0 or frame_count > 0):
-            batches.append(batch := self._sheddable.pop())
+            batches.append(batch := self._sheddable.popleft())
             self._count_sheddable(batch, -1)
             self._missing_frames |= batch.number_set
+            self.frame_count -= len(batch.numbers)
             byte_count -= batch.size
             frame_count -= len(batch.numbers)
         return batches
 
     def remove_batches(self, is_selected: Callable[[FrameBatch], bool]) -> list[FrameBatch]:
+        removed = self._extract_batches(is_selected)
+        self.frame_count -= sum(len(batch.numbers) for batch in removed)
+        return removed
+
+    def _extract_batches(self, is_selected: Callable[[FrameBatch], bool]) -> list[FrameBatch]:
         removed = []
         for batches in (self._intact, self._sheddable):
             for _ in range(len(batches)):
@@ -84,7 +92,7 @@ class SendQueue:
         return numbers.min() // size * size, (numbers.max() // size + 1) * size
 
     def _reclassify_batches(self, bounds: tuple[int, int]) -> None:
-        for batch in self.remove_batches(lambda batch: batch.number_set.range_cardinality(*bounds) > 0):
+        for batch in self._extract_batches(lambda batch: batch.number_set.range_cardinality(*bounds) > 0):
             self._classify_batch(batch)
 
     def _classify_batch(self, batch: FrameBatch) -> None:

@@ -155,7 +155,7 @@ def test_failing_receiver_is_retried_only_after_a_backoff():
 
 def test_hung_primary_gets_nothing_new_until_it_has_answered(driver):
     driver.submit_batch(0)
-    assert driver.advance_time(0.175) == []
+    assert driver.advance_time(0.1) == []
     assert driver.advance_time(0.05) == [Send(0, "c", "b")]
     assert driver.submit_batch(1) == [Send(1, "b", "c")]
     driver.report_copy(0, "a")
@@ -209,7 +209,7 @@ def test_full_receiver_is_skipped_and_named(driver):
 
 
 def test_batch_waits_for_credit_on_both_of_its_receivers():
-    driver = Driver(credit_batch_count=1)
+    driver = Driver("ab", credit_batch_count=1)
     driver.submit_batch(0)
     assert driver.submit_batch(1) + driver.report_copy(0, "a") == []
     assert driver.report_copy(0, "b", via="a") == [Send(1, "a", "b"), Acknowledge(0)]
@@ -294,3 +294,29 @@ def test_receivers_that_have_had_no_batch_do_not_shorten_the_stall_timeout():
     for batch_id, names in enumerate(("ab", "cd", "ef")):
         driver.submit_batch(batch_id, names)
     assert driver.advance_time(2) == []
+
+
+def test_receiver_without_credit_does_not_block_idle_ones():
+    driver = Driver("abcd", credit_batch_count=1)
+    driver.submit_batch(0)
+    assert driver.submit_batch(1) == [Send(1, "c", "d")]
+    assert driver.submit_batch(2) == []
+
+
+def test_forwarded_copy_is_resent_although_its_receiver_confirms_other_batches():
+    driver = Driver("ab")
+    driver.submit_batch(0)
+    driver.report_copy(0, "a")
+    actions = []
+    for batch_id in range(1, 60):
+        driver.submit_batch(batch_id, "ba")
+        actions += driver.advance_time(TICK_INTERVAL)
+        actions += driver.report_copy(batch_id, "b") + driver.report_copy(batch_id, "a", via="b")
+    assert Send(0, "b", None) in actions
+
+
+@pytest.mark.parametrize("slowdowns", [{"a": 5}, {"a": 2, "b": 2, "c": 1.5}])
+def test_uneven_receivers_are_used_in_proportion_and_little_is_resent(slowdowns):
+    seconds, _, policy = run_load(lambda name, _: 0.05 * slowdowns.get(name, 1), batch_count=2000)
+    assert policy.resent_bytes < 0.03 * 2000 * BATCH_SIZE
+    assert seconds < 1.1 * 2 * 2000 / sum(1 / (0.05 * slowdowns.get(name, 1)) for name in "abcdef")

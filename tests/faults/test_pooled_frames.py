@@ -1,0 +1,60 @@
+"""Buffers that are reused while a socket or a hung receiver still refers to them."""
+
+import random
+import signal
+
+import pytest
+
+import wedgeline
+from tests.support import wait_until
+from wedgeline.client.verification import verify_run
+
+FRAME_SIZE = 600_000
+
+
+def create_payload(number):
+    return random.Random(number).randbytes(FRAME_SIZE)
+
+
+def send_frames(sender, numbers, method):
+    """Each frame waits for the last, so it takes a buffer that an abandoned copy may still refer to."""
+    array = bytearray(FRAME_SIZE)
+    for number in numbers:
+        buffer = sender.allocate_frame(FRAME_SIZE) if method == "pooled" else array
+        buffer[:] = create_payload(number)
+        sender.send_frame(number, buffer, copy=method != "borrowed").result(60)
+
+
+@pytest.mark.parametrize("last_signal", [signal.SIGCONT, signal.SIGKILL])
+def test_buffer_that_is_reused_during_a_hang_never_gives_wrong_bytes(cluster, last_signal):
+    with wedgeline.connect(cluster.config_path) as client:
+        runs = {method: client.create_run(method, processor="run") for method in ("pooled", "copied", "borrowed")}
+        senders = {method: run.open_sender() for method, run in runs.items()}
+        cluster.signal_node("receiver-0", signal.SIGSTOP)
+        for method, sender in senders.items():
+            send_frames(sender, range(12), method)
+            assert sender.get_status().resent_bytes
+        cluster.signal_node("receiver-0", last_signal)
+        for method, sender in senders.items():
+            send_frames(sender, range(12, 24), method)
+            sender.close()
+        for run in runs.values():
+            assert [frame.payload for frame in run.iter_frames(range(24))] == list(map(create_payload, range(24)))
+            assert verify_run(client, run).corrupt_copy_count == 0
+            assert wait_until(lambda run=run: verify_run(client, run).is_valid)
+
+
+def test_sender_takes_an_allocated_buffer_back(client):
+    run = client.create_run("allocated", processor="allocated")
+    with run.open_sender() as sender:
+        for size in (0, 1.5, 1 << 40):
+            with pytest.raises(wedgeline.InvalidRequestError, match="size"):
+                sender.allocate_frame(size)
+        buffer, larger_buffer, byte = (sender.allocate_frame(size) for size in (FRAME_SIZE, 2 * FRAME_SIZE, 1))
+        buffer[:], larger_buffer[7 : 7 + FRAME_SIZE], byte[:] = create_payload(0), create_payload(1), b"x"
+        with pytest.raises(wedgeline.InvalidRequestError, match="frame_number"):
+            sender.send_frame(-1, buffer)
+        sender.send_frames(0, [buffer, larger_buffer[7 : 7 + FRAME_SIZE], byte])
+        with pytest.raises(ValueError, match="released"):
+            buffer[0] = 1
+    assert [frame.payload for frame in run.iter_frames(range(3))] == [create_payload(0), create_payload(1), b"x"]

@@ -1,0 +1,34 @@
+import os
+
+import numpy as np
+
+from wedgeline.sender import pool
+from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool, locate_payload
+
+
+def test_buffer_is_reused_only_after_its_last_view_is_gone():
+    frame_pool = FramePool()
+    buffer = frame_pool.allocate_buffer(MIN_POOLED_SIZE)
+    location, array = locate_payload(buffer), np.frombuffer(buffer[10:], np.uint8)
+    del buffer
+    other = frame_pool.allocate_buffer(MIN_POOLED_SIZE)
+    assert locate_payload(other) != location
+    del array, other
+    assert location in [
+        locate_payload(view) for view in [frame_pool.allocate_buffer(MIN_POOLED_SIZE) for _ in range(2)]
+    ]
+
+
+def test_location_of_a_slice_names_its_bytes():
+    frame_pool, payload = FramePool(), os.urandom(2 * MIN_POOLED_SIZE)
+    for buffer in [frame_pool.copy_payload(memoryview(source)) for source in (payload, bytearray(payload))]:
+        descriptor, offset = locate_payload(buffer[100:])
+        assert os.pread(descriptor, len(payload) - 100, offset) == payload[100:]
+
+
+def test_idle_buffers_of_other_sizes_give_their_memory_back(monkeypatch):
+    monkeypatch.setattr(pool, "MAX_IDLE_BYTES", 0)
+    frame_pool = FramePool()
+    for size in range(4 << 20, 17 << 20, 2 << 20):
+        descriptor, _ = locate_payload(frame_pool.copy_payload(memoryview(bytes(size))))
+    assert os.fstat(descriptor).st_blocks * 512 <= 20 << 20
