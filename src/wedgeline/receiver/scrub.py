@@ -8,7 +8,7 @@ import logging
 import random
 import time
 
-from wedgeline.errors import StorageError
+from wedgeline.errors import StorageError, WedgelineError
 from wedgeline.receiver.congestion import TrafficClass
 from wedgeline.receiver.context import ReceiverContext
 
@@ -58,7 +58,7 @@ def run_retries(context: ReceiverContext) -> None:
             for step in store.retry_unreadable_records():
                 with context.arbiter.admit_operation(TrafficClass.REPAIR_READ, step.byte_count):
                     context.totals["scrubbed_bytes"] += step.byte_count
-        except StorageError as error:
+        except WedgelineError as error:
             logger.warning("retry of unreadable records failed", extra={"error": str(error)})
         interval = interval * RETRY_BACKOFF_FACTOR if failures == known_failures else MINIMUM_RETRY_INTERVAL
         interval = min(interval, MAXIMUM_RETRY_INTERVAL)

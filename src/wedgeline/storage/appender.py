@@ -86,7 +86,7 @@ class Appender:
         try:
             confirmed, disk_id = self._confirm_records(write)
             remainder = None if confirmed == numbers else _remove_records(write, confirmed)
-        except (StorageError, OSError) as error:
+        except Exception as error:  # The claim must end, or every later write of these records would wait.
             complete(StorageError(f"cannot verify the stored copy of a repeated record: {error}"))
             return
         if remainder is None:

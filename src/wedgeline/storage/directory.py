@@ -86,6 +86,11 @@ class DataDirectory:
             )
             logger.error("data directory failed", extra={"problem": self.problem})
 
+    def check_attached(self) -> None:
+        """Call before creating a file. After a lazy unmount, `path` may be a directory on another disk."""
+        if not os.path.samestat(os.stat(self.path), os.fstat(self._descriptor)):
+            raise OSError(errno.ESTALE, "the directory was unmounted or replaced")
+
     def allocate_ballast(self) -> None:
         """The ballast is a file whose blocks a full disk gives up, to record a drop that frees more."""
         if not self._has_ballast:
@@ -120,6 +125,7 @@ class DataDirectory:
             self.save_metadata(self.metadata)
 
     def save_metadata(self, metadata: Metadata) -> None:
+        self.check_attached()
         body = msgspec.json.encode(metadata).ljust(layout.ALIGNMENT - layout.BLOCK_PREFIX_SIZE)
         blocks = [memoryview(layout.encode_block(layout.METADATA_MAGIC, body, 0, at)) for at in _METADATA_OFFSETS]
         temporary_path = self.path / f"{METADATA_NAME}.new"

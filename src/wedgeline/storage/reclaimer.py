@@ -35,6 +35,7 @@ class Reclaimer:
                 if segment.is_dirty and not segment.directory.problem and self._catalog.get_segment(segment.segment_id):
                     segment.is_dirty = False
                     try:
+                        segment.directory.check_attached()
                         self._flush_segment(segment)
                     except OSError as error:
                         segment.is_dirty = True

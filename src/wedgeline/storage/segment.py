@@ -169,6 +169,7 @@ class SegmentWriter:
         self._end_offset = 0
         self._allocated_size = 0
         self._size_limit = min(SEGMENT_SIZE, segment.directory.total_bytes // MIN_SEGMENT_COUNT)
+        segment.directory.check_attached()
         self._descriptor = os.open(segment.path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_DIRECT, files.FILE_MODE)
 
     @property

@@ -180,3 +180,17 @@ def test_empty_mount_point_is_refused_while_its_disk_is_not_mounted(tmp_path, mo
     assert not list(mount_point.iterdir())
     directory.FSTAB_PATH.write_text(f"#UUID=2 {tmp_path}/nvme\\0400 ext4 nofail\n")
     open_store(mount_point).close()
+
+
+@pytest.mark.parametrize("operation", ["append", "save_registry_state"])
+def test_nothing_is_written_to_the_mount_point_of_a_disk_that_vanishes(store, tmp_path, operation):
+    store.directory.rename(tmp_path / "detached")
+    store.directory.mkdir()
+    if operation == "append":
+        with pytest.raises(StorageError):
+            store.write_records(FRAMES, {0: b"a"})
+    else:
+        store.save_registry_state("registry", Position(1, 1))
+    assert "unmounted or replaced" in store.get_space().problem
+    store.close()
+    assert not list(store.directory.iterdir())
