@@ -11,7 +11,6 @@ import cyclopts
 import numpy as np
 
 from benchmarks.discarding_receiver import run_receiver
-from wedgeline.receiver import forwarding
 from wedgeline.transport import splicer
 from wedgeline.transport.connection import Connection
 
@@ -32,5 +31,5 @@ def splice_sends():
 
 
 if __name__ == "__main__":
-    forwarding.splice_payload = lambda *_: 0
+    splicer.splice_payload = lambda *_: 0
     cyclopts.run(run_receiver)

@@ -4,6 +4,7 @@ A failed copy is reported and never retried: the sender decides where it goes in
 """
 
 import itertools
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -11,32 +12,28 @@ from collections.abc import Callable
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import Failure
-from wedgeline.protocol.placement import ReceiverInfo
+from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
 from wedgeline.rpc.data_channel import WriteStream
 from wedgeline.transport.connection import Connection
-from wedgeline.transport.splicer import PIPE_SIZE, splice_payload
+from wedgeline.transport.splicer import splice_message
 
-STALL_TIMEOUT = 1.0
+MIN_STREAM_COUNT = 4  # To all peers together. One stream is limited by the one core that receives it.
+PEER_STALL_TIMEOUT = 1.0
 STALL_BYTES_PER_SECOND = 20e6
 
 OutcomeCallback = Callable[[str | None, Failure | None], None]  # (disk_id, failure)
 
 
 class _ForwardedBatch:
-    def __init__(self, peer: "_Peer", batch_id: int, entry: IncomingEntry) -> None:
+    def __init__(self, peer: "_PeerStream", batch_id: int, entry: IncomingEntry) -> None:
         self._peer, self._batch_id, self._entry = peer, batch_id, entry
         entry.buffer.retain()
 
     def send_on(self, connection: Connection) -> None:
         entry = self._entry
-        self._peer.answer_deadline = time.monotonic() + STALL_TIMEOUT + len(entry.payload) / STALL_BYTES_PER_SECOND
-        message = data.WriteBatch(self._batch_id, entry.series, entry.table)
-        if len(entry.payload) < PIPE_SIZE:
-            connection.send_message(message, [entry.payload])
-            return
-        connection.send_message(message)
-        connection.socket.sendall(entry.payload[splice_payload(connection.socket, entry.payload) :])
+        self._peer.answer_deadline = time.monotonic() + PEER_STALL_TIMEOUT + len(entry.payload) / STALL_BYTES_PER_SECOND
+        splice_message(connection, data.WriteBatch(self._batch_id, entry.series, entry.table), [entry.payload])
 
     def on_dequeued(self, is_sent: bool) -> None:
         self._entry.buffer.release()
@@ -44,13 +41,17 @@ class _ForwardedBatch:
             self._peer.fail_batches([self._batch_id], "connection lost")
 
 
-class _Peer:
+class _PeerStream:
     def __init__(self, context: ReceiverContext, receiver: ReceiverInfo) -> None:
         self._description = f"{context.name} could not forward to {receiver.name}"
         self._callbacks: dict[int, OutcomeCallback] = {}
         self._batch_ids = itertools.count()
         self.answer_deadline = 0.0  # For the batch that was sent last.
         self.stream = WriteStream(receiver, context.credential, True, self._handle_replies, self._handle_disconnect)
+
+    @property
+    def unanswered_batch_count(self) -> int:
+        return len(self._callbacks)
 
     def is_stalled(self) -> bool:
         return bool(self._callbacks) and time.monotonic() > self.answer_deadline
@@ -65,7 +66,7 @@ class _Peer:
             on_outcome(disk_id, failure)
 
         if not self._callbacks:
-            self.answer_deadline = time.monotonic() + STALL_TIMEOUT
+            self.answer_deadline = time.monotonic() + PEER_STALL_TIMEOUT
         batch_id = next(self._batch_ids)
         self._callbacks[batch_id] = release_and_relay
         self.stream.send(_ForwardedBatch(self, batch_id, entry))
@@ -76,7 +77,7 @@ class _Peer:
                 on_outcome(None, Failure.create(UnavailableError(f"{self._description}: {reason}")))
 
     def _handle_replies(self, replies: list[data.Credit | data.CopyOutcome]) -> None:
-        self.answer_deadline = max(self.answer_deadline, time.monotonic() + STALL_TIMEOUT)
+        self.answer_deadline = max(self.answer_deadline, time.monotonic() + PEER_STALL_TIMEOUT)
         for reply in replies:
             if isinstance(reply, data.CopyOutcome) and (on_outcome := self._callbacks.pop(reply.batch_id, None)):
                 on_outcome(reply.disk_id, reply.failure)
@@ -86,12 +87,12 @@ class _Peer:
 
 
 class Forwarder:
-    """One stream and one queue for each peer, so that a hung peer delays no other."""
+    """Each peer has its own streams and queues, so that a hung peer delays no other."""
 
     def __init__(self, context: ReceiverContext) -> None:
         self._context = context
         self._lock = threading.Lock()
-        self._peers: dict[str, _Peer] = {}
+        self._peers: dict[tuple[str, int], _PeerStream] = {}  # By receiver name and stream index.
 
     def forward_entry(self, name: str, entry: IncomingEntry, on_outcome: OutcomeCallback) -> None:
         """Never blocks. `on_outcome` is called once."""
@@ -100,9 +101,24 @@ class Forwarder:
             on_outcome(None, Failure.create(UnavailableError(f"{self._context.name} has no peer named {name!r}")))
             return
         with self._lock:
-            peer = self._peers.get(name) or self._peers.setdefault(name, _Peer(self._context, receiver))
+            peer = self._select_stream(receiver)
         peer.stream.receiver = receiver
         peer.forward_entry(entry, on_outcome)
+
+    def _select_stream(self, receiver: ReceiverInfo) -> _PeerStream:
+        """Return the least busy stream to `receiver`. A further one is opened only when all are busy."""
+        peer_count = sum(
+            other.state is ReceiverState.ACTIVE and other.failure_domain != self._context.config.domain
+            for other in self._context.admission.membership.receivers
+        )
+        streams = []
+        for index in range(math.ceil(MIN_STREAM_COUNT / max(peer_count, 1))):
+            if (receiver.name, index) not in self._peers:
+                self._peers[receiver.name, index] = _PeerStream(self._context, receiver)
+            streams.append(self._peers[receiver.name, index])
+            if not streams[-1].unanswered_batch_count:
+                break
+        return min(streams, key=lambda stream: stream.unanswered_batch_count)
 
     def reset_stalled_peers(self) -> None:
         """Free the buffers that wait for a hung peer, if the inbound streams need them."""

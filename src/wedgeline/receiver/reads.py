@@ -17,6 +17,7 @@ from wedgeline.storage.index import pack_table
 from wedgeline.storage.store import ReadPlan
 from wedgeline.transport.buffer_pool import Buffer
 from wedgeline.transport.connection import Connection
+from wedgeline.transport.splicer import splice_message
 
 PROGRESS_INTERVAL = 0.25
 
@@ -50,7 +51,13 @@ def serve_records(
         elif payloads:
             with _admit_read(context, connection, request, sum(map(len, payloads.values())), TrafficClass.CACHE_READ):
                 pass  # The send is outside the operation, so that a slow reader delays no other.
-        connection.send_message(data.Records(pack_table(locations)), [payloads[first] for first in sorted(payloads)])
+        reply = data.Records(pack_table(locations)), [payloads[first] for first in sorted(payloads)]
+        if request.origin is None and all(view is not None for view in views):
+            # The socket refers to the cache's pages after they are unpinned. If they are evicted and overwritten before
+            # they leave, the reader's checksum refuses them, and it asks again.
+            splice_message(connection, *reply)
+        else:
+            connection.send_message(*reply)
         context.totals["read_bytes"] += sum(map(len, payloads.values()))
     return True
 

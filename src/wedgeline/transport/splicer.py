@@ -8,6 +8,9 @@ import ctypes
 import fcntl
 import os
 import socket
+from collections.abc import Sequence
+
+from wedgeline.transport.connection import Connection
 
 PIPE_SIZE = 1 << 20
 
@@ -16,11 +19,24 @@ _vmsplice.argtypes = (ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_u
 _vmsplice.restype = ctypes.c_ssize_t
 
 
+def splice_message(connection: Connection, message: object, payloads: Sequence[memoryview]) -> None:
+    """Send `message` and the writable `payloads`. Small payloads are copied, which costs less than a pipe."""
+    if sum(map(len, payloads)) <= PIPE_SIZE * len(payloads):
+        connection.send_message(message, payloads)
+        return
+    connection.send_message(message)
+    for payload in payloads:
+        if remainder := payload[splice_payload(connection.socket, payload) :]:
+            connection.socket.sendall(remainder)
+
+
 def splice_payload(tcp_socket: socket.socket, payload: memoryview) -> int:
     """Return how many bytes of the writable `payload` were sent: fewer than all if the kernel refuses a pipe or a call.
 
     Those bytes must not change until the peer has received them.
     """
+    if not payload:
+        return 0
     read_end, write_end = os.pipe()
     try:
         try:

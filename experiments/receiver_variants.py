@@ -1,0 +1,105 @@
+"""Ways for a receiver to move large frames, alternately, with a discarding store. See journal/receiver-copy-path.md.
+
+python -m experiments.receiver_variants compare VARIANT... [--receivers 6] [--workers 0] [--seconds 3]
+
+A variant is SEND:CHUNK_KIB:STREAMS, and the default design is splice:512:4. SEND is copy, splice, splice-forwards
+(reads are copied), sendfile or sendfile-huge. CHUNK_KIB 0 checksums a whole frame.
+STREAMS is `forwarding.MIN_STREAM_COUNT`.
+"""
+
+import ctypes
+import mmap
+import os
+import sys
+import time
+from pathlib import Path
+
+import cyclopts
+
+from benchmarks.discarding_receiver import run_receiver
+from benchmarks.harness import NO_INTEGRATION_COST, get_cpu_seconds, list_pids, start_cluster
+from benchmarks.throughput import FRAME_SIZE
+from wedgeline.receiver import context, forwarding, reads
+from wedgeline.transport import buffer_pool, splicer
+from wedgeline.transport.connection import Connection
+
+BUFFERED_FRAME_COUNT = 100
+WARMUP_SECONDS = 1.0
+MADV_POPULATE_WRITE = 23
+MADV_COLLAPSE = 25
+
+app = cyclopts.App()
+
+
+class SharedMemory(mmap.mmap):
+    descriptor: int
+
+
+def map_shared_memory(size, has_huge_pages):
+    descriptor = os.memfd_create("pool")
+    os.ftruncate(descriptor, size)
+    memory = SharedMemory(descriptor, size)
+    memory.descriptor = descriptor
+    memory.madvise(MADV_POPULATE_WRITE)
+    if has_huge_pages:
+        memory.madvise(MADV_COLLAPSE)
+    return memory
+
+
+def send_from_file(tcp_socket, payload):
+    start, base = (ctypes.addressof(ctypes.c_char.from_buffer(memory)) for memory in (payload, payload.obj))
+    offset, end = start - base, start - base + len(payload)
+    while offset < end:
+        offset += os.sendfile(tcp_socket.fileno(), payload.obj.descriptor, offset, end - offset)
+    return len(payload)
+
+
+@app.command(name="serve")
+def serve_variant(variant: str, *, cluster: Path, name: str):
+    send_method, chunk_kibibytes, stream_count = variant.split(":")
+    context.CHUNK_SIZE = int(chunk_kibibytes) << 10 or 1 << 30
+    forwarding.MIN_STREAM_COUNT = int(stream_count)
+    if send_method == "copy":
+        splicer.splice_payload = lambda *_: 0
+    elif send_method == "splice-forwards":
+        reads.splice_message = Connection.send_message
+    elif send_method.startswith("sendfile"):
+        buffer_pool._map_memory = lambda size: map_shared_memory(size, send_method == "sendfile-huge")
+        splicer.splice_payload = send_from_file
+    run_receiver(cluster=cluster, name=name)
+
+
+def send_for(sender, first_number, seconds, frame_rate):
+    """Return the next frame number."""
+    number, start_time = first_number, time.monotonic()
+    while (elapsed := time.monotonic() - start_time) < seconds:
+        if (delay := (number - first_number) / frame_rate - elapsed) > 0:
+            time.sleep(delay)
+        sender.send_frame(number, sender.allocate_frame(FRAME_SIZE))
+        number += 1
+    return number
+
+
+@app.command(name="compare")
+def compare_variants(*variants: str, receivers: int = 6, workers: int = 0, seconds: float = 3, rate: float = 1e12):
+    """`rate` limits the offered bytes per second. Workers can read only what is still in the receivers' memory."""
+    for variant in variants:
+        command = [sys.executable, "-m", "experiments.receiver_variants", "serve", variant]
+        settings = {"receiver_settings": {"buffer_pool": (6 << 30) // receivers}}
+        with start_cluster("/var/tmp", receivers, workers, command, **settings) as (cluster, client):
+            run = client.create_run("run", "synthetic", wedge_size=20, metadata=NO_INTEGRATION_COST.to_metadata())
+            pids, payload = list_pids(cluster, "receiver"), os.urandom(FRAME_SIZE)
+            with run.open_sender(BUFFERED_FRAME_COUNT * FRAME_SIZE) as sender:
+                for buffer in [sender.allocate_frame(FRAME_SIZE) for _ in range(BUFFERED_FRAME_COUNT)]:
+                    buffer[:] = payload
+                first_number = send_for(sender, 0, WARMUP_SECONDS, rate / FRAME_SIZE)
+                cpu_start = get_cpu_seconds(pids)
+                gigabytes = (
+                    (send_for(sender, first_number, seconds, rate / FRAME_SIZE) - first_number) * FRAME_SIZE / 1e9
+                )
+                cpu_seconds = get_cpu_seconds(pids) - cpu_start
+        print(f"{variant:<24} {gigabytes / seconds:5.1f} GB/s, receivers {cpu_seconds / gigabytes:.3f} core-s/GB")
+
+
+if __name__ == "__main__":
+    app()
