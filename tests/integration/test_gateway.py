@@ -303,7 +303,7 @@ def test_sigterm_finishes_the_run_and_a_restart_continues_it(start_gateway, dete
 def test_frames_are_saved_after_a_user_finishes_the_live_run(start_gateway, detector, client):
     gateway, series = start_gateway(), create_series(30)
     detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
-    wait_for_saved_frames(gateway, client, 10).finish()
+    wait_for_saved_frames(gateway, client, 10).finish(stopped_early=True)
     detector.send_messages(*map(series.encode_image, range(10, 30)), series.encode_end())
     assert_images(gateway.wait_for_finished_runs(client, 1)["1-part2"], series, range(10, 30))
 
