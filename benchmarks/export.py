@@ -1,4 +1,4 @@
-"""`export frames`, against the read rate and the disk rate of the same run. Prints its figure last.
+"""`export frames` and `archive`, against the read rate and the disk rate of the same run. Prints its figure last.
 
 The receivers and the export share one disk here, and the export reads back what it wrote. So a third reference does the
 same disk work with O_DIRECT and nothing else: read a file, write a copy, sync it and read the copy.
@@ -20,9 +20,11 @@ import h5py
 import numpy as np
 
 import wedgeline
+from benchmarks.commands import start_command
 from benchmarks.harness import start_cluster
 from benchmarks.roofline import BLOCK_SIZE, allocate_block, measure_disk
-from wedgeline.export.frames import DEFAULT_JOB_COUNT, export_frames
+from wedgeline.export.frames import export_frames
+from wedgeline.export.pool import DEFAULT_PROCESS_COUNT
 from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
 
 SHAPE = (2120, 2120)  # 9 MB of 16-bit pixels, stored without compression.
@@ -106,29 +108,51 @@ def measure_export(client, output_directory, frame_count, job_count):
     return durations
 
 
+def measure_archive_seconds(cluster, client, output_directory, slot_count):
+    """Count from the first claim to the last verified wedge, since an archiver is a service that is already running."""
+
+    def wait_for_archive(is_reached):
+        while not ((archive := client.get_status().archive) and is_reached(archive)):
+            assert process.poll() is None and not (archive and archive.error), archive
+            time.sleep(0.02)
+        return time.monotonic()
+
+    with start_command(cluster, "archive", output_directory, "--slots", slot_count) as process:
+        start_time = wait_for_archive(lambda archive: archive.slot_count and archive.backlog_frame_count)
+        seconds = wait_for_archive(lambda archive: not archive.backlog_frame_count) - start_time
+        process.terminate()
+        process.wait()
+    shutil.rmtree(output_directory)
+    os.sync()
+    return seconds
+
+
 def run_benchmark(
     *,
     directory: Path = Path("/var/tmp"),
     frame_count: int = 1600,
     wedge_size: int = 100,
-    jobs: int = DEFAULT_JOB_COUNT,
+    jobs: int = DEFAULT_PROCESS_COUNT,
     repeats: int = 3,
 ):
     """Export `frame_count` frames of 9 MB, which takes four times their size in `directory`."""
     rates, ratios = [], []
     with start_cluster(directory) as (cluster, client):
         byte_count = fill_run(client, frame_count, wedge_size).get_status().saved_bytes
-        for _ in range(repeats):
+        for index in range(repeats):
             read_rate = byte_count / measure_read_seconds(cluster.config_path, frame_count, wedge_size, jobs)
             disk_rate = measure_disk(directory, byte_count)
             seconds, cpu_seconds = measure_export(client, cluster.config_path.parent / "export", frame_count, jobs)
+            archive_directory = cluster.config_path.parent / f"archive-{index}"
+            archive_rate = byte_count / measure_archive_seconds(cluster, client, archive_directory, jobs)
             copy_rate = measure_verified_copy(directory, byte_count / 2, jobs)
             rates.append(byte_count / seconds)
             ratios.append(rates[-1] / min(read_rate, disk_rate))
             print(
                 f"GB/s: read {read_rate / 1e9:.2f}, disk {disk_rate / 1e9:.2f}, verified copy {copy_rate / 1e9:.2f}, "
                 f"export {rates[-1] / 1e9:.2f} at {cpu_seconds / byte_count * 1e9:.2f} core-s/GB; "
-                f"{ratios[-1]:.0%} of the lower of read and disk, {rates[-1] / copy_rate:.0%} of the verified copy"
+                f"{ratios[-1]:.0%} of the lower of read and disk, {rates[-1] / copy_rate:.0%} of the verified copy; "
+                f"archive {archive_rate / 1e9:.2f}, {archive_rate / copy_rate:.0%} of the verified copy"
             )
     print(f"median: {statistics.median(ratios):.0%} of the lower of read and disk")
     print(f"{statistics.median(rates) / 1e9:.3f} GB/s exported")

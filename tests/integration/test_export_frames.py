@@ -20,7 +20,7 @@ from wedgeline.errors import StorageError
 from wedgeline.export import wedges
 from wedgeline.export.directory import ExportDirectory
 from wedgeline.export.frames import export_frames
-from wedgeline.export.master import get_gap_frames
+from wedgeline.export.intervals import get_gap_frames
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.formats.wedge_file import iter_intact_frames
 from wedgeline.synthetic.stream_v2 import SyntheticSeries

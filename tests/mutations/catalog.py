@@ -182,4 +182,66 @@ MUTATIONS = {
             )
         ],
     ),
+    "release-unverified-frames": Mutation(
+        "tests/unit/registry/test_archiving.py::test_frame_that_the_file_has_lost_is_not_released",
+        "released without a verified copy",
+        [
+            Replacement(
+                "registry/exports/retention.py",
+                "wedge_frames & (verified_frames | copies.discarded.numbers)",
+                "wedge_frames.copy()",
+            )
+        ],
+    ),
+    "release-during-reprocess": Mutation(
+        "tests/unit/registry/test_archiving.py::test_reprocess_that_begins_during_a_release_keeps_the_frames",
+        "released before every run had its result",
+        [Replacement("registry/exports/retention.py", "frames -= self._find_unprocessed_frames(frame_set)", "pass")],
+    ),
+    "release-with-free-space": Mutation(
+        "tests/unit/registry/test_archiving.py::test_release_needs_the_option_a_lack_of_space_and_the_result",
+        "released while there was space",
+        [Replacement("registry/exports/archiving.py", " and self._compute_fullest_share() > RELEASE_THRESHOLD", "")],
+    ),
+    "release-by-stale-archiver": Mutation(
+        "tests/unit/registry/test_archiving.py::test_paused_archiver_releases_nothing_when_it_wakes",
+        "DID NOT RAISE",
+        [Replacement("registry/exports/archiving.py", "archiver.deadline > state.clock.service and ", "")],
+    ),
+    "discard-unmarked-frames": Mutation(
+        "tests/unit/registry/test_archiving.py::test_only_frames_that_a_result_judged_are_discarded",
+        "discarded without a judgment",
+        [
+            Replacement("registry/exports/retention.py", "wedge.result.hit_frames is not None", "True"),
+            Replacement(
+                "registry/exports/retention.py",
+                "decode_bitmap(wedge.result.hit_frames)",
+                "decode_bitmap(wedge.result.hit_frames or BitMap().serialize())",
+            ),
+        ],
+    ),
+    "discard-during-reprocess": Mutation(
+        "tests/unit/registry/test_archiving.py::test_reprocess_that_begins_during_a_release_keeps_the_frames",
+        "discarded before every run had judged",
+        [Replacement("registry/exports/archiving.py", "lease.non_hits.clear()", "pass")],
+    ),
+    "keep-discards-after-reprocess": Mutation(
+        "tests/unit/registry/test_archiving.py::test_new_run_judges_discarded_frames_again_until_they_are_released",
+        "a hit of the new run stayed discarded",
+        [Replacement("registry/exports/archiving.py", "self._retention.cancel_discards(source.frame_set)", "pass")],
+    ),
+    "skip-fencing-of-writers": Mutation(
+        "tests/unit/storage/test_fenced_file.py::test_paused_writer_blocks_nobody_and_replaces_no_newer_file",
+        "assert 'stale",
+        [Replacement("storage/fenced_file.py", "                _fence_writers(staging)\n", "")],
+    ),
+    "delete-unverified-run": Mutation(
+        "tests/unit/registry/test_deletion.py::test_change_during_the_verification_blocks_the_deletion",
+        "DID NOT RAISE",
+        [
+            Replacement(
+                "registry/exports/deletion.py", "if not request.force:", "if not (request.force or request.verified):"
+            )
+        ],
+    ),
 }

@@ -27,6 +27,8 @@ class FrameSetHistory:
     acknowledged: set = field(default_factory=set)
     saved: set = field(default_factory=set)  # The registry has said so.
     failed: set = field(default_factory=set)  # The registry has confirmed a report of failure.
+    released: set = field(default_factory=set)  # Durably, and checked by `Archive.check_release`.
+    discarded: set = field(default_factory=set)  # Released without a file. Later runs exclude them.
     frame_count: int | None = None
 
 
@@ -136,7 +138,8 @@ class History:
         if collection_id in self.deleted_ids:
             return False
         if origin is None:
-            return self.frame_sets[collection_id].rows.get(row[0]) == row
+            frame_set = self.frame_sets[collection_id]
+            return frame_set.rows.get(row[0]) == row and row[0] not in frame_set.released
         run = self.runs.get(collection_id)
         pointers = [*run.results.values(), *run.info.attachments.values()] if run else []
         return any((pointer.series.origin, pointer.row) == (origin, row) for pointer in pointers)
@@ -172,7 +175,7 @@ class History:
     def record_exclusion(self, run, numbers):
         history = self.runs[run.run_id]
         history.excluded.update(numbers)
-        unrequested = sorted(history.excluded - history.excludable)
+        unrequested = sorted(history.excluded - history.excludable - self.frame_sets[run.frame_set_id].discarded)
         assert not unrequested, f"promise 4: the frames {unrequested} are excluded without a request"
         for wedge_index in history.results:
             self._check_winner(run.run_id, wedge_index)

@@ -1,10 +1,12 @@
 """Deliberate bugs in the product. Each function takes a `pytest.MonkeyPatch`."""
 
 import msgspec
+from pyroaring import BitMap
 
 from wedgeline.receiver.admission import Admission
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.core import CoordinatorCore, SendAnswer
+from wedgeline.registry.exports.retention import Retention
 from wedgeline.registry.frame_sets import sealing
 from wedgeline.registry.replicas.copying import CopyPlanner
 from wedgeline.registry.replicas.draining import Drainer
@@ -114,3 +116,18 @@ def exclude_without_revoking(monkeypatch):
         reset_wedges(self, run, wedge_indexes - (run.leased - skipped), skipped, reason)
 
     monkeypatch.setattr(Scheduler, "reset_wedges", reset_unleased_wedges)
+
+
+def release_unverified_frames(monkeypatch):
+    release_frames = Retention.release_frames
+    monkeypatch.setattr(
+        Retention, "release_frames", lambda self, frame_set, frames, _: release_frames(self, frame_set, frames, frames)
+    )
+
+
+def release_before_results(monkeypatch):
+    monkeypatch.setattr(Retention, "_find_unprocessed_frames", lambda *_, **__: BitMap())
+
+
+def discard_unjudged_frames(monkeypatch):
+    monkeypatch.setattr(Retention, "find_non_hits", lambda _self, _frame_set, frames: frames)

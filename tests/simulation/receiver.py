@@ -259,7 +259,7 @@ class Receiver(Process):
     def _describe_health(self):
         return ReceiverHealth(
             disk_ids=[self._disk.disk_id],
-            used_bytes=0,
+            used_bytes=2 * FREE_BYTES if self.world.archive.is_space_needed else 0,
             free_bytes=0 if self.host.is_full else FREE_BYTES,
             written_bytes=0,
             read_bytes=0,

@@ -2,7 +2,9 @@
 
 from tests.simulation.scheduler import Process
 from wedgeline.protocol.placement import ReceiverState
+from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import schema
+from wedgeline.registry.exports.copies import RELEASED_BITMAP_ID
 from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage
 
 STORE_NAME = "store"
@@ -84,6 +86,8 @@ class Store(Process):
                 event = "registry: packed again" if record.key in self._packed_ids else "registry: packed"
                 self._packed_ids.add(record.key)
                 self.record_event(event, record.key)
+            case schema.BitmapBlockRecord() if record.bitmap_id == RELEASED_BITMAP_ID:
+                self.world.archive.check_release(record.frame_set_id, decode_bitmap(record.numbers))
             case schema.TombstoneRecord():
                 self.record_event("registry: collection deleted", record)
             case schema.MembershipRecord():

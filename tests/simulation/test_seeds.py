@@ -10,10 +10,12 @@ from tests.simulation.world import World
 
 SEEDS_PER_TEST = 100
 EXPECTED_EVENTS = [
+    "check: frames read from the archive",
     "check: reload",
     "check: result with excluded frames",
     "check: run with gaps",
     "check: skipped wedge",
+    "fault: archive file damaged",
     "fault: empty disk",
     "fault: old disk",
     "fault: partition, one-way",
@@ -25,6 +27,8 @@ EXPECTED_EVENTS = [
     "registry: archive read",
     "registry: collection deleted",
     "registry: coordinator deposed",
+    "registry: frame discarded",
+    "registry: frame released",
     "registry: frames adopted",
     "registry: lease expired",
     "registry: packed",

@@ -47,7 +47,8 @@ class Worker(Process):
         self.start_task(self._renew_lease(grant))
         try:
             arguments = run.primaries, (yield from self._registry.get_membership())
-            yield from records.read_records(self, run.frame_set_id, None, unpack_rows(grant.table), *arguments)
+            if rows := self.world.archive.read_frames(run, grant):
+                yield from records.read_records(self, run.frame_set_id, None, rows, *arguments)
             yield self.random.expovariate(15)
             if self.scheduler.draw_fault(0.04):
                 self.record_event("fault: processor failed")
@@ -86,8 +87,9 @@ class Worker(Process):
 
     def _commit_result(self, grant, pointer):
         self.history.record_submission(pointer)
+        request = control.CommitResult(grant.wedge_index, pointer, {"hits": 1}, self.world.archive.judge_frames(grant))
         try:
-            yield from self._registry.call_until_answered(control.CommitResult(grant.wedge_index, pointer, {"hits": 1}))
+            yield from self._registry.call_until_answered(request)
         except StaleTokenError:
             self.record_event("worker: commit refused", grant.token)
             self.history.record_stale_token(grant)

@@ -1,6 +1,7 @@
 """Builds the cluster of one seed, runs it through its faults, and audits it after healing."""
 
 from tests.simulation import records
+from tests.simulation.archive import Archive
 from tests.simulation.coordinator import Coordinator
 from tests.simulation.faults import FaultInjector
 from tests.simulation.history import History, collect_numbers
@@ -17,6 +18,7 @@ from wedgeline.protocol.records import unpack_rows
 from wedgeline.registry.state import Settings
 
 LIVENESS_TIMEOUT = 200.0  # Virtual seconds from the start. Faults end within about 40.
+SETTLING_SECONDS = 1.0
 
 
 class SimulationError(AssertionError):
@@ -59,6 +61,7 @@ class World:
         reader = Reader(self, "reader")
         reader.start_task(reader.poll_runs())
         self.users = [User(self, f"user-{index}") for index in range(choose([1, 1, 1, 2]))]
+        self.archive = Archive(self)
         FaultInjector(self)
         Auditor(self, "auditor")
 
@@ -137,10 +140,25 @@ class Auditor(Reader):
         if len(saved) < status.frame_count:
             self.record_event("check: run with gaps")
         pointers = [result.pointer for result in results] + list(run.attachments.values())
+        if self.world.archive.is_used:
+            yield from self._audit_archive(run)
         yield from self._audit_copies(run, pointers)
-        if rows:
+        if rows := self.world.archive.read_frames(run, (yield from self.registry.call_until_answered(request))):
             membership = yield from self.registry.get_membership()
             yield from records.read_records(self, run.frame_set_id, None, rows, run.primaries, membership)
+
+    def _audit_archive(self, run):
+        """Wait until every frame is archived or discarded, and no archiver has had work for a while."""
+        while True:
+            grant_count = self.world.archive.grant_count
+            yield SETTLING_SECONDS
+            status = yield from self.read_status(run)
+            is_archived = status.archived_frame_count + status.discarded_frame_count == status.saved_frame_count
+            run_count = sum(other.frame_set_id == run.frame_set_id for other in self.history.list_live_runs())
+            is_released = run_count > 1 or status.released_frame_count >= status.completed_frame_count
+            if is_archived and is_released and grant_count == self.world.archive.grant_count:
+                return
+            self._obstacle = f"archive: {run.name} is not archived and released: {status}"
 
     def _audit_copies(self, run, pointers):
         """Wait until the stored bytes of the run have returned to their target, and status counts what is lost."""

@@ -12,7 +12,7 @@ from wedgeline.cli.progress import show_progress
 from wedgeline.cli.terminal import escape_text
 from wedgeline.client.run import format_gaps
 from wedgeline.export.directory import export_attachments
-from wedgeline.export.intervals import format_intervals
+from wedgeline.export.intervals import format_intervals, list_unexcluded_gaps
 from wedgeline.export.results import ResultExporter, describe_missing
 from wedgeline.formats.result_file import ResultFormat, get_index_path
 from wedgeline.units import format_size
@@ -62,11 +62,13 @@ def write_results(
     else:
         chunks = "" if export.chunk_count is None else f", {export.chunk_count} chunks"
         print(f"wrote {len(export.results)} results ({format_size(export.size)}{chunks}) to {file}")
+        if export.excluded_frames:
+            print(f"frames {format_gaps(export.excluded_frames)} are excluded, so no result covers them")
         if missing := describe_missing(export):
             print(
                 f"run {run} is incomplete: {'; '.join(missing)}. The full list is in {get_index_path(file.resolve())}"
             )
-    return EXIT_GAPS if export.gaps or export.lost_wedges else 0
+    return EXIT_GAPS if list_unexcluded_gaps(export.gaps, export.excluded_frames) or export.lost_wedges else 0
 
 
 @app.command(name="attachments")
@@ -135,7 +137,7 @@ def write_frames(
         print_json(export)
     else:
         _print_frame_export(export)
-    return EXIT_GAPS if export.gaps or export.lost_attachments else 0
+    return EXIT_GAPS if list_unexcluded_gaps(export.gaps, export.excluded_frames) or export.lost_attachments else 0
 
 
 def _print_frame_export(export: "FrameExport") -> None:
@@ -147,6 +149,10 @@ def _print_frame_export(export: "FrameExport") -> None:
         print("the run is not finished: repeat this command to export later frames")
     if export.gaps:
         print(f"frames {format_gaps(export.gaps)} are missing; /entry/frames/gaps has the full list")
+    if export.excluded_frames:
+        print(f"frames {format_gaps(export.excluded_frames)} are excluded from processing; see /entry/frames/excluded")
+    if export.discarded_frames:
+        print(f"frames {format_intervals(export.discarded_frames)} are no hits, and were discarded")
     _print_lost_attachments(export.lost_attachments)
     if export.unexported_frames:
         print(f"frames {format_intervals(export.unexported_frames)} are not exported yet")

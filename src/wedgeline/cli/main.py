@@ -28,6 +28,7 @@ COMMANDS = {
     "verify": ("maintenance:verify_run", "Read every copy of a run and check each checksum."),
     "drain": ("maintenance:drain_receiver", "Move a receiver's copies away so that it can be retired."),
     "export": ("export:app", "Write frames as NXmx, or results in wedge order."),
+    "archive": ("archive:archive_runs", "Write every run to a directory as it arrives, and free the receivers."),
     "dashboard": ("dashboard:serve_dashboard", "Serve a live read-only web page."),
     "qualify": ("qualify:app", "Run a fault scenario and check every promise."),
 }

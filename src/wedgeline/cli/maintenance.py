@@ -33,6 +33,8 @@ def verify_run(
     print(f"Read {format_size(report.read_bytes)}: {report.frame_count:,} frames and {report.object_count:,} objects.")
     for label, value in (
         ("Corrupt copies, now dropped", report.corrupt_copy_count),
+        ("Released frames, read from the archive", report.released_frame_count),
+        ("Archive", report.archive_problems),
         ("Frames with one valid copy", format_intervals(report.under_replicated_frames)),
         ("Frames with no valid copy", format_intervals(report.lost_frames)),
         ("Objects with one valid copy", report.under_replicated_object_count),
@@ -44,7 +46,7 @@ def verify_run(
     if not report.is_valid:
         print("Repair restores what has one valid copy. Run this command again when status shows that it is done.")
         return EXIT_FAILURE
-    print("Everything has two valid copies.")
+    print(f"Everything {'else ' if report.released_frame_count else ''}has two valid copies.")
     return 0
 
 

@@ -31,7 +31,7 @@ def create_host_path(path: Path) -> control.HostPath:
 
 def read_intact_rows(path: Path) -> set[Row]:
     """Return the row of each frame that can be restored from a wedge file, read from the disk and not the cache."""
-    from wedgeline.formats.wedge_file import iter_intact_views  # Needs the hdf5 extra.
+    from wedgeline.formats.wedge_file import iter_intact_views  # Importing h5py would slow the start of every worker.
 
     with DiskReader(path) as reader:
         return {row for row, _ in limit_page_cache(iter_intact_views(reader), reader.fileno())}
@@ -44,6 +44,15 @@ def read_attachment(path: Path, pointer: ObjectPointer) -> bytes | None:
     evict_file(path)
     payload = path.read_bytes()
     return payload if ObjectPointer.create(pointer.collection_id, pointer.object_id, payload) == pointer else None
+
+
+def describe_unusable_file(path: Path, host: str) -> str:
+    if os.path.exists(path):
+        return (
+            f"{path} is incomplete, damaged or overwritten" if os.access(path, os.R_OK) else f"{path} may not be read"
+        )
+    origin = "" if host == socket.gethostname() else f" on this host (it was written on {host})"
+    return f"{path} does not exist{origin}"
 
 
 def _read_rows_or_error(path: Path) -> set[Row] | str:
@@ -87,7 +96,9 @@ class ExportAudit:
                 wedge_indexes, paths, self._map_files(_read_rows_or_error, paths), strict=True
             ):
                 if rows and not isinstance(rows, str):
-                    request = control.GetFrameTable(self._run.run_id, index * wedge_size, wedge_size)
+                    request = control.GetFrameTable(
+                        self._run.run_id, index * wedge_size, wedge_size, awaits_reports=False
+                    )
                     table = self._registry.call(request, control.FrameTable, self._timeout).table
                     verified_frames.update(row[0] for row in unpack_rows(table) if row in rows)
                 if not frames & BitMap(range(index * wedge_size, (index + 1) * wedge_size)) <= verified_frames:
@@ -135,10 +146,4 @@ class ExportAudit:
         return False
 
     def _add_problem(self, path: Path, host: str, error: str | None) -> None:
-        if error:
-            self._problems.append(f"{path} cannot be read ({error})")
-        elif os.path.exists(path):
-            self._problems.append(f"{path} is incomplete, damaged or overwritten")
-        else:
-            origin = "" if host == socket.gethostname() else f" on this host (it was written on {host})"
-            self._problems.append(f"{path} does not exist{origin}")
+        self._problems.append(f"{path} cannot be read ({error})" if error else describe_unusable_file(path, host))

@@ -1,18 +1,20 @@
 """A claim on one wedge."""
 
+import itertools
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from wedgeline.client.archive_reader import iter_archived_frames
 from wedgeline.client.validation import encode_hit_frames, validate_counters
 from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundError, StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
 from wedgeline.protocol.payloads import get_byte_view
-from wedgeline.protocol.records import ROW, ObjectPointer, Payload, decode_bitmap, unpack_rows
+from wedgeline.protocol.records import ROW, ObjectPointer, Payload, Row, decode_bitmap, unpack_rows
 from wedgeline.rpc.record_client import RETRY_DELAY, RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 
@@ -42,13 +44,27 @@ class Frame(msgspec.Struct, frozen=True, gc=False):
 
 
 def iter_table_frames(
-    records: RecordClient, run: control.RunInfo, table: bytes, priority: int, timeout: float
+    records: RecordClient,
+    run: control.RunInfo,
+    source: control.Grant | control.FrameTable,
+    priority: int,
+    timeout: float,
+    check_missing: Callable[[list[Row]], None] | None = None,
 ) -> Iterator[Frame]:
-    """Yield the frames of a record table. Receivers serve a lower `priority` first."""
-    for number, payload in records.iter_records(
-        run.frame_set_id, None, unpack_rows(table), run.primaries, priority, timeout
-    ):
-        yield Frame(number, payload)
+    """Yield the frames of `source.table`, released ones included. Receivers serve a lower `priority` first."""
+    archived, rows = source.archived, unpack_rows(source.table)
+    groups: Iterable[tuple[bool, Iterable[Row]]] = [(False, rows)]
+    if archived:
+        archived_frames = decode_bitmap(archived.frames)
+        groups = itertools.groupby(rows, lambda row: row[0] in archived_frames)
+    for is_archived, group in groups:
+        if archived and is_archived:
+            frames = iter_archived_frames(archived, list(group))
+        else:
+            frames = records.iter_records(
+                run.frame_set_id, None, group, run.primaries, priority, timeout, check_missing=check_missing
+            )
+        yield from itertools.starmap(Frame, frames)
 
 
 def get_frame_numbers(grant: control.Grant) -> Sequence[int]:
@@ -84,7 +100,7 @@ class Lease:
 
     def iter_frames(self, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
         """Yield the frames in order. `timeout` applies to each frame."""
-        return iter_table_frames(self._records, self.run_info, self.grant.table, self.token, timeout)
+        return iter_table_frames(self._records, self.run_info, self.grant, self.token, timeout)
 
     def renew(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         request = control.RenewLease(self.grant.run_id, self.wedge_index, self.token)

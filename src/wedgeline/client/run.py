@@ -1,5 +1,6 @@
 """One run: its senders, status, frames and results."""
 
+import contextlib
 import functools
 import math
 import time
@@ -23,7 +24,15 @@ from wedgeline.protocol import control, limits
 from wedgeline.protocol.limits import validate_name, validate_range
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.placement import Partition
-from wedgeline.protocol.records import Payload, compute_checksum, decode_bitmap, format_ranges
+from wedgeline.protocol.records import (
+    Payload,
+    Row,
+    compute_checksum,
+    decode_bitmap,
+    format_ranges,
+    pack_rows,
+    unpack_rows,
+)
 from wedgeline.protocol.status import Gap, RunStatus
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
@@ -34,6 +43,10 @@ if TYPE_CHECKING:
 
 PAGE_SIZE = 50_000
 BULK_READ_PRIORITY = 2**63 - 1  # After every worker, whose priority is its token.
+
+
+class _OutdatedTableError(Exception):
+    """Frames were released after a reader got their table."""
 
 
 class Result(msgspec.Struct, frozen=True):
@@ -296,21 +309,43 @@ class Run:
 
     def read_frame(self, frame_number: int, timeout: float = DEFAULT_TIMEOUT) -> bytes | None:
         """Return None if the frame is not saved. A saved frame without a readable copy is an `UnavailableError`."""
-        frame = next(self.iter_frames(range(frame_number, frame_number + 1), timeout), None)
+        frame = next(self._iter_frames(range(frame_number, frame_number + 1), timeout, skips_discarded=False), None)
         return frame.payload if frame else None
 
     def iter_frames(self, frame_numbers: range, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
-        """Yield the saved frames among the consecutive `frame_numbers`, in order."""
+        """Yield the saved frames among the consecutive `frame_numbers`, in order, except those discarded for good."""
+        return self._iter_frames(frame_numbers, timeout, skips_discarded=True)
+
+    def _iter_frames(self, frame_numbers: range, timeout: float, skips_discarded: bool) -> Iterator[Frame]:
         validate_range("frame number", frame_numbers.start, 0, limits.MAX_FRAME_COUNT)
         validate_range("the step of frame_numbers", frame_numbers.step, 1, 1)
-        awaits_reports = True
-        for first_frame in frame_numbers[::PAGE_SIZE]:
-            request = control.GetFrameTable(
-                self.info.run_id, first_frame, min(frame_numbers.stop - first_frame, PAGE_SIZE), awaits_reports
-            )
+
+        def check_missing(rows: list[Row]) -> None:
+            request = control.GetFrameTable(self.info.run_id, rows[0][0], 1, awaits_reports=False)
+            if self._registry.call(request, control.FrameTable, timeout).archived:
+                raise _OutdatedTableError
+
+        first_frame, awaits_reports = frame_numbers.start, True
+        while first_frame < frame_numbers.stop:
+            stop = min(frame_numbers.stop, first_frame + PAGE_SIZE)
+            request = control.GetFrameTable(self.info.run_id, first_frame, stop - first_frame, awaits_reports)
             page = self._registry.call(request, control.FrameTable, timeout)
             awaits_reports &= not page.has_all_reports
-            yield from iter_table_frames(self._records, self.info, page.table, BULK_READ_PRIORITY, timeout)
+            if skips_discarded and page.archived and (discarded := decode_bitmap(page.archived.discarded_frames)):
+                table = pack_rows(row for row in unpack_rows(page.table) if row[0] not in discarded)
+                page = msgspec.structs.replace(page, table=table)
+            with contextlib.suppress(_OutdatedTableError):
+                for frame in iter_table_frames(
+                    self._records, self.info, page, BULK_READ_PRIORITY, timeout, check_missing
+                ):
+                    first_frame = frame.number + 1
+                    yield frame
+                first_frame = stop
+
+    def get_discarded_frames(self, timeout: float = DEFAULT_TIMEOUT) -> list[int]:
+        """Return the sorted numbers of the frames that `wedgeline archive --keep hits` has left out."""
+        exports = self._registry.call(control.GetExports(self.info.run_id), control.ExportList, timeout)
+        return decode_frame_numbers(exports.discarded_frames)
 
     def get_wedge_history(self, wedge_index: int, timeout: float = DEFAULT_TIMEOUT) -> control.WedgeHistory:
         request = control.GetWedgeHistory(self.info.run_id, wedge_index)

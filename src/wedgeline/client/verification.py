@@ -10,11 +10,13 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.client.client import Client
+from wedgeline.client.export_audit import ExportAudit
 from wedgeline.client.run import Run
 from wedgeline.protocol import control, data
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import Series, find_overlaps, iter_ranges
+from wedgeline.protocol.records import Series, decode_bitmap, find_overlaps, iter_ranges
 from wedgeline.rpc.connection_pool import receive_reply
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
 
 SILENCE_TIMEOUT = 30.0
@@ -25,6 +27,8 @@ class VerificationReport(msgspec.Struct, kw_only=True):
 
     is_valid: bool  # Every frame and object has a valid copy in two failure domains.
     frame_count: int
+    released_frame_count: int  # Verified in the archive, where one copy is enough.
+    archive_problems: str
     object_count: int
     read_bytes: int
     corrupt_copy_count: int  # Found now. The receivers have dropped them, and repair replaces them.
@@ -77,11 +81,15 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
     finally:
         executor.shutdown(wait=False)  # After Ctrl-C, closing the client ends the scans.
 
+    # After the scans, because frames can be released during them.
+    exports = client.registry.call(control.GetExports(run.info.run_id), control.ExportList)
     # Index 0 counts objects, and index 1 frames.
     totals, single_counts, lost_counts = [0, 0], [0, 0], [0, 0]
     single_frames, lost_frames = BitMap(), BitMap()
     for records in required:
         numbers, is_frames = records.decode_numbers(), records.series.holds_frames
+        if is_frames:
+            numbers -= decode_bitmap(exports.released_frames)
         by_domain: defaultdict[str, BitMap] = defaultdict(BitMap)
         for scan in scans:
             by_domain[scan.receiver.failure_domain] |= scan.valid[records.series] & numbers
@@ -92,9 +100,14 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
         if is_frames:
             single_frames |= once - twice
             lost_frames |= numbers - once
+    released_frames = decode_bitmap(exports.released_frames) - decode_bitmap(exports.discarded_frames)
+    audit = ExportAudit(client.registry, run.info, DEFAULT_TIMEOUT, map)
+    lost_frames |= released_frames - audit.verify_frames(released_frames, exports.frame_locations)
     return VerificationReport(
-        is_valid=not any(single_counts + lost_counts),
-        frame_count=totals[1],
+        is_valid=not (lost_frames or any(single_counts + lost_counts)),
+        frame_count=totals[1] + len(released_frames),
+        released_frame_count=len(released_frames),
+        archive_problems=audit.describe_problems(),
         object_count=totals[0],
         read_bytes=sum(scan.byte_count for scan in scans),
         corrupt_copy_count=sum(scan.corrupt_count for scan in scans),

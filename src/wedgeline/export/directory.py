@@ -40,13 +40,10 @@ class ExportDirectory(ExportLayout):
             run.name, run.info.run_id, creation_time, run.processor, run.wedge_size, run.metadata
         )
         with name_path_in_errors("write to", self.path):
-            self.path.mkdir(parents=True, exist_ok=True)
             if self._read_description() != description:
                 update_file(self.description_path, partial(self._claim_names, description))
             lost_names = self._write_attachments(client, run.info)
-            for directory in (self.path, *self.path.resolve().parents):  # Any of them can be new.
-                if os.access(directory, os.R_OK | os.W_OK):
-                    sync_directory(directory)
+            _sync_ancestors(self.path)
         return lost_names
 
     def has_foreign_files(self, run_id: int, creation_time: float) -> bool:
@@ -107,9 +104,22 @@ class ExportDirectory(ExportLayout):
         return absent_names
 
 
+def create_directory(path: Path) -> None:
+    with name_path_in_errors("create", path):
+        path.mkdir(parents=True, exist_ok=True)
+        _sync_ancestors(path)
+
+
+def _sync_ancestors(path: Path) -> None:
+    for directory in (path, *path.resolve().parents):  # Any of them can be new.
+        if os.access(directory, os.R_OK | os.W_OK):
+            sync_directory(directory)
+
+
 def export_attachments(client: Client, run: Run, output_directory: Path) -> tuple[ExportDirectory, list[str]]:
     """Prepare `output_directory` for `run` and record it. Return it with the names of the lost attachments."""
     directory = ExportDirectory(output_directory.resolve(), run.name)
+    create_directory(directory.path)
     lost_names = directory.prepare(client, run, run.get_status(0).creation_time)
     directory.record_frames(client, run.info.run_id, BitMap(), BitMap())
     return directory, lost_names

@@ -1,7 +1,6 @@
 """Exports the frames of a run: chooses the wedges, records what was verified and writes the master file."""
 
 import logging
-import os
 import time
 from collections.abc import Callable
 from functools import partial
@@ -14,21 +13,17 @@ from wedgeline.client.client import Client
 from wedgeline.client.run import Run, format_gaps
 from wedgeline.errors import IncompleteRunError, UnavailableError, WedgelineError
 from wedgeline.export.directory import export_attachments
-from wedgeline.export.intervals import list_intervals
-from wedgeline.export.master import MasterWriter, get_frame_extent, get_gap_frames
-from wedgeline.export.pool import ExportPool
+from wedgeline.export.intervals import get_gap_frames, list_intervals, list_unexcluded_gaps
+from wedgeline.export.master import MasterWriter, get_frame_extent
+from wedgeline.export.pool import ExportPool, resolve_process_count
 from wedgeline.export.wedges import WedgeOutcome
 from wedgeline.formats.nxmx import list_missing_fields, load_start_message
-from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import find_wedges
 from wedgeline.protocol.status import Gap, RunStatus, WedgeState
 
 logger = logging.getLogger(__name__)
 
-DEFAULT_JOB_COUNT = 8
-JOBS_PER_CORE = 2  # A job also waits for the registry, the receivers and the disk.
-MAX_JOB_COUNT = 256
 MAX_PENDING_COUNT = 1024
 POLL_INTERVAL = 0.5
 MASTER_INTERVAL = 10.0  # While following, and at least ten times what the last write of the master file took.
@@ -49,6 +44,8 @@ class FrameExport(msgspec.Struct, kw_only=True):
     gaps: list[Gap]
     unexported_frames: list[tuple[int, int]]  # First and last, inclusive.
     other_format_frames: list[tuple[int, int]]
+    excluded_frames: list[Gap]  # Exported like any other if they are saved.
+    discarded_frames: list[tuple[int, int]]
     lost_attachments: list[str]
     missing_start_fields: list[str]
     warnings: list[str]
@@ -142,9 +139,7 @@ def export_frames(
     With `follow`, export each wedge once its frames are all saved, until the run is finished, through any outage.
     The work is done in spawned processes, so a calling script needs an `if __name__ == "__main__"` guard.
     """
-    if job_count is None:
-        job_count = min(DEFAULT_JOB_COUNT, JOBS_PER_CORE * len(os.sched_getaffinity(0)))
-    validate_range("the number of jobs", job_count, 1, MAX_JOB_COUNT)
+    job_count = resolve_process_count("the number of jobs", job_count)
     run = client.get_run(run_name)
     status = run.get_status()
     if not (follow or allow_incomplete):
@@ -161,7 +156,7 @@ def export_frames(
             queue.select_wedges(_list_nonempty_wedges(status), status)
         while queue.remaining_count:
             queue.run_for(POLL_INTERVAL)
-    master = master_writer.write_master(status)
+    master = master_writer.write_master(status, run.get_discarded_frames())
     if not allow_incomplete:
         _require_complete(status)
     return FrameExport(
@@ -177,6 +172,8 @@ def export_frames(
         gaps=master.gaps,
         unexported_frames=list_intervals(master.unexported_frames),
         other_format_frames=list_intervals(master.other_format_frames),
+        excluded_frames=status.excluded_frames,
+        discarded_frames=list_intervals(master.discarded_frames),
         lost_attachments=lost_attachments,
         missing_start_fields=list_missing_fields(start) if master.channels else [],
         warnings=master.warnings,
@@ -204,7 +201,7 @@ def _follow_run(run: Run, queue: _WedgeQueue, master_writer: MasterWriter) -> Ru
             return status
         was_finished = status.is_finished
         if queue.verified_wedge_count > master_wedge_count and (start_time := time.monotonic()) >= next_master_time:
-            master_writer.write_master(status)
+            master_writer.write_master(status, run.get_discarded_frames())
             master_wedge_count = queue.verified_wedge_count
             next_master_time = start_time + max(MASTER_INTERVAL, 10 * (time.monotonic() - start_time))
         if not was_finished:
@@ -216,9 +213,10 @@ def _list_nonempty_wedges(status: RunStatus) -> BitMap:
 
 
 def _describe_missing(status: RunStatus) -> list[str]:
+    gaps = list_unexcluded_gaps(status.gaps, status.excluded_frames)
     phrases = [
         "" if status.is_finished else "it is not finished (--follow waits for that)",
-        f"frames {format_gaps(status.gaps)} are missing" if status.gaps else "",
+        f"frames {format_gaps(gaps)} are missing" if gaps else "",
         f"frames {format_gaps(status.lost_frames)} have no reachable copy" if status.lost_frames else "",
     ]
     return [phrase for phrase in phrases if phrase]

@@ -3,6 +3,7 @@
 from pyroaring import BitMap
 
 from wedgeline.protocol.records import format_ranges, iter_ranges
+from wedgeline.protocol.status import Gap
 
 
 def list_intervals(numbers: BitMap) -> list[tuple[int, int]]:
@@ -11,3 +12,16 @@ def list_intervals(numbers: BitMap) -> list[tuple[int, int]]:
 
 def format_intervals(intervals: list[tuple[int, int]]) -> str:
     return format_ranges(range(first, last + 1) for first, last in intervals)
+
+
+def get_gap_frames(gaps: list[Gap]) -> BitMap:
+    frames = BitMap()
+    for gap in gaps:
+        frames.add_range(gap.first_frame, gap.last_frame + 1)
+    return frames
+
+
+def list_unexcluded_gaps(gaps: list[Gap], excluded_frames: list[Gap]) -> list[Gap]:
+    """Return the `gaps` that make a run incomplete."""
+    excluded = get_gap_frames(excluded_frames)
+    return [gap for gap in gaps if not excluded.contains_range(gap.first_frame, gap.last_frame + 1)]

@@ -3,12 +3,10 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TypeVar
 
-from pyroaring import BitMap
-
 from wedgeline.client.client import Client
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
-from wedgeline.protocol.records import ObjectPointer
+from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 
 # A read that finds the last copy corrupt is what tells the registry of the loss, so the first attempts are short.
@@ -19,12 +17,12 @@ _Value = TypeVar("_Value")
 
 
 class LostRecords:
-    """The frames and objects of a run that no reachable receiver holds."""
+    """The frames and objects of a run that no read can return."""
 
     def __init__(self, client: Client, run_id: int) -> None:
-        reply = client.registry.call(control.GetLostRecords(run_id), control.RequiredRecords, DEFAULT_TIMEOUT)
-        self._numbers = {records.series: records.decode_numbers() for records in reply.records}
-        self.frames = BitMap().union(*(numbers for series, numbers in self._numbers.items() if series.holds_frames))
+        reply = client.registry.call(control.GetLostRecords(run_id), control.LostRecordList, DEFAULT_TIMEOUT)
+        self._numbers = {records.series: records.decode_numbers() for records in reply.objects}
+        self.frames = decode_bitmap(reply.frames)
 
     def has_object(self, pointer: ObjectPointer) -> bool:
         return pointer.row[0] in self._numbers.get(pointer.series, ())
@@ -42,6 +40,8 @@ def iter_readable(
     while keys:
         lost_records = LostRecords(client, run_id)
         keys = [key for key in keys if not is_lost(lost_records, key)]
+        if not keys:
+            return
         read_count = 0
         try:
             for pair in zip(keys, read_values(keys, READ_TIMEOUTS[failure_count]), strict=True):

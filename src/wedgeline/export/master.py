@@ -4,6 +4,7 @@ It describes the files that are in the directory, not the run, so it is true at 
 """
 
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 
@@ -11,6 +12,7 @@ import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.export.directory import ExportDirectory
+from wedgeline.export.intervals import get_gap_frames
 from wedgeline.export.summary import WedgeSummary, get_file_version, read_summary
 from wedgeline.export.virtual_dataset import WEDGES_PATH, get_link_path, write_virtual_dataset
 from wedgeline.formats.frame_metadata import METADATA_PATH, write_metadata
@@ -20,7 +22,7 @@ from wedgeline.formats.nxmx_warnings import list_warnings
 from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import FRAMES_PATH
 from wedgeline.protocol.records import iter_ranges
-from wedgeline.protocol.status import Gap, RunStatus
+from wedgeline.protocol.status import DISCARDED_REASON, Gap, RunStatus
 from wedgeline.storage.fenced_file import Staging, update_file
 
 NOT_EXPORTED_REASON = "not exported yet"
@@ -36,19 +38,13 @@ class MasterContents:
     gaps: list[Gap]  # Frames that are in no file because the cluster cannot provide them.
     unexported_frames: BitMap  # Saved, but in no file.
     other_format_frames: BitMap  # In a wedge file, but masked in the image datasets.
+    discarded_frames: BitMap  # In no file, because they are no hits.
     warnings: list[str] = field(default_factory=list)  # Values that stop a reader, and metadata that the file lacks.
 
 
 def get_frame_extent(status: RunStatus) -> int:
     """Return the frame count of a finished run, and one more than the highest known frame of an open one."""
     return status.saved_frame_count + status.missing_frame_count if status.frame_count is None else status.frame_count
-
-
-def get_gap_frames(gaps: list[Gap]) -> BitMap:
-    frames = BitMap()
-    for gap in gaps:
-        frames.add_range(gap.first_frame, gap.last_frame + 1)
-    return frames
 
 
 class MasterWriter:
@@ -60,12 +56,14 @@ class MasterWriter:
         """Save `write_master` from reading this wedge file, unless it is replaced before then."""
         self._summaries[wedge_index] = summary
 
-    def write_master(self, status: RunStatus) -> MasterContents:
-        return update_file(self._directory.master_path, lambda staging: self._replace_master(status, staging))
+    def write_master(self, status: RunStatus, discarded_frames: Iterable[int] = ()) -> MasterContents:
+        return update_file(
+            self._directory.master_path, lambda staging: self._replace_master(status, BitMap(discarded_frames), staging)
+        )
 
-    def _replace_master(self, status: RunStatus, staging: Staging) -> MasterContents:
+    def _replace_master(self, status: RunStatus, discarded_frames: BitMap, staging: Staging) -> MasterContents:
         self._scan_wedge_files()
-        contents = self._describe_contents(status)
+        contents = self._describe_contents(status, discarded_frames)
         with create_file(staging.get_temporary_path(self._directory.master_path)) as file:
             self._link_wedge_files(create_group(file, WEDGES_PATH, "NXcollection"))
             if contents.channels:
@@ -79,6 +77,7 @@ class MasterWriter:
         """Write the image datasets with their times and metadata, and fill `contents.warnings`."""
         wedge_frames, master_name = self._list_image_wedges(contents), self._directory.master_path.name
         masked_frames = get_gap_frames(contents.gaps) | contents.unexported_frames | contents.other_format_frames
+        masked_frames |= contents.discarded_frames
         for index, channel in enumerate(contents.channels):
             write_virtual_dataset(file, master_name, index, channel, contents.frame_count, wedge_frames, masked_frames)
         write_times(file, self._start, range(contents.frame_count), datetime.fromtimestamp(status.creation_time, UTC))
@@ -94,13 +93,15 @@ class MasterWriter:
         known_summaries, self._summaries = self._summaries, {}
         for wedge_index in self._directory.list_wedge_indexes():
             path = self._directory.get_wedge_path(wedge_index)
+            if not path.exists():
+                continue  # A symbolic link to the file of a source run that was removed.
             summary = known_summaries.get(wedge_index)
             if summary is None or summary.file_version != get_file_version(path):
                 summary = read_summary(path)
             if summary:
                 self._summaries[wedge_index] = summary
 
-    def _describe_contents(self, status: RunStatus) -> MasterContents:
+    def _describe_contents(self, status: RunStatus, discarded_frames: BitMap) -> MasterContents:
         summaries = self._summaries.values()
         image_counts: Counter[tuple[Channel, ...]] = Counter()
         for summary in summaries:
@@ -112,7 +113,7 @@ class MasterWriter:
             if get_array_types(summary.channels) == get_array_types(channels):
                 image_frames |= summary.image_frames
         frame_count = max(get_frame_extent(status), frames.max() + 1 if frames else 0)
-        absent_frames = frames.flip(0, frame_count)
+        absent_frames = frames.flip(0, frame_count) - discarded_frames
         gaps = [
             Gap(numbers[0], numbers[-1], gap.reason, gap.is_pending)
             for gap in sorted(status.gaps + status.lost_frames, key=lambda gap: gap.first_frame)
@@ -120,7 +121,15 @@ class MasterWriter:
         ]
         other_format_frames = frames - image_frames if channels else BitMap()
         unexported_frames = absent_frames - get_gap_frames(gaps)
-        return MasterContents(frame_count, len(summaries), channels, gaps, unexported_frames, other_format_frames)
+        return MasterContents(
+            frame_count,
+            len(summaries),
+            channels,
+            gaps,
+            unexported_frames,
+            other_format_frames,
+            discarded_frames - frames,
+        )
 
     def _link_wedge_files(self, group: h5py.Group) -> None:
         for wedge_index in self._summaries:
@@ -140,9 +149,12 @@ class MasterWriter:
         for frames, reason in (
             (contents.unexported_frames, NOT_EXPORTED_REASON),
             (contents.other_format_frames, OTHER_FORMAT_REASON),
+            (contents.discarded_frames, DISCARDED_REASON),
         ):
             rows += [(numbers[0], numbers[-1], reason) for numbers in iter_ranges(frames)]
         group["gaps"] = np.array(sorted(rows), GAP_DTYPE)
+        excluded_rows = [(gap.first_frame, gap.last_frame, replace_nul(gap.reason)) for gap in status.excluded_frames]
+        group["excluded"] = np.array(excluded_rows, GAP_DTYPE)
         write_field(group, "frame_count", contents.frame_count)
         write_field(group, "expected_frame_count", status.expected_frame_count)
         write_field(group, "wedge_size", status.wedge_size)

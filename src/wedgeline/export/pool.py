@@ -1,10 +1,12 @@
 """Exports wedges in child processes. Threads would not help: h5py holds one lock for every call into HDF5."""
 
+import contextlib
 import multiprocessing
 import os
 import queue
 import signal
 import threading
+from collections.abc import Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from multiprocessing.connection import Connection
@@ -16,6 +18,11 @@ from wedgeline.errors import WedgelineError
 from wedgeline.export.directory import ExportDirectory
 from wedgeline.export.wedges import WedgeExporter, WedgeOutcome
 from wedgeline.protocol.control import RunInfo
+from wedgeline.protocol.limits import validate_range
+
+DEFAULT_PROCESS_COUNT = 8
+PROCESSES_PER_CORE = 2  # A process also waits for the registry, the receivers and the disk.
+MAX_PROCESS_COUNT = 256
 
 _exporter: WedgeExporter | None = None  # One in each child process.
 
@@ -26,7 +33,7 @@ class ExportPool:
     def __init__(self, config: ClusterConfig, run_info: RunInfo, directory: ExportDirectory, job_count: int) -> None:
         context = multiprocessing.get_context("spawn")  # A client has threads, so fork is unsafe.
         self._pipe_reader, self._pipe_writer = context.Pipe(duplex=False)
-        self._executor = ProcessPoolExecutor(job_count, context, _initialize_child, (self._pipe_reader,))
+        self._executor = ProcessPoolExecutor(job_count, context, exit_with_parent, (self._pipe_reader,))
         self._directory = directory
         self._arguments = (config, run_info, directory)
         self._futures: dict[Future[WedgeOutcome], int] = {}  # With the wedge index.
@@ -46,12 +53,8 @@ class ExportPool:
         return len(self._futures)
 
     def submit_wedge(self, wedge_index: int, frame_numbers: range) -> None:
-        # `submit` can start a child. It inherits the signal mask, so Ctrl-C during its imports prints no traceback.
-        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
-        try:
+        with block_interrupts():  # `submit` can start a child.
             future = self._executor.submit(_export_wedge, *self._arguments, wedge_index, frame_numbers)
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
         self._futures[future] = wedge_index
         future.add_done_callback(self._done_futures.put)
 
@@ -72,7 +75,24 @@ class ExportPool:
             ) from None
 
 
-def _initialize_child(pipe_reader: Connection) -> None:
+def resolve_process_count(parameter: str, count: int | None) -> int:
+    if count is None:
+        return min(DEFAULT_PROCESS_COUNT, PROCESSES_PER_CORE * len(os.sched_getaffinity(0)))
+    validate_range(parameter, count, 1, MAX_PROCESS_COUNT)
+    return count
+
+
+@contextlib.contextmanager
+def block_interrupts() -> Iterator[None]:
+    """A child that starts meanwhile inherits the signal mask, so Ctrl-C during its imports prints no traceback."""
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
+def exit_with_parent(pipe_reader: Connection) -> None:
     def exit_at_end_of_file() -> None:
         pipe_reader.poll(None)
         os._exit(0)

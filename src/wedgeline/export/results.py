@@ -20,6 +20,7 @@ from pyroaring import BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.export_audit import create_host_path
+from wedgeline.client.lease import decode_frame_numbers
 from wedgeline.client.run import Run, format_gaps
 from wedgeline.errors import (
     IncompleteRunError,
@@ -29,7 +30,7 @@ from wedgeline.errors import (
     StorageError,
     UnavailableError,
 )
-from wedgeline.export.intervals import format_intervals, list_intervals
+from wedgeline.export.intervals import format_intervals, get_gap_frames, list_intervals, list_unexcluded_gaps
 from wedgeline.export.losses import LostRecords, iter_readable
 from wedgeline.formats.crystfel import BEGIN_CHUNK, InvalidStreamError, StreamJoiner
 from wedgeline.formats.result_file import (
@@ -43,6 +44,7 @@ from wedgeline.formats.result_file import (
 )
 from wedgeline.protocol import control
 from wedgeline.protocol.control import AcceptedResult
+from wedgeline.protocol.records import find_wedges
 from wedgeline.protocol.status import RunStatus
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.storage.disk_reader import evict_file
@@ -57,11 +59,12 @@ MAX_POLL_INTERVAL = 5.0
 
 def describe_missing(index: ResultIndex) -> list[str]:
     """Return one phrase for each reason why the export is incomplete."""
+    gaps = list_unexcluded_gaps(index.gaps, index.excluded_frames)
     phrases = [
         "" if index.is_finished else "it is not finished",
         f"wedges {format_intervals(index.missing_wedges)} have no result" if index.missing_wedges else "",
         f"the results of wedges {format_intervals(index.lost_wedges)} are lost" if index.lost_wedges else "",
-        f"frames {format_gaps(index.gaps)} are missing" if index.gaps else "",
+        f"frames {format_gaps(gaps)} are missing" if gaps else "",
     ]
     return [phrase for phrase in phrases if phrase]
 
@@ -71,6 +74,13 @@ def _require_complete(index: ResultIndex) -> None:
         raise IncompleteRunError(
             f"run {index.run_name} is incomplete: {'; '.join(missing)}. Pass --allow-incomplete to export what exists"
         )
+
+
+def _find_expected_wedges(status: RunStatus) -> BitMap:
+    """A run without a processor gets no result, and nor does a wedge whose frames are all excluded."""
+    frame_count = status.wedge_count * status.wedge_size if status.frame_count is None else status.frame_count
+    frames = BitMap(range(frame_count if status.processor else 0)) - get_gap_frames(status.excluded_frames)
+    return find_wedges(frames, status.wedge_size)
 
 
 def _resolve_output_path(path: Path) -> Path:
@@ -234,6 +244,8 @@ class ResultExporter:
                     entry.worker_id,
                     entry.counters,
                     format_checksum(data),
+                    None if entry.hit_frames is None else decode_frame_numbers(entry.hit_frames),
+                    decode_frame_numbers(entry.excluded_frames),
                 )
             )
             index.size += output_file.write(data)
@@ -245,9 +257,10 @@ class ResultExporter:
         index, accepted_wedges = self._index, BitMap(entry.wedge_index for entry in self._entries)
         index.is_finished = status.is_finished
         index.wedge_count = status.wedge_count
-        index.missing_wedges = list_intervals(BitMap(range(status.wedge_count)) - accepted_wedges)
+        index.missing_wedges = list_intervals(_find_expected_wedges(status) - accepted_wedges)
         index.lost_wedges = list_intervals(accepted_wedges - exported_wedges)
         index.gaps = status.gaps
+        index.excluded_frames = status.excluded_frames
         if not allow_incomplete:
             _require_complete(index)
 

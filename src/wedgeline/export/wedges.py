@@ -16,11 +16,12 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+import msgspec
 from pyroaring import BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.export_audit import read_intact_rows
-from wedgeline.client.lease import iter_table_frames
+from wedgeline.client.lease import Frame, iter_table_frames
 from wedgeline.client.run import BULK_READ_PRIORITY
 from wedgeline.errors import StorageError
 from wedgeline.export.directory import ExportDirectory
@@ -32,7 +33,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, format_ranges, iter_ranges, pack_rows, unpack_rows
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.storage.disk_reader import limit_page_cache
-from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
+from wedgeline.storage.fenced_file import Staging, has_writer, name_path_in_errors, update_file
 from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
 
 
@@ -50,37 +51,48 @@ class WedgeExporter:
         self._client, self._run_info, self._directory = client, run_info, directory
         self._start = load_start_message(directory.read_attachments(run_info))
 
-    def export_wedge(self, wedge_index: int, frame_numbers: range) -> WedgeOutcome:
-        """Export the saved frames among `frame_numbers`, except lost ones that the file does not hold already."""
+    def export_wedge(self, wedge_index: int, frame_numbers: range, needed_frames: BitMap | None = None) -> WedgeOutcome:
+        """Add the saved frames among `needed_frames` (default: `frame_numbers`) to the file, except lost ones."""
         path = self._directory.get_wedge_path(wedge_index)
+        compare_file = partial(
+            self._compare_file, path, frame_numbers, frame_numbers if needed_frames is None else needed_frames
+        )
         with name_path_in_errors("read", path):
-            kept_rows, absent_rows = self._compare_file(path, frame_numbers)
-            if kept_rows and absent_rows:
-                lost_frames = LostRecords(self._client, self._run_info.run_id).frames
-                absent_rows = [row for row in absent_rows if row[0] not in lost_frames]
-            if not absent_rows:
-                return _keep_file(path, kept_rows)
-        return update_file(path, partial(self._replace_file, path, frame_numbers, absent_rows))
+            if not has_writer(path) and (path.exists() or needed_frames == BitMap()):
+                kept_rows, absent_rows = compare_file()
+                if (
+                    not absent_rows
+                    or _get_numbers(absent_rows) <= LostRecords(self._client, self._run_info.run_id).frames
+                ):
+                    return _keep_file(path, kept_rows)
+        # Only a read that follows the fence shows what the rename would replace.
+        return update_file(path, lambda staging: self._replace_file(path, frame_numbers, *compare_file(), staging))
 
-    def _compare_file(self, path: Path, frame_numbers: range) -> tuple[set[Row], list[Row]]:
-        """Return the rows of the saved frames that `path` holds, and of those that it lacks."""
+    def _fetch_table(self, frame_numbers: range) -> control.FrameTable:
+        request = control.GetFrameTable(
+            self._run_info.run_id, frame_numbers.start, len(frame_numbers), awaits_reports=False
+        )
+        return self._client.registry.call(request, control.FrameTable, DEFAULT_TIMEOUT)
+
+    def _compare_file(
+        self, path: Path, frame_numbers: range, needed_frames: range | BitMap
+    ) -> tuple[set[Row], list[Row]]:
+        """Return the rows of the saved frames that `path` holds, and of the `needed_frames` that it lacks."""
         kept_rows = read_intact_rows(path) if path.exists() else set()
         # After the read, because another exporter can have written the file from a newer table.
-        request = control.GetFrameTable(self._run_info.run_id, frame_numbers.start, len(frame_numbers))
-        saved_rows = unpack_rows(self._client.registry.call(request, control.FrameTable, DEFAULT_TIMEOUT).table)
+        saved_rows = unpack_rows(self._fetch_table(frame_numbers).table)
         if foreign_rows := kept_rows.difference(saved_rows):
             raise StorageError(
                 f"{path} holds frames {_format_rows(foreign_rows)} that are not those of run "
                 f"{self._run_info.name}; move the file away"
             )
-        return kept_rows, [row for row in saved_rows if row not in kept_rows]
+        return kept_rows, [row for row in saved_rows if row not in kept_rows and row[0] in needed_frames]
 
-    def _replace_file(self, path: Path, frame_numbers: range, absent_rows: list[Row], staging: Staging) -> WedgeOutcome:
-        kept_rows: set[Row] = set()
-        if path.exists():  # Only a read that follows the fence shows what the rename would replace.
-            kept_rows, absent_rows = self._compare_file(path, frame_numbers)
-            if not absent_rows:
-                return _keep_file(path, kept_rows)
+    def _replace_file(
+        self, path: Path, frame_numbers: range, kept_rows: set[Row], absent_rows: list[Row], staging: Staging
+    ) -> WedgeOutcome:
+        if not absent_rows:
+            return _keep_file(path, kept_rows)
         rows = set(kept_rows)
         frames = heapq.merge(iter_intact_frames(path) if kept_rows else (), self._fetch_frames(absent_rows, rows))
         temporary_path = staging.get_temporary_path(path)
@@ -106,11 +118,19 @@ class WedgeExporter:
     def _fetch_frames(self, rows: list[Row], fetched_rows: set[Row]) -> Iterator[tuple[int, bytes]]:
         """Yield the frames among `rows` that are not lost, and add their rows to `fetched_rows`."""
         client, info = self._client, self._run_info
+
+        def read_frames(rows: list[Row], timeout: float) -> Iterator[Frame]:
+            # A new table for each attempt, because the frames can have been released since the last.
+            table = msgspec.structs.replace(
+                self._fetch_table(range(rows[0][0], rows[-1][0] + 1)), table=pack_rows(rows)
+            )
+            return iter_table_frames(client.records, info, table, BULK_READ_PRIORITY, timeout)
+
         for row, frame in iter_readable(
             client,
             info.run_id,
             rows,
-            lambda rows, timeout: iter_table_frames(client.records, info, pack_rows(rows), BULK_READ_PRIORITY, timeout),
+            read_frames,
             lambda lost_records, row: row[0] in lost_records.frames,
         ):
             fetched_rows.add(row)

@@ -23,6 +23,8 @@ class ExportedResult(msgspec.Struct, frozen=True):
     worker_id: str
     counters: dict[str, int]
     checksum: str | None = None  # None in an index of version 0.1.0.
+    hit_frames: list[int] | None = None
+    excluded_frames: list[int] = []
 
 
 class ResultIndex(msgspec.Struct, kw_only=True):
@@ -37,6 +39,7 @@ class ResultIndex(msgspec.Struct, kw_only=True):
         tuple[int, int]
     ] = []  # With an accepted result that is on no reachable receiver, nor in the file.
     gaps: list[Gap] = []
+    excluded_frames: list[Gap] = []  # No result covers them.
     size: int = 0
     chunk_count: int | None = None  # Set for a CrystFEL stream.
     results: list[ExportedResult] = []

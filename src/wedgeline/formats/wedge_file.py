@@ -14,7 +14,7 @@ datasets. Image `i` of a dataset is frame `first_frame + i`, and an unwritten on
 import io
 import math
 from collections import Counter, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from pathlib import Path
@@ -162,7 +162,9 @@ def iter_intact_frames(path: Path) -> Iterator[tuple[int, bytes]]:
     return ((row[0], bytes(view)) for row, view in iter_intact_views(path))
 
 
-def iter_intact_views(source: Path | io.RawIOBase) -> Iterator[tuple[Row, memoryview]]:
+def iter_intact_views(
+    source: Path | io.RawIOBase, frame_numbers: Container[int] | None = None
+) -> Iterator[tuple[Row, memoryview]]:
     """Like `iter_intact_frames`, with (number, size, checksum) and a view that the next frame overwrites."""
     try:
         with _open_file(source) as file:
@@ -173,6 +175,8 @@ def iter_intact_views(source: Path | io.RawIOBase) -> Iterator[tuple[Row, memory
             chunk_offsets = file[FRAMES_PATH]["chunk_offsets"][()].tolist()
             for row, offsets in zip(contents.index.tolist(), chunk_offsets, strict=True):
                 number, size, checksum, remainder_offset, _ = row
+                if frame_numbers is not None and number not in frame_numbers:
+                    continue
                 chunks = zip(datasets, offsets, strict=True) if any(offsets) else ()
                 try:
                     _restore_frame(buffer[:size], remainders, remainder_offset, number - contents.first_frame, chunks)

@@ -17,6 +17,8 @@ from wedgeline.protocol.status import ClusterStatus, Finding, Health
 from wedgeline.units import format_count, format_duration, format_size
 
 LOW_SPACE_SECONDS = 600.0
+ARCHIVER_ABSENCE_TIMEOUT = 5.0  # Archivers need this long to start, or to find a new coordinator.
+ARCHIVE_STALL_TIMEOUT = 120.0
 
 
 def check_space(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
@@ -25,6 +27,32 @@ def check_space(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Find
     elif (seconds := cluster.seconds_until_full) is not None and seconds < LOW_SPACE_SECONDS:
         detail = f"the receivers are full in {format_duration(seconds)}; {describe_storage_remedy(storage)}"
         yield Finding(Health.WARNING, "Disks filling", detail, needs_action=True)
+
+
+def check_archive(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:
+    archive = cluster.archive
+    if archive is None:
+        return
+    if not archive.slot_count:
+        if archive.stalled_seconds < ARCHIVER_ABSENCE_TIMEOUT or not (
+            archive.backlog_frame_count or archive.releases_frames
+        ):
+            return
+        cause = "no archiver is running; start `wedgeline archive`, or end the archive with its option --forget"
+    elif archive.error:
+        cause = archive.error
+    elif archive.stalled_seconds >= ARCHIVE_STALL_TIMEOUT and archive.backlog_frame_count:
+        cause = f"no file was completed for {format_duration(archive.stalled_seconds)}; check its file system"
+    else:
+        return
+    space = f"have space for {format_size(cluster.free_frame_bytes)}"
+    if cluster.seconds_until_full is not None:
+        space = f"are full in {format_duration(cluster.seconds_until_full)}"
+    backlog = format_count(archive.backlog_frame_count, "frame")
+    detail = (
+        f"the archive {archive.directory} has stopped with a backlog of {backlog}, and the receivers {space}: {cause}"
+    )
+    yield Finding(Health.WARNING, "Archive stopped", detail, needs_action=True)
 
 
 def check_registry(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:
@@ -94,7 +122,16 @@ def check_runs(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Findi
                 yield replace(finding, detail=f"run {run.name}: {finding.detail}", run_name=run.name)
 
 
-RULES = (check_space, check_registry, check_receivers, check_copies, check_drains, check_recovery, check_runs)
+RULES = (
+    check_archive,
+    check_space,
+    check_registry,
+    check_receivers,
+    check_copies,
+    check_drains,
+    check_recovery,
+    check_runs,
+)
 
 
 def assess_cluster(cluster: ClusterStatus, storage: StorageStatus) -> None:

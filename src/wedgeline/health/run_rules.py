@@ -11,7 +11,7 @@ from wedgeline.health.findings import (
     shorten_reason,
     sort_findings,
 )
-from wedgeline.protocol.status import Finding, Gap, Health, RunStatus, Trend
+from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, Finding, Gap, Health, RunStatus, Trend
 from wedgeline.units import format_count, format_duration
 
 NO_FRAMES_SECONDS = 10.0
@@ -63,7 +63,9 @@ def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
     restart = f"restart {format_list(storage.down_receivers)}, or " if storage.down_receivers else ""
     if run.lost_frame_count:
         frames = _format_frames(run.lost_frame_count, run.lost_frames)
-        detail = f"no copy of {frames} is reachable; {restart}send the frames again"
+        is_released = any(gap.reason == ARCHIVE_LOSS_REASON for gap in run.lost_frames)
+        remedy = "restore their archive files, and check them with `wedgeline export frames` on that directory"
+        detail = f"no copy of {frames} is reachable; {remedy if is_released else f'{restart}send the frames again'}"
         yield _create_blocker(Health.CRITICAL, "Data unreachable", detail)
     if run.lost_result_count:
         wedges = format_list(run.lost_result_wedges, run.lost_result_count > len(run.lost_result_wedges))

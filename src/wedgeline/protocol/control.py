@@ -15,7 +15,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from wedgeline.protocol.limits import MAX_TEXT_LENGTH
+from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, MAX_TEXT_LENGTH
 from wedgeline.protocol.messages import Failure, Message, Position
 from wedgeline.protocol.placement import Membership, Partition, ReceiverInfo
 from wedgeline.protocol.records import Count, Identifier, ObjectPointer, RecordSet, RecordTable
@@ -193,6 +193,9 @@ class HostPath(msgspec.Struct, frozen=True, array_like=True):
         if not self.path.startswith(b"/") or b"\0" in self.path:
             raise ValueError(f"{self.path!r:.200} is not an absolute path")
 
+    def format_path(self) -> str:
+        return self.path.decode(errors="replace")
+
 
 class FrameLocation(msgspec.Struct, frozen=True, array_like=True):
     """A directory with the wedge files and attachments of one run over a frame set. That run may be deleted."""
@@ -229,12 +232,21 @@ class ExportList(Message, frozen=True):
 
     frame_locations: list[FrameLocation]
     result_files: list[HostPath]
+    released_frames: bytes  # Roaring bitmap.
+    discarded_frames: bytes  # Roaring bitmap.
 
 
 class GetLostRecords(Message, frozen=True):
-    """Reply: `RequiredRecords`, with only those that no reachable receiver holds."""
+    """Reply: `LostRecordList`."""
 
     run_id: Identifier
+
+
+class LostRecordList(Message, frozen=True):
+    """What neither a reachable receiver nor the archive holds."""
+
+    frames: bytes  # Roaring bitmap.
+    objects: list[RecordSet]
 
 
 class PlanDeletion(Message, frozen=True):
@@ -259,6 +271,81 @@ class DeleteRun(Message, frozen=True):
     run_id: Identifier
     force: bool
     verified: RunContents | None = None
+
+
+# Archiving
+
+
+class OpenArchive(Message, frozen=True):
+    """Reply: `ArchiveSettings`, or `PreconditionError` while archivers use another directory or `keeps_only_hits`."""
+
+    directory: HostPath
+    keeps_only_hits: bool
+    may_release: bool
+
+
+class ArchiveSettings(Message, frozen=True):
+    archive_id: int
+    keeps_only_hits: bool
+    may_release: bool
+
+
+class ForgetArchive(Message, frozen=True):
+    """Reply: `Done`. The next `OpenArchive` starts a new archive, also in the same directory."""
+
+    directory: HostPath
+
+
+class ClaimArchiveJob(Message, frozen=True):
+    """Reply: `WedgeJob`, `RunJob`, or `Done` if there is no work. It ends the caller's previous lease."""
+
+    settings: ArchiveSettings
+    wait_seconds: Annotated[float, msgspec.Meta(ge=0, lt=ARCHIVE_LEASE_DURATION)]
+
+
+class WedgeJob(Message, frozen=True):
+    """Make the wedge's file hold the roaring bitmap `frames`, besides what it holds already, and verify it."""
+
+    token: int
+    run_id: int
+    wedge_index: int
+    frame_count: int  # Below the wedge size for the last wedge.
+    frames: bytes
+
+
+class RunJob(Message, frozen=True):
+    """Write the run's results, attachments and master file."""
+
+    token: int
+    run_id: int
+    other_locations: list[FrameLocation]  # The archive's directories of other runs over the same frames.
+
+
+class RenewArchiveJob(Message, frozen=True):
+    """Reply to this and the next two: `Done`, or `StaleTokenError`, which the repeat of an ending gets too."""
+
+    token: Identifier
+
+
+class FailArchiveJob(Message, frozen=True):
+    token: Identifier
+    error: Text
+
+
+class CommitArchiveJob(Message, frozen=True):
+    token: Identifier
+    directory: HostPath  # Of the run.
+    frames: bytes  # Roaring bitmap: every frame that was read back from the wedge file during this lease.
+    is_complete: bool  # False if lost records were skipped.
+    has_written_wedge: bool = False
+
+
+class ArchivedFrames(msgspec.Struct, frozen=True):
+    """The frames of a table that no receiver can supply. Both sets are roaring bitmaps."""
+
+    frames: bytes
+    discarded_frames: bytes  # A subset of `frames`. The others are in a wedge file at one of `locations`.
+    locations: list[FrameLocation]
 
 
 # Sender sessions
@@ -330,6 +417,7 @@ class FrameTable(Message, frozen=True):
     table: bytes
     stripe_size: StripeSize | None = None
     has_all_reports: bool = False  # Every sender has reported since the request, so further pages need not wait.
+    archived: ArchivedFrames | None = None
 
 
 # Leases
@@ -363,6 +451,7 @@ class Grant(Message, frozen=True):
     table: bytes  # The frames of the wedge, in order.
     stripe_size: StripeSize | None = None
     excluded_frames: bytes | None = None  # Roaring bitmap of the numbers of the wedge that `table` omits.
+    archived: ArchivedFrames | None = None
 
 
 class NoWork(Message, frozen=True):
@@ -612,6 +701,12 @@ AdminRequest = (
     | RecordExport
     | PlanDeletion
     | DeleteRun
+    | OpenArchive
+    | ForgetArchive
+    | ClaimArchiveJob
+    | RenewArchiveJob
+    | FailArchiveJob
+    | CommitArchiveJob
     | OpenSession
     | ReportFrames
     | DrainReceiver
@@ -642,6 +737,10 @@ Reply = (
     | RequiredRecords
     | ExportList
     | RunContents
+    | LostRecordList
+    | ArchiveSettings
+    | WedgeJob
+    | RunJob
     | ClusterStatusReply
     | ReceiverDirective
 )

@@ -18,6 +18,7 @@ MAX_TEXT_LENGTH = 4096  # Reasons and fingerprints.
 MAX_PARTITION_COUNT = 4096
 MIN_LEASE_DURATION = 0.1
 MAX_LEASE_DURATION = 3600.0
+ARCHIVE_LEASE_DURATION = 10.0
 MAX_DATA_HEADER_SIZE = 128 << 10  # A message to a receiver, without its payload.
 MAX_CONTROL_MESSAGE_SIZE = 32 << 20
 MAX_CONNECTION_COUNT = 16_000  # Authenticated connections to one node.

@@ -6,6 +6,9 @@ import msgspec
 
 from wedgeline.protocol.placement import ReceiverState
 
+ARCHIVE_LOSS_REASON = "released, and its archive file was later found damaged or absent"
+DISCARDED_REASON = "discarded: no hit"
+
 
 class Health(enum.StrEnum):
     OK = "ok"
@@ -152,6 +155,9 @@ class RunStatus(msgspec.Struct, kw_only=True):
     skipped_wedge_count: int = 0  # Wedges whose frames are all excluded. They get no result.
     lost_result_count: int = 0
     lost_result_wedges: list[int] = []  # The first `gap_limit` wedges whose accepted result has no reachable copy.
+    archived_frame_count: int = 0  # In a verified file of `wedgeline archive`.
+    released_frame_count: int = 0  # No longer on the receivers. Each is archived or discarded.
+    discarded_frame_count: int = 0  # Left out of the archive by `--keep hits`.
 
 
 class ReceiverHealth(msgspec.Struct, frozen=True, kw_only=True):
@@ -183,6 +189,17 @@ class ReceiverStatus(msgspec.Struct, kw_only=True):
     remaining_record_count: int  # While draining: its records that lack two copies on receivers that stay.
 
 
+class ArchiveStatus(msgspec.Struct, kw_only=True):
+    directory: str
+    keeps_only_hits: bool
+    releases_frames: bool
+    slot_count: int
+    backlog_frame_count: int  # Frames that could be archived now.
+    stalled_seconds: float  # Since a job last succeeded, or an archiver found no work.
+    error: str | None  # The latest of a job that still fails.
+    is_freeing_space: bool  # Releases keep up with ingest, so the receivers do not fill.
+
+
 class ClusterStatus(msgspec.Struct, kw_only=True):
     health: Health = Health.OK
     summary: str = ""
@@ -208,3 +225,4 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     repair_eta_seconds: float | None
     problems: list[str]  # Each needs a person, and says what to do. Empty on a healthy cluster.
     uncounted_record_count: int = 0  # As in `RunStatus`.
+    archive: ArchiveStatus | None = None

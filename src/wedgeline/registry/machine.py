@@ -22,6 +22,7 @@ from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.registry import schema
+from wedgeline.registry.exports.archiving import ArchiveScheduler
 from wedgeline.registry.exports.deletion import Deleter
 from wedgeline.registry.exports.recording import ExportRecorder
 from wedgeline.registry.frame_sets.finishing import Finisher
@@ -74,12 +75,15 @@ class StateMachine:
         reporter = RunReporter(state, self._observer)
         catalog, queries = Catalog(state), RunQueries(state, reporter)
         recorder = ExportRecorder(state)
+        self._archive = archive = ArchiveScheduler(state, recorder, catalog, self.excluder)
         deleter = Deleter(state, sessions, scheduler)
-        self.overview = overview = Overview(state, store_status, reporter, sessions, self._observer, self.reconciler)
+        self.overview = overview = Overview(
+            state, store_status, reporter, sessions, self._observer, self.reconciler, archive
+        )
         self._handlers: dict[type, Handler] = {
             control.GetMembership: lambda _call, _request: control.MembershipReply(state.membership),
             control.ReserveRun: catalog.reserve_run,
-            control.CreateRun: catalog.create_run,
+            control.CreateRun: archive.create_run,
             control.GetRun: catalog.get_run,
             control.ListRuns: catalog.list_runs,
             control.ExcludeFrames: self.excluder.exclude_frames,
@@ -89,6 +93,12 @@ class StateMachine:
             control.RecordResultExport: recorder.record_result_export,
             control.GetExports: recorder.get_exports,
             control.GetLostRecords: recorder.get_lost_records,
+            control.OpenArchive: archive.open_archive,
+            control.ForgetArchive: archive.forget_archive,
+            control.ClaimArchiveJob: archive.claim_job,
+            control.RenewArchiveJob: archive.renew_job,
+            control.FailArchiveJob: archive.fail_job,
+            control.CommitArchiveJob: archive.commit_job,
             control.PlanDeletion: deleter.plan_deletion,
             control.DeleteRun: deleter.delete_run,
             control.FinishRun: self._finisher.finish_run,
@@ -154,6 +164,9 @@ class StateMachine:
 
     def finish_restore(self) -> None:
         state = self.state
+        for frame_set_id in state.frame_sets:
+            if released_frames := state.copies.get_frame_copies(frame_set_id).released.numbers:
+                state.locations.discard_frames(frame_set_id, released_frames)
         for run in state.runs.values():
             run.committed.sort(key=lambda wedge: wedge.result.cursor if wedge.result else 0)
             pointers = [wedge.result.pointer for wedge in run.committed if wedge.result]
@@ -228,6 +241,7 @@ class StateMachine:
         """Give every lease, session and receiver a full term, because the registry could not be reached."""
         self._grace_deadlines = dict.fromkeys(self._grace_deadlines, self.state.clock.service + OUTAGE_RECONNECT_GRACE)
         self.scheduler.restart_timers()
+        self._archive.restart_timers()
         self.sessions.restart_timers()
         self._receivers.restart_timers()
         self._observer.start_recovery()
@@ -240,6 +254,7 @@ class StateMachine:
                 self.scheduler.revoke_client_leases(client_id)
                 self.sessions.seal_client_sessions(client_id)
         self.scheduler.expire_leases()
+        self._archive.expire_archivers()
         self.sessions.seal_silent_sessions()
         self._receivers.expire_receivers()
         self.reconciler.advance_reconciliation()
@@ -248,7 +263,7 @@ class StateMachine:
         self._packer.start_jobs()
         self._observer.sample_state()
         # Backoffs end, partition holders reconnect and senders fall silent without a notification.
-        state.parked.notify_kinds(TopicKind.CLAIM, TopicKind.SESSION, TopicKind.REPORT)
+        state.parked.notify_kinds(TopicKind.CLAIM, TopicKind.SESSION, TopicKind.REPORT, TopicKind.ARCHIVE)
         self._run_notified_calls()
         now = state.clock.monotonic
         for call in [call for calls in state.parked.by_topic.values() for call in calls if call.deadline <= now]:
@@ -269,7 +284,7 @@ class StateMachine:
             for topic in topics:
                 for call in list(parked.by_topic.get(topic, ())):
                     self._run_handler(call)
-                    if topic.kind == TopicKind.CLAIM and call.topic == topic:
+                    if topic.kind in (TopicKind.CLAIM, TopicKind.ARCHIVE) and call.topic == topic:
                         break  # The claims behind it would find no wedge either.
 
     def _run_handler(self, call: PendingCall) -> None:

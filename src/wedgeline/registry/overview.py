@@ -8,6 +8,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import ClusterStatus, ReceiverStatus, RunStatus
+from wedgeline.registry.exports.archiving import ArchiveScheduler
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.observer import Observer
 from wedgeline.registry.parking import PendingCall
@@ -34,7 +35,9 @@ class Overview:
         sessions: Sessions,
         observer: Observer,
         reconciler: Reconciler,
+        archive: ArchiveScheduler,
     ) -> None:
+        self._archive = archive
         self._state, self._store_status, self._reporter = state, store_status, reporter
         self._sessions, self._observer, self._reconciler = sessions, observer, reconciler
 
@@ -64,7 +67,8 @@ class Overview:
         repair_rate = self._reconciler.copier.byte_rate.get_rate(now)
         runs = self._describe_runs()
         is_rate_known = ingest_rate and storage.is_confirmed and not any(run.is_recovering for run in runs)
-        has_space = storage.free_frame_bytes > 0
+        archive = self._archive.describe_archive()
+        is_filling = storage.free_frame_bytes > 0 and not (archive and archive.is_freeing_space)
         status = ClusterStatus(
             registry_id=state.head.registry_id,
             coordinator=state.head.node_name or "",
@@ -79,13 +83,14 @@ class Overview:
             runs=runs,
             free_frame_bytes=storage.free_frame_bytes,
             writable_domain_count=storage.writable_domain_count,
-            seconds_until_full=storage.free_frame_bytes / ingest_rate if is_rate_known and has_space else None,
+            seconds_until_full=storage.free_frame_bytes / ingest_rate if is_rate_known and is_filling else None,
             under_replicated_record_count=count_records(locations.under_replicated),
             lost_record_count=count_records(locations.lost),
             repair_bytes=repair_bytes,
             repair_shortfall_bytes=self._reconciler.compute_repair_shortfall(),
             repair_eta_seconds=repair_bytes / repair_rate if repair_bytes and repair_rate else None,
             problems=[],
+            archive=archive,
             uncounted_record_count=locations.count_unassessed_records(),
         )
         assess_cluster(status, storage)

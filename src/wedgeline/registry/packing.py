@@ -164,6 +164,7 @@ class Packer:
         frame_set.saved = bitmaps.compute_union(
             locations.required[series] for series in locations.list_series(summary.frame_set_id) if series.holds_frames
         )
+        frame_set.saved |= self._state.copies.get_frame_copies(summary.frame_set_id).released.numbers
         frame_set.add_failures(summary.failures)
         frame_set.parts, frame_set.saved_bytes, frame_set.is_packed = summary.parts, summary.saved_bytes, True
 

@@ -3,7 +3,7 @@
 import itertools
 
 from wedgeline.health.run_rules import assess_run
-from wedgeline.protocol.status import FailingWedge, RunStatus
+from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, FailingWedge, RunStatus
 from wedgeline.registry.frame_sets.frame_set import GapClass, list_gaps
 from wedgeline.registry.observer import Observer, list_holder_ids
 from wedgeline.registry.replicas.policy import Inventory
@@ -21,8 +21,11 @@ class RunReporter:
         self._observer = observer
 
     def classify_lost_frames(self, run: Run) -> list[GapClass]:
-        frames = self._state.locations.find_lost_frames(run.info.frame_set_id)
-        return [GapClass.create(LOST_REASON, False, frames)] if frames else []
+        frames_by_reason = {
+            LOST_REASON: self._state.locations.find_lost_frames(run.info.frame_set_id),
+            ARCHIVE_LOSS_REASON: self._state.copies.get_frame_copies(run.info.frame_set_id).find_lost_frames(),
+        }
+        return [GapClass.create(reason, False, frames) for reason, frames in frames_by_reason.items() if frames]
 
     def count_workers(self, processor: str | None) -> int:
         """Count worker ids, because a slot claims its next wedge while it commits the last. None: of all processors."""
@@ -53,6 +56,7 @@ class RunReporter:
         def count_records(inventory: Inventory, holds_frames: bool) -> int:
             return sum(len(inventory.get(series, ())) for series in series_list if series.holds_frames == holds_frames)
 
+        copies = self._state.copies.get_frame_copies(info.frame_set_id)
         gap_classes = frame_set.classify_gaps()
         wedge_count = run.wedge_count
         blocking_frames = frame_set.find_final_gaps() - run.excluded
@@ -79,7 +83,10 @@ class RunReporter:
             gap_count=sum(len(gap_class.firsts) for gap_class in gap_classes),
             gaps=list_gaps(gap_classes, 0, gap_limit),
             under_replicated_frame_count=count_records(locations.under_replicated, True),
-            lost_frame_count=count_records(locations.lost, True),
+            lost_frame_count=count_records(locations.lost, True) + len(copies.find_lost_frames()),
+            archived_frame_count=len(copies.find_archived_frames()),
+            released_frame_count=len(copies.released.numbers),
+            discarded_frame_count=len(copies.discarded.numbers),
             lost_frames=list_gaps(self.classify_lost_frames(run), 0, gap_limit),
             under_replicated_object_count=count_records(locations.under_replicated, False),
             lost_object_count=count_records(locations.lost, False),
@@ -106,7 +113,8 @@ class RunReporter:
             backlog_wedges_per_second=run.full_rate.get_rate(now) - completion_rate,
             mean_wedge_seconds=run.mean_wedge_seconds,
             eta_seconds=estimate_remaining_seconds(run, frame_rate, completion_rate),
-            is_exported=frame_set.saved <= self._state.copies.find_exported_frames(info.frame_set_id),
+            is_exported=frame_set.saved - copies.discarded.numbers
+            <= self._state.copies.find_exported_frames(info.frame_set_id),
             uncounted_record_count=sum(len(locations.unsettled.get(series, ())) for series in series_list),
         )
         self._observer.add_observations(run, status)

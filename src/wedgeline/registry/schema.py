@@ -127,6 +127,22 @@ class ExportDirectoryRecord(Record):
     directory_id: int
     run_id: int
     location: FrameLocation
+    archive_id: int | None = None  # None for a directory of `wedgeline export`.
+
+
+class ArchiveRecord(Record):
+    KIND = "archive"
+    KEY_FIELD_COUNT = 0
+    archive_id: int
+    directory: HostPath
+    keeps_only_hits: bool
+    releases_frames: bool = False
+
+
+class ArchivedRunRecord(Record):
+    KIND = "archived-run"
+    run_id: int
+    version: list[int]  # Of the run when its results and master file were written.
 
 
 class BitmapBlockRecord(Record):
@@ -262,7 +278,14 @@ class WedgeRecord(Record):
     omitted_event_count: int = 0
 
 
-COPY_RECORD_TYPES = (ExportRecord, ExportDirectoryRecord, BitmapBlockRecord, ResultFilesRecord)
+COPY_RECORD_TYPES = (
+    ExportRecord,
+    ExportDirectoryRecord,
+    BitmapBlockRecord,
+    ResultFilesRecord,
+    ArchiveRecord,
+    ArchivedRunRecord,
+)
 
 # A record depends only on records of earlier types.
 LOAD_ORDER: tuple[type[Record], ...] = (

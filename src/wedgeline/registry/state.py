@@ -51,6 +51,7 @@ class State:
         self.membership = Membership(0, [])
         self.locations = Locations()
         self.copies = Copies()
+        self.changed_run_ids: set[int] = set()  # Since the archive last planned its work.
         self.part_cache = PartCache(clock)
         self.parked = ParkedCalls()
         self.connection_counts: Counter[str] = Counter()  # By client id.
@@ -84,6 +85,8 @@ class State:
         del self.runs[run.run_id], self.runs_by_name[run.info.name]
         self._undrained_runs.get(run.info.processor, {}).pop(run.run_id, None)
         run.frame_set.run_ids.remove(run.run_id)
+        self.changed_run_ids.discard(run.run_id)
+        self.changed_run_ids.update(run.frame_set.run_ids)
 
     def list_undrained_runs(self, processor: str | None) -> list[Run]:
         runs = {run_id: run for run_id, run in self._undrained_runs.pop(processor, {}).items() if not run.is_drained}
@@ -95,6 +98,7 @@ class State:
         """Wake the calls that a change to `run` may let through, and postpone its packing."""
         self._undrained_runs.setdefault(run.info.processor, {})[run.run_id] = run
         self.change_times[run.run_id] = self.clock.service
+        self.changed_run_ids.add(run.run_id)
         self.parked.notify_topic(TopicKind.RESULT, run.run_id)
         if run.info.processor is not None and (run.ready or run.waiting):
             self.parked.notify_topic(TopicKind.CLAIM, run.info.processor)

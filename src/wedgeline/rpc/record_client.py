@@ -66,8 +66,12 @@ class RecordClient:
         primaries: Sequence[str],
         priority: int = 0,
         timeout: float = DEFAULT_TIMEOUT,
+        check_missing: Callable[[list[Row]], None] | None = None,
     ) -> Iterator[tuple[int, bytes]]:
-        """Yield (number, payload) for each row in order, verified, with bounded prefetch."""
+        """Yield (number, payload) for each row in order, verified, with bounded prefetch.
+
+        `check_missing` gets the rows that a pass over the receivers did not find, on any thread. It may raise to stop.
+        """
         placement = Placement(collection_id, primaries, self._get_membership())
         find_stripe = get_stripe if origin is None else get_object_stripe
         window: deque[tuple[int, Future[list[tuple[int, bytes]]]]] = deque()
@@ -80,7 +84,7 @@ class RecordClient:
                 ):
                     yield from window.popleft()[1].result()
                 receivers = placement.get_preference_list(stripe_index)
-                arguments = (collection_id, origin, stripe_rows, receivers, priority, timeout)
+                arguments = (collection_id, origin, stripe_rows, receivers, priority, timeout, check_missing)
                 window.append((size, self._submit_task(self._fetch_stripe, *arguments)))
             while window:
                 yield from window.popleft()[1].result()
@@ -149,6 +153,7 @@ class RecordClient:
         receivers: Sequence[ReceiverInfo],
         priority: int,
         timeout: float,
+        check_missing: Callable[[list[Row]], None] | None,
     ) -> list[tuple[int, bytes]]:
         deadline = time.monotonic() + timeout
         latest_deadline = deadline + (QUEUED_TIMEOUT_FACTOR - 1) * timeout
@@ -175,6 +180,8 @@ class RecordClient:
                     return [(row[0], payloads[row[0]]) for row in rows]
                 if time.monotonic() > deadline:
                     break
+            if check_missing:
+                check_missing(missing_rows)
             if time.monotonic() + RETRY_DELAY * scale > deadline or self.connections.is_closed:
                 numbers = format_ranges(iter_ranges(BitMap(row[0] for row in missing_rows)))
                 raise UnavailableError(

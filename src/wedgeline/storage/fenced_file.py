@@ -59,9 +59,18 @@ def name_path_in_errors(verb: str, path: Path) -> Iterator[None]:
         raise StorageError(f"could not {verb} {path}: {error}") from None
 
 
+def _get_staging_root(path: Path) -> Path:
+    return path.with_name(f".{path.name}.partial")
+
+
+def has_writer(path: Path) -> bool:
+    """Tell whether a writer of `path` is at work or has left files behind, which `update_file` would remove."""
+    return _get_staging_root(path).exists()
+
+
 def update_file(path: Path, update: Callable[[Staging], _Value]) -> _Value:
     """Call `update`, which does steps 3 and 4, and again if another writer fences it. Creates no parent directory."""
-    root, idle_timeout = path.with_name(f".{path.name}.partial"), IDLE_WRITER_TIMEOUT
+    root, idle_timeout = _get_staging_root(path), IDLE_WRITER_TIMEOUT
     with name_path_in_errors("write", path):
         while True:
             staging = Staging(root / secrets.token_hex(8))

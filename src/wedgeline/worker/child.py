@@ -87,7 +87,7 @@ class JobRunner:
 
         def iter_frames() -> Iterator[Frame]:
             try:
-                yield from iter_table_frames(self._records, job.run, job.grant.table, job.grant.token, DEFAULT_TIMEOUT)
+                yield from iter_table_frames(self._records, job.run, job.grant, job.grant.token, DEFAULT_TIMEOUT)
             except WedgelineError as error:
                 read_errors.append(error)
                 raise

@@ -60,4 +60,5 @@ def _create_grant(client: Client, run: Run, wedge_index: int) -> control.Grant:
         pack_rows(rows),
         reply.stripe_size,
         excluded_frames.serialize(),
+        reply.archived,
     )

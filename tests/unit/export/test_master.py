@@ -76,6 +76,7 @@ def write_export(path, wedge_indexes, dtype="uint16", start_fields=None, user_da
         finish_reason=None,
         gaps=[],
         lost_frames=[],
+        excluded_frames=[],
     )
     contents = MasterWriter(directory, start).write_master(status)
     if warnings is not None:

@@ -8,13 +8,15 @@ from dataclasses import dataclass, field
 
 from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
-from wedgeline.protocol.control import HostPath
+from wedgeline.protocol.control import FrameLocation, HostPath
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.batches import BatchQueue
 
 BLOCK_SIZE = 1 << 16  # One roaring container, of at most 8 KiB.
 NO_FRAMES = FrozenBitMap()
+RELEASED_BITMAP_ID = 0
+DISCARDED_BITMAP_ID = 1
 
 
 @dataclass
@@ -53,6 +55,30 @@ class FrameCopies:
         return self.stored_bitmaps[bitmap_id]
 
     @property
+    def released(self) -> StoredBitmap:
+        return self.get_bitmap(RELEASED_BITMAP_ID)
+
+    @property
+    def discarded(self) -> StoredBitmap:
+        return self.get_bitmap(DISCARDED_BITMAP_ID)
+
+    def list_locations(self) -> list[FrameLocation]:
+        """Newest first."""
+        return list(dict.fromkeys(record.location for record in reversed(self.directories.values())))
+
+    def find_archived_frames(self, archive_id: int | None = None) -> BitMap:
+        """Return the frames in one archive, or in any."""
+        return bitmaps.compute_union(
+            self.get_bitmap(record.directory_id).numbers
+            for record in self.directories.values()
+            if record.archive_id is not None and archive_id in (None, record.archive_id)
+        )
+
+    def find_lost_frames(self) -> BitMap:
+        """Return the released frames that a later verification found in no file."""
+        return (self.released.numbers - self.discarded.numbers) - self.exported_frames
+
+    @property
     def exported_frames(self) -> BitMap:
         return bitmaps.compute_union(self.get_bitmap(directory_id).numbers for directory_id in self.directories)
 
@@ -62,6 +88,8 @@ class Copies:
         self._frame_copies: dict[int, FrameCopies] = {}
         self._unlocated_frames: dict[int, BitMap] = {}  # By frame set id.
         self.result_files: defaultdict[int, list[HostPath]] = defaultdict(list)  # By run id, oldest first.
+        self.archive: schema.ArchiveRecord | None = None
+        self.archived_runs: dict[int, schema.ArchivedRunRecord] = {}
 
     def get_frame_copies(self, frame_set_id: int) -> FrameCopies:
         if frame_set_id not in self._frame_copies:
@@ -84,11 +112,16 @@ class Copies:
                 bitmap.numbers |= decode_bitmap(record.numbers)
             case schema.ResultFilesRecord():
                 self.result_files[record.run_id] = record.files
+            case schema.ArchiveRecord():
+                self.archive = record
+            case schema.ArchivedRunRecord():
+                self.archived_runs[record.run_id] = record
 
     def forget_collection(self, collection_id: int) -> None:
         self._frame_copies.pop(collection_id, None)
         self._unlocated_frames.pop(collection_id, None)
         self.result_files.pop(collection_id, None)
+        self.archived_runs.pop(collection_id, None)
 
     def describe_durable_state(self) -> object:
         frame_copies = self._frame_copies.values()
@@ -101,5 +134,7 @@ class Copies:
                 if bitmap.numbers
             },
             self._unlocated_frames,
+            self.archive,
+            self.archived_runs,
             {run_id: files for run_id, files in self.result_files.items() if files},
         )

@@ -22,6 +22,7 @@ RUN_RECORD_TYPES = (
     schema.RunRecord,
     schema.ExclusionRecord,
     schema.ResultFilesRecord,
+    schema.ArchivedRunRecord,
     schema.RunSummaryRecord,
     schema.WedgeRecord,
 )
@@ -57,8 +58,9 @@ class Deleter:
             for pointer in other_run.info.attachments.values()
             if pointer.row[0] not in state.locations.lost.get(pointer.series, ())
         }
+        discarded_frames = state.copies.get_frame_copies(frame_set.frame_set_id).discarded.numbers
         return control.RunContents(
-            bitmaps.serialize_bitmap(BitMap() if other_runs else frame_set.saved),
+            bitmaps.serialize_bitmap(BitMap() if other_runs else frame_set.saved - discarded_frames),
             bitmaps.serialize_bitmap(run.completed),
             [name for name, pointer in run.info.attachments.items() if pointer.row[1:] not in kept_contents],
         )

@@ -5,6 +5,7 @@ import numpy as np
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.status import WedgeEvent, WedgeState
 from wedgeline.registry import bitmaps
+from wedgeline.registry.exports.retention import locate_archived_frames
 from wedgeline.registry.frame_sets.frame_set import list_gaps
 from wedgeline.registry.frame_sets.report_barrier import (
     find_unconfirmed_frames,
@@ -53,7 +54,12 @@ class RunQueries:
             if request_frame_reports(call, frame_set, unsaved):
                 return Topic(TopicKind.REPORT, frame_set.frame_set_id)
             is_current = not request_reports(call, frame_set, frame_set.active_sessions.values())
-        return control.FrameTable(frame_set.get_rows(numbers).tobytes(), frame_set.record.stripe_size, is_current)
+        return control.FrameTable(
+            frame_set.get_rows(numbers).tobytes(),
+            frame_set.record.stripe_size,
+            is_current,
+            locate_archived_frames(self._state, frame_set, numbers),
+        )
 
     def get_run_status(self, call: PendingCall, request: control.GetRunStatus) -> control.Reply | Topic:
         limits.validate_range("gap_limit", request.gap_limit, 0, MAX_PAGE_SIZE)

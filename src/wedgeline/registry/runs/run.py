@@ -121,16 +121,16 @@ class Run:
             passed = self.completed | self.skipped
             self.watermark = (bitmaps.create_range(self.watermark, passed.max() + 2) - passed).min()
 
-    def _get_wedge_numbers(self, wedge_index: int) -> BitMap:
+    def get_wedge_numbers(self, wedge_index: int) -> BitMap:
         start, frame_count = wedge_index * self.info.wedge_size, self.frame_set.record.frame_count
         stop = start + self.info.wedge_size
         return bitmaps.create_range(start, stop if frame_count is None else min(stop, frame_count))
 
     def get_wedge_frames(self, wedge_index: int) -> BitMap:
-        return self._get_wedge_numbers(wedge_index) - self.excluded
+        return self.get_wedge_numbers(wedge_index) - self.excluded
 
     def encode_excluded_frames(self, wedge_index: int) -> bytes | None:
-        frames = self.excluded and self._get_wedge_numbers(wedge_index) & self.excluded
+        frames = self.excluded and self.get_wedge_numbers(wedge_index) & self.excluded
         return bitmaps.serialize_bitmap(frames) if frames else None
 
     def classify_exclusions(self) -> list[GapClass]:

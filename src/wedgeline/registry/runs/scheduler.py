@@ -20,6 +20,7 @@ from wedgeline.errors import InvalidRequestError, StaleTokenError, UnavailableEr
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps
+from wedgeline.registry.exports.retention import locate_archived_frames
 from wedgeline.registry.packed_parts import PartMissError
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.run import COUNTER_LIMIT, Run
@@ -135,8 +136,7 @@ class Scheduler:
         self._save_event(lease, "granted")
         return self._describe_grant(lease, table)
 
-    @staticmethod
-    def _describe_grant(lease: Lease, table: bytes) -> control.Grant:
+    def _describe_grant(self, lease: Lease, table: bytes) -> control.Grant:
         wedge = lease.wedge
         return control.Grant(
             wedge.run_id,
@@ -146,6 +146,7 @@ class Scheduler:
             table,
             lease.run.frame_set.record.stripe_size,
             lease.run.encode_excluded_frames(wedge.wedge_index),
+            locate_archived_frames(self._state, lease.run.frame_set, lease.run.get_wedge_frames(wedge.wedge_index)),
         )
 
     def describe_no_work(self, request: control.ClaimWedge) -> control.NoWork:

@@ -1,0 +1,190 @@
+"""`wedgeline archive` on a cluster of two receivers. A run of 60 frames fills over half of each."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import subprocess
+
+import h5py
+import pytest
+
+import wedgeline
+from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
+from wedgeline.formats.wedge_file import iter_intact_frames
+
+FRAME_SIZE = 1_000_000
+WEDGE_SIZE = 5
+
+
+def create_frame(number):
+    return random.Random(number).randbytes(FRAME_SIZE)
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(receiver_count=2, receiver_settings={"capacity": "100MB", "result_reserve": "4MB"})
+
+
+@pytest.fixture
+def client(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        yield client
+
+
+@pytest.fixture
+def archive(tmp_path):
+    return tmp_path / "archive"
+
+
+@pytest.fixture
+def start_archiver(cluster, archive):
+    def start(*options):
+        command = [*WEDGELINE_COMMAND, "archive", archive, "--slots", "2", "--cluster", cluster.config_path, *options]
+        process = stack.enter_context(subprocess.Popen(command, start_new_session=True))
+        stack.callback(kill_group, process)
+        return process
+
+    with contextlib.ExitStack() as stack:
+        yield start
+    for path in archive.parent.rglob("*.h5"):
+        path.unlink()
+
+
+def kill_group(process):
+    if process.poll() is None:
+        os.killpg(process.pid, signal.SIGKILL)
+
+
+def send_frames(run, numbers):
+    with run.open_sender() as sender:
+        for number in numbers:
+            sender.send_frame(number, create_frame(number))
+
+
+def process_run(client, run, find_hits=lambda numbers: None):
+    while run.get_status().backlog_wedge_count:
+        lease = client.claim_wedge(run.processor, timeout=60, lease_duration=600)
+        assert [frame.payload for frame in lease.iter_frames()] == list(map(create_frame, lease.frame_numbers))
+        lease.commit(b"%d;" % lease.wedge_index, hit_frames=find_hits(lease.frame_numbers))
+    return run
+
+
+def create_run(client, name, frame_count, **options):
+    run = client.create_run(name, "processor", WEDGE_SIZE, attachments={"geometry": name.encode()})
+    send_frames(run, range(frame_count))
+    run.finish()
+    return process_run(client, run, **options)
+
+
+def restore_frames(directory):
+    frames = dict(frame for path in directory.glob("*_data_*.h5") for frame in iter_intact_frames(path))
+    assert all(payload == create_frame(number) for number, payload in frames.items())
+    return sorted(frames)
+
+
+def try_deletion(run):
+    with contextlib.suppress(wedgeline.PreconditionError):
+        run.delete()
+        return True
+    return False
+
+
+def find_warning(client):
+    return next((text for text in client.get_status().problems if "the archive" in text), "")
+
+
+def test_every_run_is_archived_until_it_can_be_deleted(client, archive, start_archiver):
+    archiver = start_archiver()
+    run = client.create_run("run", "processor", WEDGE_SIZE)
+    send_frames(run, [*range(7), 8])
+    run.finish()
+    wait_until(lambda: run.get_status().archived_frame_count == 8)
+    send_frames(run, [7])
+    second = process_run(client, process_run(client, run).reprocess("second", attachments={"cell": b"P 1"}))
+    wait_until(lambda: try_deletion(second))
+    wait_until(lambda: try_deletion(run))
+    for name in ("run", "second"):
+        assert restore_frames(archive / name) == list(range(9))
+        assert (archive / name / f"{name}_results.bin").read_bytes() == b"0;1;"
+        assert (archive / name / f"{name}_master.h5").exists()
+    assert (archive / "second" / "second_data_000000.h5").is_symlink()
+
+    same_name = create_run(client, "run", 3)
+    wait_until(lambda: try_deletion(same_name))
+    assert [restore_frames(path) for path in sorted(archive.glob("run*"))] == [list(range(9)), list(range(3))]
+    archiver.terminate()
+    assert archiver.wait(60) == 0
+
+
+def test_runs_larger_than_the_receivers_pass_through_killed_and_paused_archivers(
+    cluster, client, archive, start_archiver
+):
+    first = start_archiver("--release")
+    run = create_run(client, "run", 60)
+    wait_until(lambda: run.get_status().archived_frame_count)
+    os.killpg(first.pid, signal.SIGKILL)
+    second = start_archiver("--release")
+    wait_until(lambda: run.get_status().released_frame_count)
+    os.killpg(second.pid, signal.SIGSTOP)
+    start_archiver("--release")
+    frames = run.iter_frames(range(60))
+    assert next(frames).number == 0  # This reader's table is from before most releases.
+    dark_run = client.create_run("dark", None, WEDGE_SIZE)
+    send_frames(dark_run, range(150))
+    os.killpg(second.pid, signal.SIGCONT)
+    wait_until(
+        lambda: run.get_status().released_frame_count == 60 and dark_run.get_status().archived_frame_count == 150
+    )
+    assert [frame.payload for frame in frames] == list(map(create_frame, range(1, 60)))
+    assert restore_frames(archive / "dark") == list(range(150))
+    assert process_run(client, run.reprocess("again", wedge_size=7)).get_status().is_complete
+    run_cli("verify", "run", cluster=cluster)
+
+    path = archive / "run" / "run_data_000001.h5"
+    os.truncate(path, 1000)
+    with pytest.raises(wedgeline.UnavailableError, match=str(path)):
+        run.read_frame(5)
+    assert run.read_frame(10) == create_frame(10)
+    report = json.loads(run_cli("verify", "run", "--json", cluster=cluster, expected_status=1).stdout)
+    assert report["lost_frames"] == [[5, 9]]
+
+
+def test_unmounted_or_damaged_archive_loses_no_frame(client, archive, start_archiver):
+    start_archiver("--release")
+    run = create_run(client, "run", 10)
+    wait_until(lambda: run.get_status().archived_frame_count == 10)
+    unmounted = archive.rename(archive.with_name("unmounted"))
+    archive.mkdir()
+    later_run = create_run(client, "later", 60)
+    wait_until(lambda: "mount the archive" in find_warning(client))
+    assert run.get_status().released_frame_count == later_run.get_status().released_frame_count == 0
+
+    os.truncate(unmounted / "run" / "run_data_000000.h5", 1000)
+    (unmounted / "run" / "run_data_000001.h5").unlink()
+    unmounted.rename(archive)  # Fails unless the mount point has stayed empty.
+    wait_until(lambda: run.get_status().released_frame_count == 10 and not find_warning(client))
+    assert restore_frames(archive / "run") == list(range(10)), "released without a new verification"
+
+
+def test_only_hits_are_kept_and_the_others_are_listed(cluster, client, archive, start_archiver, tmp_path):
+    def find_hits(numbers):
+        return None if 0 in numbers else [number for number in numbers if number % 10 == 7]
+
+    start_archiver("--release", "--keep", "hits")
+    run = create_run(client, "run", 60, find_hits=find_hits)
+    kept_frames = [*range(5), *range(7, 60, 10)]
+    send_frames(client.create_run("dark", None, WEDGE_SIZE), range(60))
+    status = wait_until(lambda: (status := run.get_status()).released_frame_count == 60 and status)
+    assert (status.archived_frame_count, status.discarded_frame_count, status.lost_frame_count) == (11, 49, 0)
+    assert restore_frames(archive / "run") == [frame.number for frame in run.iter_frames(range(60))] == kept_frames
+    with pytest.raises(wedgeline.UnavailableError, match="discarded"):
+        run.read_frame(5)
+
+    run_cli("export", "frames", "run", tmp_path / "export", "--jobs", 1, cluster=cluster)
+    assert restore_frames(tmp_path / "export") == kept_frames
+    with h5py.File(tmp_path / "export" / "run_master.h5") as file:
+        assert file["/entry/frames/gaps"][0].tolist() == (5, 6, b"discarded: no hit")
+    status = process_run(client, run.reprocess("again")).get_status()
+    assert (status.is_complete, status.completed_frame_count, status.excluded_frame_count) == (True, 11, 49)
