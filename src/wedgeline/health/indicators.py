@@ -60,7 +60,9 @@ def select_headline(cluster: ClusterStatus, run: RunStatus | None) -> Indicator:
 def list_notices(cluster: ClusterStatus, run: RunStatus | None) -> list[Indicator]:
     """Return the warnings and critical findings that the headline omits: of the run, the cluster, then other runs."""
     findings = [finding for finding in cluster.findings if run is None or finding.run_name != run.name]
-    findings = [*(run.findings if run else ()), *sorted(findings, key=lambda finding: bool(finding.run_name))]
+    cluster_titles = {finding.title for finding in findings if not finding.run_name}
+    run_findings = [finding for finding in (run.findings if run else ()) if finding.title not in cluster_titles]
+    findings = [*run_findings, *sorted(findings, key=lambda finding: bool(finding.run_name))]
     headline = select_headline(cluster, run)
     return [
         describe_finding(finding.run_name or "", finding)
@@ -105,7 +107,7 @@ def _describe_workers(run: RunStatus) -> Indicator:
     if run.mean_wedge_seconds is not None:
         details.append(f"{format_duration(run.mean_wedge_seconds)} a wedge")
     level = Level.WARNING if run.additional_worker_count else Level.NEUTRAL
-    return Indicator("Workers", f"{run.worker_count:,}", ", ".join(details), level)
+    return Indicator("Workers", f"{run.worker_count:,}", "; ".join(details), level)
 
 
 def list_counter_names(run: RunStatus) -> list[str]:
