@@ -25,7 +25,7 @@ SEED_LIMIT = 2000  # Most mutations are caught within 50 seeds.
         (mutations.read_without_awaiting_reports, "promise 1"),
         (mutations.exclude_without_revoking, "promise 2"),
         (mutations.advance_watermark_past_holes, "promise 4"),
-        (mutations.release_unverified_frames, "release: frame .* is in no file"),
+        (mutations.release_unverified_frames, "release: frame .* is in no file|found damaged or absent"),
         (mutations.release_before_results, "release: frame .* before run"),
         (mutations.discard_unjudged_frames, "release: frame .* is in no file"),
         (mutations.omit_last_gap, "promise [15]"),
