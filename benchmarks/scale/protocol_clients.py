@@ -1,6 +1,7 @@
-"""Lightweight clients: coroutines that speak the real protocol on their own connections, hundreds to a process.
+"""Lightweight clients: coroutines with their own connections, hundreds to a process.
 
-Unlike the library, they do not fail over. Each returns its samples as (kind, end time, seconds).
+They use the library's registry client, but read and write records without failover.
+Each returns its samples as (kind, end time, seconds).
 """
 
 import asyncio
@@ -20,12 +21,12 @@ import uvloop
 
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.protocol import control, data
-from wedgeline.protocol.codec import PREFIX_SIZE, decode_length, encode_message, encode_value
-from wedgeline.protocol.handshake import CHALLENGE, ClientHandshake
-from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
-from wedgeline.protocol.messages import Failure, Position
+from wedgeline.protocol.codec import encode_message, encode_value
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Membership, Placement, get_object_stripe, get_stripe
 from wedgeline.protocol.records import ObjectPointer, compute_checksum, pack_rows, unpack_rows
+from wedgeline.rpc.control_driver import ControlDriver
+from wedgeline.rpc.framing import open_stream, read_message
 
 CLIENTS_PER_PROCESS = 250
 PROCESSOR = "checksum"
@@ -54,34 +55,28 @@ class ProtocolClient:
     def __init__(self, target, credential):
         self._target, self._credential = target, credential
         self._streams, self._samples = {}, []
-        self._client_id = secrets.token_hex(8)
+        self._worker_id = secrets.token_hex(8)
+        self._registry = ControlDriver(target.config.registry_nodes, credential)
+        self._registry_task = None  # Started by the first call, which therefore includes the time to connect.
 
     def _record_sample(self, kind, start_time):
         self._samples.append((kind, time.monotonic(), time.monotonic() - start_time))
 
     async def _get_streams(self, node):
         if node.name not in self._streams:
-            reader, writer = self._streams[node.name] = await asyncio.open_connection(node.host, node.port)
-            handshake = ClientHandshake(self._credential, node.name)
-            writer.write(handshake.greeting)
-            writer.write(handshake.answer_challenge(await reader.readexactly(CHALLENGE.size)))
+            self._streams[node.name] = await open_stream(node, self._credential)
         return self._streams[node.name]
 
     async def _exchange_messages(self, node, message, decoder, payload=b""):
         reader, writer = await self._get_streams(node)
         writer.write(encode_message(message) + payload)
         while True:
-            length = decode_length(await reader.readexactly(PREFIX_SIZE), MAX_CONTROL_MESSAGE_SIZE)
-            if not isinstance(reply := decoder.decode(await reader.readexactly(length)), data.Queued):
+            if not isinstance(reply := await read_message(reader.read, decoder), data.Queued):
                 return reply
 
     async def _call_registry(self, request):
-        if not self._streams.get(self._target.coordinator.name) and not isinstance(request, control.Hello):
-            await self._call_registry(control.Hello(self._client_id))
-        call = control.Call(1, None, Position(), msgspec.Raw(encode_value(request)))
-        reply = (await self._exchange_messages(self._target.coordinator, call, control.answer_decoder)).reply
-        assert not isinstance(reply, Failure | control.NotActive), reply
-        return reply
+        self._registry_task = self._registry_task or asyncio.create_task(self._registry.run_forever())
+        return await self._registry.call(request)
 
     def _list_holders(self, collection_id, stripe_index):
         placement = Placement(collection_id, self._target.run.primaries, self._target.membership)
@@ -115,7 +110,7 @@ class ProtocolClient:
         await asyncio.sleep(start_time - time.monotonic())
         kind = "connect and claim"
         while (claim_time := time.monotonic()) < end_time:
-            request = control.ClaimWedge(secrets.token_hex(8), self._client_id, PROCESSOR, PROCESSOR, 60, CLAIM_TIMEOUT)
+            request = control.ClaimWedge(secrets.token_hex(8), self._worker_id, PROCESSOR, PROCESSOR, 60, CLAIM_TIMEOUT)
             if not isinstance(grant := await self._call_registry(request), control.Grant):
                 break
             self._record_sample(kind, claim_time)
@@ -166,6 +161,8 @@ class ProtocolClient:
         )
         status_call = control.Call(1, None, Position(), msgspec.Raw(encode_value(control.GetClusterStatus())))
         _, status_writer = await self._get_streams(self._target.coordinator)
+        hello = msgspec.Raw(encode_value(control.Hello(self._worker_id)))
+        status_writer.write(encode_message(msgspec.structs.replace(status_call, request=hello)))
         reader, writer = await self._get_streams(self._list_holders(run.frame_set_id, 0)[0])
         writer.write(encode_message(request) * 100)
         with contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
@@ -179,6 +176,8 @@ class ProtocolClient:
         """The connections stay open until `close_time`."""
         await method(self, *arguments)
         await asyncio.sleep(close_time - time.monotonic())
+        if self._registry_task:
+            self._registry_task.cancel()
         for _, writer in self._streams.values():
             writer.transport.abort()
         return self._samples

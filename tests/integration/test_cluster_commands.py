@@ -3,6 +3,7 @@ import contextlib
 import json
 import re
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -10,7 +11,8 @@ import msgspec
 import pytest
 from cryptography import x509
 
-from tests.support import run_cli
+import wedgeline
+from tests.support import run_cli, wait_until
 from tests.support.monitoring import read_until, run_json_command, start_command
 from wedgeline import config as config_module
 from wedgeline.cluster.local import LocalCluster
@@ -45,6 +47,25 @@ def test_init_writes_private_credentials_and_a_worker_file_without_them(director
     assert worker_config.load_credential() == config.load_credential().derive(Role.WORKER)
     secrets = [*directory.glob("*.key"), *directory.glob("tls/*")]
     assert [path.stat().st_mode & 0o777 for path in secrets] == [0o600] * 6
+
+
+def test_each_role_gets_only_its_own_secrets_and_every_later_change(directory):
+    def list_secrets(role):
+        return sorted(path.name for path in (directory / "roles" / role).rglob("*.key"))
+
+    assert list_secrets("registry") == ["admin.key", "member.key"]
+    assert list_secrets("receiver") == list_secrets("sender") == ["admin.key"]
+    assert list_secrets("worker") == ["worker.key"]
+    assert {path.stat().st_mode & 0o777 for path in directory.rglob("*.key")} == {0o600}
+    assert "roles/worker/worker.toml" in (directory / "roles/worker/worker.sbatch").read_text()
+
+    path, role_path = directory / "cluster.toml", directory / "roles/receiver/cluster.toml"
+    assert "mkdir -m 700 /c" in run_cli("cluster", "add-receiver", "daq3:/c", cluster=path).stdout
+    assert load_config(role_path).get_receiver("receiver-2").host == "daq3"
+    path.write_text('repair_delay = "7s"\n' + path.read_text())
+    run_cli("cluster", "update-roles", cluster=role_path, expected_status=1)
+    run_cli("cluster", "update-roles", cluster=path)
+    assert load_config(role_path).repair_delay == 7
 
 
 def test_init_accepts_several_nodes_after_one_option(directory, tmp_path):
@@ -127,11 +148,22 @@ def test_check_passes_with_either_credential_and_explains_a_wrong_one(shared_clu
 
 
 def test_check_examines_the_directories_of_stopped_local_nodes(tmp_path):
-    cluster = LocalCluster.create(tmp_path, receiver_count=2)
+    cluster = LocalCluster.create(tmp_path, receiver_count=3)
+    (tmp_path / "receiver-0").mkdir()
     (tmp_path / "receiver-1").write_text("not a directory")
     details = " ".join(finding["detail"] for finding in run_check(cluster.config_path, 1))
     assert f"free for {tmp_path}/receiver-0" in details
     assert f"{tmp_path}/receiver-1 is not a writable directory" in details
+    assert f"{tmp_path}/receiver-2 does not exist" in details
+
+
+def test_check_accepts_a_retired_receiver_whether_it_runs_or_not(cluster):
+    run_cli("drain", "receiver-2", cluster=cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        wait_until(lambda: client.get_status().receivers[2].state == "retired")
+    for path in (cluster.config_path, cluster.worker_config_path, cluster.config_path):
+        assert {"subject": "receiver-2", "level": "ok", "detail": "retired"} in run_check(path, 0)
+        cluster.signal_node("receiver-2", signal.SIGKILL)
 
 
 def test_halted_coordinators_resume_after_recover(tmp_path):

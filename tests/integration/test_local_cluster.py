@@ -126,3 +126,17 @@ def test_combined_registry_node_relaunches_etcd_and_keeps_its_coordinator(create
             process.terminate()
     assert process.returncode == 0
     assert not is_running(second_pid)
+
+
+def test_up_sets_the_sizes_of_present_and_future_receivers(tmp_path):
+    run_cli("local", "up", tmp_path, "--buffer-pool", "1kB", "--detach", expected_status=2)
+    assert not list(tmp_path.iterdir())
+    cluster = LocalCluster.create(tmp_path, receiver_count=1)
+    try:
+        run_cli("local", "up", tmp_path, "--receivers", 2, "--buffer-pool", "64MiB", "--capacity", "100MB", "--detach")
+        cluster.add_receiver()
+        assert {(node.buffer_pool, node.capacity) for node in cluster.config.receivers} == {(64 << 20, 100_000_000)}
+        run_cli("simulate", "run", "--frames", 10, "--frame-size", "1MB", cluster=cluster)
+    finally:
+        cluster.stop()
+        shutil.rmtree(tmp_path)

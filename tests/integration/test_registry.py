@@ -8,7 +8,7 @@ import time
 
 import msgspec
 import pytest
-from aetcd.rpc import rpc_pb2
+from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 import wedgeline
 from tests.support import wait_until
@@ -160,7 +160,8 @@ def test_head_is_read_through_the_log_without_changing_it(cluster):
             cluster.signal_node(node.name, signal.SIGKILL)
 
     async def get_log_index(store):
-        replies = [await member.maintenance.Status(rpc_pb2.StatusRequest()) for member in store._members]
+        stubs = [rpc_pb2_grpc.MaintenanceStub(member.channel) for member in store._members]
+        replies = [await stub.Status(rpc_pb2.StatusRequest()) for stub in stubs]
         return max(reply.raftIndex for reply in replies)
 
     async def read_repeatedly(store):

@@ -7,7 +7,7 @@ from wedgeline.config import Role
 from wedgeline.errors import WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE
-from wedgeline.registry.core import CloseConnection, CoordinatorCore, Phase, SendAnswer
+from wedgeline.registry.core import CloseConnection, CoordinatorCore, Phase, SendAnswer, StartRelay
 from wedgeline.registry.invariants import check_invariants, describe_durable_state
 from wedgeline.registry.packed_parts import ReadPart, WritePart
 from wedgeline.registry.store import Transaction
@@ -22,6 +22,7 @@ class Coordinator(Process):
         self.core = CoordinatorCore(name, world.registry_settings, random_seed, world.operation_limit)
         self._clock_offset = self.random.uniform(0, 1000)
         self._connections, self._connection_ids = {}, {}
+        self._relay_peers = {}  # The other endpoint of a relay, by endpoint.
         self.call_later(0, self._run_tick)
 
     def _run_tick(self):
@@ -29,13 +30,20 @@ class Coordinator(Process):
         self.call_later(TICK_INTERVAL, self._run_tick)
 
     def receive_message(self, endpoint, call):
+        if peer := self._relay_peers.get(endpoint):
+            if type(call) is control.Answer and call.registry_id:
+                self.record_event("registry: answer relayed")
+            peer.send_message(call)
+            return
         if endpoint not in self._connection_ids:
             self._connection_ids[endpoint] = connection_id = next(self.scheduler.identifiers)
             self._connections[connection_id] = endpoint
         self._deliver_event(self.core.receive_call, self._connection_ids[endpoint], Role.ADMIN, call)
 
     def close_connection(self, endpoint):
-        if endpoint in self._connection_ids:
+        if peer := self._relay_peers.get(endpoint):
+            peer.close()
+        elif endpoint in self._connection_ids:
             self._deliver_event(self.core.close_connection, self._connection_ids[endpoint])
 
     def _deliver_event(self, function, *arguments):
@@ -62,6 +70,13 @@ class Coordinator(Process):
             self._connections[output.connection_id].send_message(answer)
         elif isinstance(output, CloseConnection):
             self._connections[output.connection_id].close()
+        elif isinstance(output, StartRelay):
+            client = self._connections[output.connection_id]
+            target = self.world.network.open_connection(
+                self, output.node_name, self.receive_message, self.close_connection
+            )
+            self._relay_peers |= {client: target, target: client}
+            target.send_message(output.first_call)
         elif isinstance(output, ReadPart | WritePart):
             self.start_task(self._transfer_part(output, self.core.machine.state))
         else:

@@ -59,6 +59,7 @@ class FaultInjector(Process):
             *[self._hide_single_copies, self._fail_reads, self._fill_all_disks, self._cut_off_client],
             *[self._corrupt_all_copies, self._wipe_two_disks],
             *[self._crash_worker, self._pause_worker, self._pause_user, self._pause_store, self._isolate_coordinator],
+            self._cut_clients_from_coordinator,
             *[self._reset_connections, self._cut_all_power, self._slow_disk, self._fill_disk, self._corrupt_record],
             *[self._wipe_disk, self._roll_back_disk, self._destroy_receiver, self._drain_receiver, self._add_receiver],
         ]
@@ -228,6 +229,16 @@ class FaultInjector(Process):
             names = [name for name in self.world.hosts if self.scheduler.draw_chance(0.3)]
             names = self.random.choice([[coordinator.name], [coordinator.name, *names], names])
             yield from self._block_links([client.name], names, "fault: one client cut off")
+
+    def _cut_clients_from_coordinator(self):
+        """Standbys and the store still reach the active coordinator, so it stays active."""
+        processes = [process for process in self.scheduler.processes.values() if process.is_alive]
+        active_names = [
+            process.name for process in processes if type(process) is Coordinator and process.core.is_active
+        ]
+        names = [process.name for process in processes if process.name.startswith(("receiver", "sender", "worker"))]
+        if active_names and (side := [name for name in names if self.scheduler.draw_chance(0.6)]):
+            yield from self._block_links(side, active_names, "fault: clients cut from the active coordinator")
 
     def _isolate_coordinator(self):
         if coordinator := self._choose_process(Coordinator):

@@ -1,118 +1,111 @@
-"""A model of `client.registry_connection`: finds the active coordinator, and repeats open calls on each connection."""
+"""Drives the product's `ControlChannel`, as `rpc.control_driver` and `rpc.registry_client` do."""
 
-import msgspec
+import math
 
-from tests.simulation.scheduler import Future
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Failure, Position
+from wedgeline.rpc.control_channel import UNTRACKED_CALL_ID, ControlChannel, DeliverReply, OutgoingCall, SendCall
+from wedgeline.rpc.coordinator_search import OpenConnection
 
-STALL_TIMEOUT = 0.7
-SEARCH_INTERVAL = 0.4
+RETRY_DELAY = 0.4
 DUPLICATE_PROBABILITY = 0.01
 
 
 class RegistryClient:
     def __init__(self, process, registry_id=None, seen_position=None):
         self._process, self._scheduler = process, process.scheduler
-        self.registry_id, self.seen_position = registry_id, seen_position or Position()
-        self.membership, self._membership_version = None, 0
-        self._client_id = f"{process.name}#{next(self._scheduler.identifiers)}"
-        self._names = list(process.world.coordinator_names)
-        self._pending = {}  # (request, due time, future), by call id.
-        self._connection, self._epoch = None, 0
-        self._wakeup = Future()
-        process.start_task(self._maintain_connection())
+        client_id = f"{process.name}#{next(self._scheduler.identifiers)}"
+        names = process.world.coordinator_names
+        self._channel = ControlChannel(names, client_id, registry_id, seen_position or Position())
+        self.membership = None
+        self._endpoints = {}  # By connection id.
+        self._timer_time = math.inf
+        process.call_later(0, self._execute_actions)
+
+    @property
+    def registry_id(self):
+        return self._channel.registry_id
+
+    @property
+    def seen_position(self):
+        return self._channel.seen_position
 
     def call(self, request, timeout=10.0):
         """A task that returns the reply, or raises the error that it carries."""
-        call_id, wait_seconds = next(self._scheduler.identifiers), getattr(request, "wait_seconds", 0)
-        future = self._process.create_future(timeout + wait_seconds)
-        self._pending[call_id] = request, self._scheduler.now + wait_seconds, future
-        if self._connection:
-            self._send_call(self._connection, call_id, request)
-            if self._scheduler.draw_fault(DUPLICATE_PROBABILITY):
-                self._process.record_event("fault: call duplicated")
-                self._send_call(self._connection, call_id, request)
+        future = self._process.create_future(timeout + getattr(request, "wait_seconds", 0))
+        call = self.start_call(request, future.resolve)
         reply = yield future
-        del self._pending[call_id]
+        self._channel.abandon_call(call)
         if reply is None:
             raise UnavailableError(f"the registry did not answer within {timeout:g} s")
         if isinstance(reply, Failure):
             raise reply.to_error()
         return reply
 
+    def start_call(self, request, on_reply):
+        call = OutgoingCall(request, self._scheduler.now, on_reply)
+        self._channel.start_call(call)
+        self._process.trace_message(f"call {call.call_id}", request)
+        self._execute_actions()
+        return call
+
     def call_until_answered(self, request):
         while True:
             try:
                 return (yield from self.call(request))
             except UnavailableError:
-                yield SEARCH_INTERVAL
+                yield RETRY_DELAY
 
     def get_membership(self):
         if self.membership is None:
             self.membership = (yield from self.call_until_answered(control.GetMembership())).membership
-        elif self.membership.version < self._membership_version:
+        elif self.membership.version != self._channel.membership_version:
             try:
                 self.membership = (yield from self.call(control.GetMembership(), 1.0)).membership
             except UnavailableError:
-                self._membership_version = self.membership.version
+                self._channel.membership_version = self.membership.version
         return self.membership
 
-    def _send_call(self, connection, call_id, request):
-        self._process.trace_message(f"call {call_id}", request)
-        encoded = msgspec.Raw(msgspec.msgpack.encode(request))
-        connection.send_message(control.Call(call_id, self.registry_id, self.seen_position, encoded))
+    def _execute_actions(self):
+        actions = self._channel.take_actions(self._scheduler.now)
+        if (wakeup_time := self._channel.wakeup_time) < self._timer_time:
+            self._timer_time = wakeup_time
+            self._scheduler.schedule_call(wakeup_time, self._process, self._handle_timer, wakeup_time)
+        # A reply resumes a task, which may start further calls, so replies come last.
+        for action in sorted(actions, key=lambda action: type(action) is DeliverReply):
+            self._execute_action(action)
 
-    def _maintain_connection(self):
-        """A stalled connection stays open until a coordinator with a higher epoch is found."""
-        while True:
-            if self._connection is None:
-                yield from self._find_coordinator(self._names, 0)
-            elif any(self._scheduler.now - due_time > STALL_TIMEOUT for _, due_time, _ in self._pending.values()):
-                yield from self._find_coordinator(self._names[1:], self._epoch + 1)
-            self._wakeup = self._process.create_future(2 * STALL_TIMEOUT if self._connection else SEARCH_INTERVAL)
-            yield self._wakeup
+    def _handle_timer(self, time):
+        if time == self._timer_time:
+            self._timer_time = math.inf
+            self._execute_actions()
 
-    def _find_coordinator(self, names, minimum_epoch):
-        for name in names:
-            future = self._process.create_future(STALL_TIMEOUT)
-            connection = self._process.world.network.open_connection(
-                self._process,
-                name,
-                lambda _, answer, f=future: f.resolve(answer.reply),
-                lambda _, f=future: f.resolve(),
-            )
-            self._send_call(connection, 0, control.Hello(self._client_id))
-            pong = yield future
-            if pong and pong.is_active and pong.epoch >= minimum_epoch:
-                self._names = [name, *(other for other in self._names if other != name)]
-                self._replace_connection(connection, pong.epoch)
-                return
-            connection.close()
+    def _execute_action(self, action):
+        if type(action) is DeliverReply:
+            self._process.trace_message(f"answer {action.call.call_id}", action.reply)
+            action.call.on_reply(action.reply)
+        elif type(action) is SendCall:
+            endpoint = self._endpoints[action.connection_id]
+            endpoint.send_message(action.call)
+            if action.call.call_id != UNTRACKED_CALL_ID and self._scheduler.draw_fault(DUPLICATE_PROBABILITY):
+                self._process.record_event("fault: call duplicated")
+                endpoint.send_message(action.call)
+        elif type(action) is OpenConnection:
+            self._open_connection(action.connection_id, action.node_name)
+        else:
+            self._endpoints.pop(action.connection_id).close()
 
-    def _replace_connection(self, connection, epoch):
-        if self._connection:
-            self._connection.close()
-        self._connection, self._epoch = connection, epoch
-        connection.on_message, connection.on_close = self._receive_answer, self._drop_connection
-        for call_id, (request, due_time, _) in self._pending.items():
-            if hasattr(request, "wait_seconds"):
-                request = msgspec.structs.replace(request, wait_seconds=max(0, due_time - self._scheduler.now))
-            self._send_call(connection, call_id, request)
+    def _open_connection(self, connection_id, node_name):
+        def receive_answer(_, answer):
+            self._channel.receive_answers(connection_id, [answer], self._scheduler.now)
+            self._execute_actions()
 
-    def _drop_connection(self, connection):
-        connection.close()
-        self._connection = None
-        self._process.call_later(0.01, self._wakeup.resolve)
+        def fail_connection(_):
+            self._channel.fail_connection(connection_id, ConnectionResetError())
+            self._execute_actions()
 
-    def _receive_answer(self, connection, answer):
-        self._process.trace_message(f"answer {answer.call_id}", answer.reply)
-        if isinstance(answer.reply, control.NotActive):
-            self._drop_connection(connection)
-            return
-        if answer.registry_id is not None:
-            self.registry_id, self._membership_version = answer.registry_id, answer.membership_version
-            self.seen_position = max(self.seen_position, answer.position)
-        if pending := self._pending.get(answer.call_id):
-            pending[2].resolve(answer.reply)
+        network = self._process.world.network
+        self._endpoints[connection_id] = network.open_connection(
+            self._process, node_name, receive_answer, fail_connection
+        )

@@ -8,10 +8,10 @@ from cyclopts import App, Parameter
 
 from wedgeline.cli.common import EXIT_FAILURE, ClusterFile, JsonFlag, print_json
 from wedgeline.cli.terminal import print_diagnostic, print_table
-from wedgeline.cluster import deployment, preflight
+from wedgeline.cluster import deployment, preflight, roles
 from wedgeline.cluster.etcd_installation import install_etcd
 from wedgeline.cluster.layout import CONFIG_FILE
-from wedgeline.config import CLUSTER_VARIABLE, load_config, resolve_config_path
+from wedgeline.config import NodeConfig, ReceiverConfig, load_config, resolve_config_path
 from wedgeline.errors import ConfigurationError
 
 Locations = Annotated[list[str], Parameter(consume_multiple=True)]
@@ -29,7 +29,7 @@ def initialize_cluster(
     base_port: int = deployment.DEFAULT_BASE_PORT,
     listen_host: str | None = None,
 ) -> None:
-    """Write the configuration, credentials, systemd user units and sbatch script of a new cluster.
+    """Write the configuration, credentials and service files of a new cluster, and a directory for each role.
 
     Parameters
     ----------
@@ -47,12 +47,31 @@ def initialize_cluster(
     config = deployment.initialize_cluster(directory, registry, receiver, base_port, listen_host)
     for finding in preflight.check_layout(config):
         print_diagnostic(f"warning: {finding.detail}")
-    config_path = directory.absolute() / CONFIG_FILE
-    print(f"Wrote {config_path}. Copy its directory to each of these hosts, keeping the file modes, and run:")
-    print(f"  export {CLUSTER_VARIABLE}={shlex.quote(str(config_path))}")
-    for role, nodes in (("registry", config.registry_nodes), ("receiver", config.receivers)):
-        for node in nodes:
-            print(f"  wedgeline {role} serve --name {node.name}  # on {node.host}")
+    print(f"Wrote {directory.absolute()}. It holds every secret, so keep it on this host.")
+    for node in (*config.registry_nodes, *config.receivers):
+        role = "receiver" if isinstance(node, ReceiverConfig) else "registry"
+        role_directory = roles.get_role_directory(directory, role)
+        print(f"Copy {role_directory} to the same path on {node.host}, keeping the file modes, and run there:")
+        _print_start_commands(role, node, role_directory / CONFIG_FILE)
+    for role in ("sender", "worker"):
+        print(f"Copy {roles.get_role_directory(directory, role)} to each {role} host.")
+
+
+def _print_start_commands(role: str, node: NodeConfig, config_path: Path) -> None:
+    if isinstance(node, ReceiverConfig) and (paths := deployment.create_data_directories(node)):
+        print(f"  mkdir -m 700 {shlex.join(map(str, paths))}")
+    print(f"  wedgeline {role} serve --cluster {shlex.quote(str(config_path))} --name {node.name}")
+
+
+@app.command(name="update-roles")
+def update_role_directories(*, cluster: ClusterFile = None) -> None:
+    """Write the directory of each role again, after a file in the cluster directory has changed."""
+    config_path = resolve_config_path(cluster)
+    load_config(config_path)
+    if not roles.is_cluster_directory(config_path.parent):
+        raise ConfigurationError(f"{config_path} is not in the directory that `wedgeline cluster init` wrote")
+    roles.write_role_directories(config_path.parent)
+    print(f"Wrote {config_path.parent / roles.ROLES_DIRECTORY}.")
 
 
 @app.command(name="add-receiver")
@@ -72,9 +91,12 @@ def add_receiver(
     """
     config_path = resolve_config_path(cluster)
     name = deployment.add_receiver(config_path, receiver, name, listen_host)
-    host = load_config(config_path).get_receiver(name).host
-    print(f"Added {name}. Copy {config_path} and its credential to {host}, and run there:")
-    print(f"  wedgeline receiver serve --name {name}")
+    node = load_config(config_path).get_receiver(name)
+    if roles.is_cluster_directory(config_path.parent):
+        roles.write_role_directories(config_path.parent)
+        config_path = roles.get_role_directory(config_path.parent, "receiver") / CONFIG_FILE
+    print(f"Added {name}. Copy {config_path} and its credential to {node.host}, and run there:")
+    _print_start_commands("receiver", node, config_path.absolute())
 
 
 @app.command(name="issue-certificate")
@@ -83,10 +105,12 @@ def issue_certificate(*, cluster: ClusterFile = None) -> None:
     from wedgeline.cluster.credentials import issue_member_certificate
 
     config = load_config(cluster)
-    if config.etcd.tls_directory is None:
-        raise ConfigurationError("the cluster file has no etcd.tls_directory; use cluster.toml, not worker.toml")
+    if config.etcd.tls_directory is None or not (config.etcd.tls_directory / "ca.key").exists():
+        raise ConfigurationError("tls/ca.key is missing; use the cluster.toml of the cluster directory, not of a role")
     issue_member_certificate(config.etcd.tls_directory, [node.host for node in config.registry_nodes])
     print(f"Wrote {config.etcd.tls_directory / 'member.pem'}.")
+    if roles.is_cluster_directory(directory := resolve_config_path(cluster).parent):
+        roles.write_role_directories(directory)
 
 
 @app.command(name="install-etcd")

@@ -1,4 +1,6 @@
-"""`wedgeline registry`: run or recover a registry node."""
+"""`wedgeline registry`: run a registry node, and back up or recover the registry."""
+
+from pathlib import Path
 
 from cyclopts import App
 
@@ -6,7 +8,7 @@ from wedgeline.cli.common import ClusterFile
 from wedgeline.cluster.registry_node import Component, serve_registry_node
 from wedgeline.config import load_config, resolve_config_path
 
-app = App(name="registry", help="Run or recover a registry node.")
+app = App(name="registry", help="Run a registry node, and back up or recover the registry.")
 
 
 @app.command(name="serve")
@@ -38,3 +40,33 @@ def recover_quorum(*, cluster: ClusterFile = None, name: str | None = None) -> N
     from wedgeline.cluster.recovery import recover_registry
 
     print(recover_registry(load_config(cluster), name))
+
+
+@app.command(name="dump")
+def write_dump(file: Path, /, *, cluster: ClusterFile = None, force: bool = False) -> None:
+    """Write a consistent copy of the running registry to FILE. Run it on a registry host.
+
+    Parameters
+    ----------
+    force
+        Replace FILE if it exists.
+    """
+    from wedgeline.cluster.backup import dump_registry
+
+    print(dump_registry(load_config(cluster), file, force))
+
+
+@app.command(name="restore")
+def restore_from_dump(file: Path, /, *, cluster: ClusterFile = None, force: bool = False) -> None:
+    """Replace the registry with the dump in FILE. No id or token is issued twice.
+
+    First start the receivers and every registry node, whose disks may be empty. Run it on a registry host.
+
+    Parameters
+    ----------
+    force
+        Replace a registry that has runs. It forgets everything since the dump.
+    """
+    from wedgeline.cluster.backup import restore_registry
+
+    print(restore_registry(load_config(cluster), file, force))

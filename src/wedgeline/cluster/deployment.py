@@ -1,18 +1,21 @@
 """Writes the files of a cluster of several hosts."""
 
+import contextlib
 import ipaddress
 import itertools
 import re
+import socket
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from wedgeline.cluster import layout, service_files
+from wedgeline.cluster import layout, roles, service_files
 from wedgeline.cluster.layout import Table
-from wedgeline.config import ClusterConfig, load_config
+from wedgeline.config import ClusterConfig, ReceiverConfig, load_config
 from wedgeline.errors import InvalidRequestError
+from wedgeline.storage.directory import describe_missing_disk
 
 DEFAULT_BASE_PORT = 7400
 _LOCATION = re.compile(r"(?:\[([0-9A-Fa-f:]+)\]|([A-Za-z0-9][A-Za-z0-9._-]*)):(.+)")
@@ -100,7 +103,19 @@ def initialize_cluster(
         {},
     )
     service_files.write_service_files(directory.absolute())
+    roles.write_role_directories(directory)
     return load_config(directory / layout.CONFIG_FILE)
+
+
+def create_data_directories(receiver: ReceiverConfig) -> list[Path]:
+    """Create the directories of a new receiver of this host whose parents are present. Return the others."""
+    if not (_is_loopback(receiver.host) or receiver.host == socket.gethostname().lower()):
+        return receiver.data_directories
+    for path in receiver.data_directories:
+        if describe_missing_disk(path.parent) is None:
+            with contextlib.suppress(OSError):
+                path.mkdir(mode=0o700)
+    return [path for path in receiver.data_directories if describe_missing_disk(path)]
 
 
 def add_receiver(config_path: Path, location_text: str, name: str | None, listen_host: str | None) -> str:

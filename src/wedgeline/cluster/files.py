@@ -27,6 +27,11 @@ def lock_file(path: Path) -> Iterator[None]:
             fcntl.flock(file, fcntl.LOCK_UN)  # A forked child may share the descriptor.
 
 
+def find_existing_ancestor(path: Path) -> Path:
+    """Return `path` if it exists, or else its nearest parent that does."""
+    return next(ancestor for ancestor in (path, *path.parents) if os.path.exists(ancestor))
+
+
 def sync_tree(directory: Path) -> None:
     for path in [*directory.rglob("*"), directory]:
         with open_descriptor(path, os.O_RDONLY) as descriptor:

@@ -32,10 +32,12 @@ from wedgeline.cluster.etcd_member import (
     start_etcd,
 )
 from wedgeline.cluster.etcd_trial import run_etcd_trial
+from wedgeline.cluster.files import find_existing_ancestor
 from wedgeline.cluster.guard_messages import (
     GetGuardReport,
     GuardEndpoint,
     GuardReport,
+    PermitBootstrap,
     QuorumRebuilt,
     RebuildQuorum,
     guard_request_decoder,
@@ -46,12 +48,14 @@ from wedgeline.cluster.probes import get_guard_report, probe_nodes
 from wedgeline.cluster.quorum_rebuild import rebuild_quorum
 from wedgeline.cluster.tasks import run_until_first_ends
 from wedgeline.config import ClusterConfig, Role
-from wedgeline.errors import AuthenticationError, UnavailableError, WedgelineError
-from wedgeline.protocol.codec import PREFIX_SIZE, decode_length, decode_message, encode_message
+from wedgeline.errors import AuthenticationError, ConfigurationError, UnavailableError, WedgelineError
+from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.messages import Failure, Message
+from wedgeline.rpc.framing import read_message
+from wedgeline.storage.directory import describe_missing_disk
 from wedgeline.storage.files import sync_directory
 from wedgeline.transport.connection import describe_error
-from wedgeline.transport.listener import Listener, receive_exactly
+from wedgeline.transport.listener import Listener
 
 logger = logging.getLogger(__name__)
 
@@ -76,11 +80,14 @@ class LaunchGuard:
         self._version = importlib.metadata.version("wedgeline")
         self._process: subprocess.Popen[bytes] | None = None
         self._is_rebuilding = self._has_served = self._needs_operator = False
+        self._is_bootstrap_permitted = False
         self._wait_reason: str | None = None
         self._failure_count = 0
         self._binary_change_time: int | None = None  # Of the executable that passed the trial for the next launch.
         self._launch_lock = asyncio.Lock()  # Held by whatever may start etcd or change its directory.
         self._rebuild_requested = asyncio.Event()
+        if problem := describe_missing_disk(find_existing_ancestor(self._node.data_directory)):
+            raise ConfigurationError(problem)
         self._node.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         endpoint = GuardEndpoint.create(self._node)
         self._listener = Listener(
@@ -205,6 +212,7 @@ class LaunchGuard:
     async def _become_voter(self) -> None:
         await run_until_first_ends(self._wait_until_voter(), self._promote_when_current())
         logger.info("etcd is a voter")
+        self._is_bootstrap_permitted = False
         try:
             self._bootstrap_marker.unlink(missing_ok=True)
         except OSError as error:
@@ -268,19 +276,23 @@ class LaunchGuard:
                 log = await asyncio.to_thread(read_log_summary, get_etcd_directory(self._node))
             except OSError as error:  # Not the same as an empty disk: the node counts as absent.
                 raise UnavailableError(f"cannot read {error.filename}: {describe_error(error)}") from None
-        return MemberState(log, self._process is not None, self._bootstrap_marker.exists(), self._failure_count)
+        has_bootstrap_marker = self._is_bootstrap_permitted or self._bootstrap_marker.exists()
+        return MemberState(log, self._process is not None, has_bootstrap_marker, self._failure_count)
 
     async def _answer_request(self, tcp_socket: socket.socket, role: Role) -> None:
         if role != Role.ADMIN:
             raise AuthenticationError("the launch guard needs the admin credential")
-        length = decode_length(await receive_exactly(tcp_socket, PREFIX_SIZE), _MAX_REQUEST_SIZE)
-        request = decode_message(guard_request_decoder, await receive_exactly(tcp_socket, length))
+        read = functools.partial(asyncio.get_running_loop().sock_recv, tcp_socket)
+        request = await read_message(read, guard_request_decoder, _MAX_REQUEST_SIZE)
         reply: Message
         try:
             if self._is_rebuilding:  # The node counts as absent, so that no other guard builds on its old log.
                 raise UnavailableError(f"{self._node.name} is rebuilding the quorum")
             if isinstance(request, RebuildQuorum):
                 reply = await self._rebuild_quorum(request.seen_epoch)
+            elif isinstance(request, PermitBootstrap):
+                self._is_bootstrap_permitted = True
+                reply = await self._create_report(GetGuardReport())
             else:
                 reply = await self._create_report(request)
         except WedgelineError as error:

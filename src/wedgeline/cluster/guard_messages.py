@@ -28,6 +28,10 @@ class GuardReport(Message, frozen=True, kw_only=True):
     free_bytes: int
 
 
+class PermitBootstrap(Message, frozen=True):
+    """Reply: `GuardReport`. Has the effect of the bootstrap marker, until etcd is a voter or the guard exits."""
+
+
 class RebuildQuorum(Message, frozen=True):
     """Reply: `QuorumRebuilt`. `seen_epoch` is the highest epoch that any other node reported."""
 
@@ -48,5 +52,7 @@ class GuardEndpoint(NamedTuple):
         return cls(f"{node.name} guard", node.host, node.guard_port)
 
 
-guard_request_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(GetGuardReport | RebuildQuorum)
+guard_request_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(
+    GetGuardReport | PermitBootstrap | RebuildQuorum
+)
 guard_reply_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(GuardReport | QuorumRebuilt | Failure)

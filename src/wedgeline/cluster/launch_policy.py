@@ -110,7 +110,7 @@ def _decide_bootstrap(own_url: str, names: Mapping[str, str], states: Mapping[st
         return Decision(
             Action.WAIT_FOR_OPERATOR,
             "no registry node has a log, and this cluster was bootstrapped before; restore a data directory, "
-            "or create a new cluster with `wedgeline cluster init`",
+            "run `wedgeline registry restore` with a dump, or create a new cluster with `wedgeline cluster init`",
         )
     # New members that start at the same moment each wait 1 s for an answer from every other, so they start in turn.
     if earlier_urls := {url for url, state in states.items() if url < own_url and state.log is None}:

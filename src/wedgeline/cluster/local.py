@@ -155,6 +155,17 @@ class LocalCluster:
             _stop_nodes([self._get_node(f"worker-{index}") for index in range(worker_count, settings.worker_count)])
             local_files.write_settings(self.directory, msgspec.structs.replace(settings, worker_count=worker_count))
 
+    def update_receiver_settings(self, settings: Mapping[str, Any]) -> list[str]:
+        """Set keys of the cluster file for every receiver, present and future, from its next start.
+
+        Return the names of the running receivers whose settings have changed.
+        """
+        with lock_file(self.directory / "lock"):
+            previous_receivers = self.config.receivers
+            local_files.update_receiver_settings(self.config_path, dict(settings))
+        names = [receiver.name for receiver in self.config.receivers if receiver not in previous_receivers]
+        return [name for name in names if self._get_node(name).process.get_pid()]
+
     def get_nodes(self) -> list[NodeStatus]:
         registry_nodes = self.config.registry_nodes
         reports = probes.probe_nodes(probes.get_guard_report, registry_nodes, self._credential)
@@ -239,7 +250,8 @@ class LocalCluster:
             _wait_for_exit([node for node in nodes if self._describe_silent_node(node)], STOP_TIMEOUT)
             for node in nodes:
                 if node.process.get_pid() is None:
-                    node.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+                    if node.data_directory.parent == self.directory:  # Another path may be on a disk that is absent.
+                        node.data_directory.mkdir(mode=0o700, exist_ok=True)
                     node.process.start(self._build_command(node), self._has_parent_death_signal)
                     started_nodes.append(node)
 

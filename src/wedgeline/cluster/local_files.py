@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import socket
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,8 +18,10 @@ from wedgeline.cluster.layout import (
     append_receiver,
     assign_ports,
     create_cluster_files,
+    format_config,
 )
 from wedgeline.errors import ConfigurationError, InvalidRequestError
+from wedgeline.protocol.limits import validate_range
 
 HOST = "127.0.0.1"
 MAX_RECEIVER_COUNT = 256
@@ -29,6 +32,7 @@ _PORTS = range(1024, 65536)
 _MIN_PREFERRED_PORT = 16384  # Most services have their default port below this.
 _START_PORT_COUNT = 16384  # Each user starts at a random one of this many best ports.
 _MIB = 1 << 20
+_RESULT_RESERVE = 256 * _MIB
 
 
 class LocalSettings(msgspec.Struct, frozen=True):
@@ -45,11 +49,27 @@ def check_node_counts(receiver_count: int, worker_count: int) -> None:
             raise InvalidRequestError(f"the {kind} count is {count}, expected 0 to {limit}")
 
 
+def build_receiver_settings(buffer_pool: int | None, capacity: int | None) -> Table:
+    """Return the keys of the cluster file for these sizes. None keeps a size."""
+    settings = {}
+    if buffer_pool is not None:
+        from wedgeline.receiver.context import MINIMUM_POOL_SIZE  # Slow to import.
+
+        validate_range("--buffer-pool", buffer_pool, MINIMUM_POOL_SIZE, _get_memory_size())
+        settings["buffer_pool"] = buffer_pool
+    if capacity is not None:
+        settings |= {"capacity": capacity, "result_reserve": min(_RESULT_RESERVE, capacity // 4)}
+    return settings
+
+
 def create_local_files(
     directory: Path, receiver_count: int, settings: LocalSettings, cluster_settings: Table, registry_node_count: int
 ) -> None:
     check_node_counts(receiver_count, settings.worker_count)
-    defaults = {"buffer_pool": f"{_fit_buffer_pool(receiver_count) // _MIB}MiB", "result_reserve": "256MiB"}
+    defaults = {
+        "buffer_pool": f"{_fit_buffer_pool(receiver_count) // _MIB}MiB",
+        "result_reserve": f"{_RESULT_RESERVE // _MIB}MiB",
+    }
     settings = LocalSettings(settings.worker_count, defaults | settings.receiver_settings)
     with _allocate_ports() as ports:
         registry_nodes = [
@@ -65,6 +85,16 @@ def create_local_files(
 def append_local_receiver(config_path: Path, name: str) -> None:
     with _allocate_ports() as ports:
         append_receiver(config_path, _describe_receiver(name, read_settings(config_path.parent), ports))
+
+
+def update_receiver_settings(config_path: Path, receiver_settings: Table) -> None:
+    document = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
+    receivers = [receiver | receiver_settings for receiver in document.get("receiver", [])]
+    if receivers != document.get("receiver", []):
+        write_file(config_path, format_config(document | {"receiver": receivers}))
+    settings = read_settings(config_path.parent)
+    settings.receiver_settings.update(receiver_settings)
+    write_settings(config_path.parent, settings)
 
 
 def read_settings(directory: Path) -> LocalSettings:
@@ -85,10 +115,14 @@ def _describe_receiver(name: str, settings: LocalSettings, ports: Iterator[int])
 
 def _fit_buffer_pool(receiver_count: int) -> int:
     """Share a quarter of the memory among the receivers."""
+    return max(64 * _MIB, min(1024 * _MIB, _get_memory_size() // 4 // max(receiver_count, 1)))
+
+
+def _get_memory_size() -> int:
     memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     with contextlib.suppress(OSError, ValueError):  # The file is absent, or holds "max", if there is no limit.
         memory_size = min(memory_size, int(Path("/sys/fs/cgroup/memory.max").read_text()))
-    return max(64 * _MIB, min(1024 * _MIB, memory_size // 4 // max(receiver_count, 1)))
+    return memory_size
 
 
 def rank_ports(ephemeral_ports: range, previous_port: int) -> list[int]:

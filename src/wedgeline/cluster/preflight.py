@@ -16,10 +16,12 @@ from wedgeline.cluster.etcd_binary import inspect_etcd_binary
 from wedgeline.cluster.etcd_installation import find_etcd_binary
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import get_etcd_directory
+from wedgeline.cluster.files import find_existing_ancestor
 from wedgeline.cluster.hosts import is_local_host, listen_on
 from wedgeline.config import ClusterConfig, Credential, NodeConfig, ReceiverConfig, RegistryNodeConfig, Role
 from wedgeline.errors import AuthenticationError, ConfigurationError
 from wedgeline.protocol.placement import ReceiverState
+from wedgeline.storage.directory import describe_missing_disk
 from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
 from wedgeline.units import format_size
 
@@ -123,14 +125,17 @@ def _check_receivers(config: ClusterConfig, credential: Credential) -> Iterator[
     nodes: dict[str, NodeConfig] = {receiver.name: receiver for receiver in config.receivers}
     if not statuses:
         yield Finding("registry", "error", "no coordinator is active")
+    states = {}
     for receiver in (receiver for status in statuses.values() for receiver in status.receivers):
         nodes.setdefault(receiver.name, NodeConfig(name=receiver.name, host=receiver.host, port=receiver.port))
-        if receiver.state == ReceiverState.RETIRED:
-            del nodes[receiver.name]
-    yield from _run_checks([_check_receiver(node, credential) for node in nodes.values()])
+        states[receiver.name] = receiver.state
+    yield from _run_checks([_check_receiver(node, credential, states.get(name)) for name, node in nodes.items()])
 
 
-def _check_receiver(node: NodeConfig, credential: Credential) -> Iterator[Finding]:
+def _check_receiver(node: NodeConfig, credential: Credential, state: ReceiverState | None) -> Iterator[Finding]:
+    if state == ReceiverState.RETIRED:
+        yield Finding(node.name, "ok", "retired")
+        return
     try:
         report = probes.get_receiver_report(node, credential)
     except CONNECTION_ERRORS as error:
@@ -157,8 +162,11 @@ def _check_stopped_node(subject: str, node: NodeConfig, ports: list[int], direct
         except ConfigurationError as error:
             yield Finding(subject, "error", str(error))
     for directory in directories:
-        existing_path = next(path for path in (directory, *directory.parents) if os.path.exists(path))
-        if existing_path.is_dir() and os.access(existing_path, os.W_OK):
+        existing_path = find_existing_ancestor(directory)
+        # A registry node creates its directory, because it can always start on an empty one. A receiver does not.
+        if problem := describe_missing_disk(directory if isinstance(node, ReceiverConfig) else existing_path):
+            yield Finding(subject, "error", problem)
+        elif existing_path.is_dir() and os.access(existing_path, os.W_OK):
             yield Finding(subject, "ok", f"{format_size(shutil.disk_usage(existing_path).free)} free for {directory}")
         else:
             yield Finding(subject, "error", f"{existing_path} is not a writable directory")

@@ -11,6 +11,7 @@ from wedgeline.cluster.guard_messages import (
     GetGuardReport,
     GuardEndpoint,
     GuardReport,
+    PermitBootstrap,
     QuorumRebuilt,
     RebuildQuorum,
     guard_reply_decoder,
@@ -40,6 +41,10 @@ def get_guard_report(node: RegistryNodeConfig, credential: Credential, include_l
 def request_quorum_rebuild(node: RegistryNodeConfig, credential: Credential, seen_epoch: int) -> int:
     reply = _call_guard(node, credential, RebuildQuorum(seen_epoch), REBUILD_TIMEOUT)
     return _check_reply(node, reply, QuorumRebuilt).epoch
+
+
+def permit_bootstrap(node: RegistryNodeConfig, credential: Credential) -> None:
+    _check_reply(node, _call_guard(node, credential, PermitBootstrap(), LOG_READ_TIMEOUT), GuardReport)
 
 
 def get_receiver_report(node: NodeConfig, credential: Credential) -> data.ReceiverReport:

@@ -21,11 +21,10 @@ from wedgeline.cluster.etcd_member import (
 from wedgeline.cluster.files import sync_tree
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import UnavailableError
-from wedgeline.registry.recovery import raise_epoch
+from wedgeline.registry.recovery import EPOCH_MARGIN, raise_epoch
 from wedgeline.storage.files import sync_directory
 
-# Far more coordinator takeovers and etcd elections than can have happened without any surviving node seeing them.
-EPOCH_MARGIN = 1000
+# Far more etcd elections than can have happened without any surviving node seeing them.
 TERM_MARGIN = 1_000_000  # Makes the rebuilt log the most advanced, should a lost member return.
 
 

@@ -6,7 +6,7 @@ import functools
 from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_member import EtcdMember, find_quorum, get_peer_url
 from wedgeline.cluster.quorum_rebuild import raise_epoch_past
-from wedgeline.config import ClusterConfig
+from wedgeline.config import ClusterConfig, ReceiverConfig
 from wedgeline.errors import UnavailableError
 
 ELECTION_TIMEOUT = 3.0  # Seconds that a registry between two leaders gets to show that it has a quorum.
@@ -21,11 +21,8 @@ def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
     members = [EtcdMember(config, node) for node in config.registry_nodes]
     candidates = config.registry_nodes if node_name is None else [config.get_registry_node(node_name)]
     has_quorum = asyncio.run(_wait_for_quorum(members))
-    receiver_reports = probes.probe_nodes(probes.get_receiver_report, config.receivers, credential)
-    pongs = probes.probe_nodes(probes.ping_coordinator, config.registry_nodes, credential)
-    seen_epochs = [report.seen_position.epoch for report in receiver_reports.values()]
-    seen_epoch = max([0, *seen_epochs, *(pong.epoch for pong in pongs.values())])
-    evidence = f"{len(receiver_reports)} of {len(config.receivers)} receivers answered"
+    seen_epoch, silent_receivers = collect_seen_epoch(config)
+    evidence = f"{len(config.receivers) - len(silent_receivers)} of {len(config.receivers)} receivers answered"
     if has_quorum:
         epoch = asyncio.run(raise_epoch_past(config, seen_epoch))
         return (
@@ -53,6 +50,15 @@ def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
         f"Rebuilt the registry from {source_node.name} and raised the epoch to {epoch} ({evidence}). "
         "Start the other registry nodes now: until they have joined, the registry has one copy."
     )
+
+
+def collect_seen_epoch(config: ClusterConfig) -> tuple[int, list[ReceiverConfig]]:
+    """Return the highest epoch that a receiver or a coordinator has seen, and the receivers that did not answer."""
+    credential = config.load_credential()
+    reports = probes.probe_nodes(probes.get_receiver_report, config.receivers, credential)
+    pongs = probes.probe_nodes(probes.ping_coordinator, config.registry_nodes, credential)
+    epochs = [*(report.seen_position.epoch for report in reports.values()), *(pong.epoch for pong in pongs.values())]
+    return max(epochs, default=0), [receiver for receiver in config.receivers if receiver.name not in reports]
 
 
 async def _wait_for_quorum(members: list[EtcdMember]) -> bool:

@@ -2,6 +2,7 @@
 
 import shlex
 import sys
+from collections.abc import Collection
 from pathlib import Path
 
 from wedgeline.cluster.files import write_file
@@ -40,7 +41,7 @@ exec {command} --slots "${{SLURM_CPUS_PER_TASK:-1}}" "$@"
 """
 
 
-def write_service_files(directory: Path) -> None:
+def write_service_files(directory: Path, roles: Collection[str] = ("registry", "receiver", "worker")) -> None:
     """The files name this interpreter and `directory`, so both must have the same path on every host."""
 
     def build_command(config_file: str, *arguments: str) -> list[str]:
@@ -52,10 +53,12 @@ def write_service_files(directory: Path) -> None:
         ("receiver", "receiver %i", build_command(CONFIG_FILE, "receiver", "serve"), "--name %i"),
         ("worker", "worker for processor %i", worker_command, "--processor %i"),
     ):
-        command_line = " ".join([*map(_quote_unit_argument, command), instance_option])
-        unit = _UNIT.format(description=description, command=command_line)
-        write_file(directory / "systemd" / f"wedgeline-{role}@.service", unit)
-    write_file(directory / "worker.sbatch", _SBATCH_SCRIPT.format(command=shlex.join(worker_command)), 0o755)
+        if role in roles:
+            command_line = " ".join([*map(_quote_unit_argument, command), instance_option])
+            unit = _UNIT.format(description=description, command=command_line)
+            write_file(directory / "systemd" / f"wedgeline-{role}@.service", unit)
+    if "worker" in roles:
+        write_file(directory / "worker.sbatch", _SBATCH_SCRIPT.format(command=shlex.join(worker_command)), 0o755)
 
 
 def _quote_unit_argument(argument: str) -> str:

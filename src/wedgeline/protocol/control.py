@@ -1,7 +1,7 @@
 """The control protocol: any node to the active coordinator.
 
 Rules:
-- A connection starts with `Hello`. After that, calls are multiplexed and answered in any order.
+- Only `Ping` and `OpenRelay` may precede `Hello`. After it, calls are multiplexed and answered in any order.
 - `Hello` and `Ping` are answered at once, by standbys too. Every other reply, refusals and reads included, is sent
   only after a batch that began after the request arrived has been confirmed by etcd.
 - A coordinator that is not active answers `NotActive`. One that stops being active closes its connections.
@@ -35,9 +35,15 @@ class Done(Message, frozen=True):
 
 
 class Hello(Message, frozen=True):
-    """Reply: `Pong`."""
+    """Reply: `Pong`. Closes the client's connection with a lower `route_number`, and is refused after a higher one."""
 
     client_id: Key
+    route_number: Count = 0
+    is_relayed: bool = False
+
+
+class OpenRelay(Message, frozen=True):
+    """Reply: `Pong`. If it is that of the active coordinator, the connection leads there from now on."""
 
 
 class Ping(Message, frozen=True):
@@ -48,6 +54,7 @@ class Pong(Message, frozen=True):
     is_active: bool
     epoch: int
     detail: str = ""  # Why this coordinator is not active.
+    active_name: str = ""  # This node if it is active, or else the node to which it would relay, if any.
 
 
 class NotActive(Message, frozen=True):
@@ -626,6 +633,7 @@ class SyncReceiver(Message, frozen=True):
     running_task_ids: list[int] = []  # Queued or running. The records of any other `Copy` are in the stream.
     confirmed_task_ids: list[int] = []  # Each `Verify` that has found all its records valid since the last message.
     quarantined: list[RecordSet] = []  # All the copies that it holds but cannot read. They are not in the inventory.
+    heard_session_ids: list[int] = []  # Sender sessions that sent a batch or a heartbeat since the previous message.
 
 
 class Copy(Message, frozen=True):
@@ -669,6 +677,7 @@ class ReceiverDirective(Message, frozen=True):
 WorkerRequest = (
     Hello
     | Ping
+    | OpenRelay
     | GetMembership
     | GetRun
     | ListRuns

@@ -47,6 +47,7 @@ class RegistryLink:
         self._deleting_ids: set[int] = set()
         self._applied_position = Position()
         self._save_time = 0.0
+        self._session_report_time = 0.0
 
     @property
     def seen_position(self) -> Position:
@@ -86,6 +87,7 @@ class RegistryLink:
                 running_task_ids,
                 confirmed_task_ids,
                 list_quarantined(context.store.get_quarantined()),
+                heard_session_ids=self._take_heard_session_ids(),
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving
@@ -101,6 +103,11 @@ class RegistryLink:
             time.sleep(MINIMUM_SYNC_INTERVAL)
             if is_complete and was_serving and not descriptions:
                 self._sync_requested.wait(SYNC_INTERVAL - MINIMUM_SYNC_INTERVAL)
+
+    def _take_heard_session_ids(self) -> list[int]:
+        start_time = self._session_report_time
+        self._session_report_time = time.monotonic()
+        return list(self._context.senders.get_loads(start_time))
 
     def _apply_directive(self, directive: control.ReceiverDirective) -> None:
         context, registry_id = self._context, self._registry.registry_id

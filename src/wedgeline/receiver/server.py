@@ -20,7 +20,7 @@ from wedgeline.config import ClusterConfig, Role
 from wedgeline.errors import AuthenticationError, WedgelineError
 from wedgeline.observability import configure_logging, start_metrics_server
 from wedgeline.protocol import data
-from wedgeline.protocol.codec import PREFIX_SIZE, decode_length, decode_message, encode_message
+from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.status import ReceiverHealth
@@ -30,9 +30,10 @@ from wedgeline.receiver.ingest import Ingest
 from wedgeline.receiver.registry_link import RegistryLink
 from wedgeline.receiver.request_queue import RequestQueue
 from wedgeline.receiver.scrub import run_flushes, run_retries, run_scrub
+from wedgeline.rpc.framing import read_message
 from wedgeline.storage.store import Store
 from wedgeline.transport.connection import Connection
-from wedgeline.transport.listener import Listener, receive_exactly
+from wedgeline.transport.listener import Listener
 
 logger = logging.getLogger(__name__)
 
@@ -85,11 +86,10 @@ class Receiver:
     async def _serve_connection(self, tcp_socket: socket.socket, role: Role) -> None:
         connection = Connection(tcp_socket)
         connection.set_timeouts(STALL_TIMEOUT, STALL_TIMEOUT)
+        read = partial(asyncio.get_running_loop().sock_recv, tcp_socket)
         try:
             while True:
-                length = decode_length(await receive_exactly(tcp_socket, PREFIX_SIZE), MAX_DATA_HEADER_SIZE)
-                async with asyncio.timeout(STALL_TIMEOUT):
-                    request = decode_message(data.data_request_decoder, await receive_exactly(tcp_socket, length))
+                request = await read_message(read, data.data_request_decoder, MAX_DATA_HEADER_SIZE, STALL_TIMEOUT)
                 if isinstance(request, data.ReadRecords) and request.origin is None:
                     # Workers that keep up are served from memory, and must not queue behind reads from disk.
                     serve_cached = partial(reads.serve_records, self._context, connection, request, may_read_disk=False)

@@ -5,8 +5,9 @@ import logging
 from collections.abc import Callable
 from typing import cast
 
+from wedgeline.config import Role
 from wedgeline.errors import ProtocolError
-from wedgeline.protocol.codec import PREFIX_SIZE, decode_length, decode_message
+from wedgeline.protocol.codec import MessageParser
 from wedgeline.protocol.control import Call, call_decoder
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 
@@ -18,10 +19,12 @@ CALLS_PER_TURN = 64  # After this many calls, other connections have their turn.
 
 
 class ClientConnection(asyncio.Protocol):
-    def __init__(self, receive_call: Callable[[Call], None], is_turn_over: Callable[[], bool]) -> None:
-        self._receive_call, self._is_turn_over = receive_call, is_turn_over
+    def __init__(self, role: Role, receive_call: Callable[[Call], None], is_turn_over: Callable[[], bool]) -> None:
+        self.role = role
+        self.receive_call = receive_call  # A relay replaces it.
+        self._is_turn_over = is_turn_over
         self._transport: asyncio.Transport | None = None
-        self._buffer = bytearray()
+        self._parser = MessageParser(call_decoder)
         self._is_writing_paused = False
         self._is_turn_scheduled = False
         self.closed = asyncio.Event()
@@ -38,7 +41,7 @@ class ClientConnection(asyncio.Protocol):
         self.abort()
 
     def data_received(self, data: bytes) -> None:
-        self._buffer += data
+        self._parser.feed_bytes(data)
         if not self._is_turn_scheduled:
             self._process_calls()
 
@@ -77,10 +80,10 @@ class ClientConnection(asyncio.Protocol):
             if self._is_writing_paused:
                 self._transport.pause_reading()
                 return
-            if self._buffer and self._is_turn_over():
-                break
             try:
-                call = self._take_call()
+                if self._is_turn_over() and not self._parser.missing_size:
+                    break
+                call = next(self._parser, None)
             except ProtocolError as error:
                 logger.warning("closing a connection that sent invalid bytes", extra={"error": str(error)})
                 self.abort()
@@ -88,17 +91,7 @@ class ClientConnection(asyncio.Protocol):
             if call is None:
                 self._transport.resume_reading()
                 return
-            self._receive_call(call)
+            self.receive_call(call)
         if self._transport:
             self._transport.pause_reading()
             self._schedule_turn()
-
-    def _take_call(self) -> Call | None:
-        if len(self._buffer) < PREFIX_SIZE:
-            return None
-        end = PREFIX_SIZE + decode_length(self._buffer[:PREFIX_SIZE], MAX_CONTROL_MESSAGE_SIZE)
-        if len(self._buffer) < end:
-            return None
-        message = self._buffer[PREFIX_SIZE:end]
-        del self._buffer[:end]
-        return decode_message(call_decoder, message)

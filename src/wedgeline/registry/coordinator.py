@@ -17,9 +17,18 @@ from wedgeline.observability import start_metrics_server
 from wedgeline.protocol.control import Call
 from wedgeline.protocol.placement import Membership, ReceiverInfo
 from wedgeline.registry.connections import ClientConnection
-from wedgeline.registry.core import TICK_INTERVAL, CloseConnection, CoordinatorCore, Output, Phase, SendAnswer
-from wedgeline.registry.etcd import EtcdStore
+from wedgeline.registry.core import (
+    TICK_INTERVAL,
+    CloseConnection,
+    CoordinatorCore,
+    Output,
+    Phase,
+    SendAnswer,
+    StartRelay,
+)
+from wedgeline.registry.etcd import EtcdStore, RevisionCompactedError
 from wedgeline.registry.packed_parts import ReadPart, WritePart
+from wedgeline.registry.relay import relay_connection
 from wedgeline.registry.state import Settings
 from wedgeline.registry.store import ReadHead, ReadPage, StoreRequest, StoreResult
 from wedgeline.rpc.record_client import RecordClient
@@ -48,6 +57,7 @@ class Coordinator:
         self._records = RecordClient(credential, self._get_membership)
         self._listener = Listener(node_name, node.bind_host, node.port, credential, self._serve_connection)
         self._connections: dict[int, ClientConnection] = {}
+        self._relay_tasks: dict[int, asyncio.Task[None]] = {}  # By connection id.
         self._connection_ids = itertools.count()
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_flush_scheduled = False
@@ -82,10 +92,11 @@ class Coordinator:
             await asyncio.gather(*self._tasks, return_exceptions=True)
             await self._store.close()
 
-    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> "asyncio.Task[None]":
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._reap_task)
+        return task
 
     def _reap_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.discard(task)
@@ -140,6 +151,8 @@ class Coordinator:
         elif isinstance(output, CloseConnection):
             if connection := self._connections.get(output.connection_id):
                 connection.close()
+        elif isinstance(output, StartRelay):
+            self._start_relay(output)
         elif isinstance(output, ReadPart | WritePart):
             self._start_task(self._transfer_part(output))
         else:
@@ -158,14 +171,25 @@ class Coordinator:
         def receive_call(call: Call) -> None:
             self._deliver_event(partial(self._core.receive_call, connection_id, role, call))
 
-        connection = self._connections[connection_id] = ClientConnection(receive_call, self._is_turn_over)
+        connection = self._connections[connection_id] = ClientConnection(role, receive_call, self._is_turn_over)
         try:
             await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, tcp_socket)
             await connection.closed.wait()
         finally:
             connection.abort()
             del self._connections[connection_id]
+            if relay_task := self._relay_tasks.pop(connection_id, None):
+                relay_task.cancel()
             self._deliver_event(partial(self._core.close_connection, connection_id))
+
+    def _start_relay(self, relay: StartRelay) -> None:
+        connection = self._connections.get(relay.connection_id)
+        target = next((peer for peer in self._peers if peer.name == relay.node_name), None)
+        if connection and target and relay.connection_id not in self._relay_tasks:
+            coroutine = relay_connection(connection, target, self._credential, relay.first_call)
+            self._relay_tasks[relay.connection_id] = self._start_task(coroutine)
+        elif connection:
+            connection.abort()
 
     # Standbys
 
@@ -195,15 +219,26 @@ class Coordinator:
                 result = await self._store.read_page(request)
             else:
                 result = await self._store.commit_transaction(request)
+        except RevisionCompactedError:  # Another coordinator has reclaimed space during the load.
+            self._deliver_event(partial(self._core.abandon_load, request))
+            return
         except UnavailableError as error:
             level = logging.DEBUG if isinstance(request, ReadHead) else logging.WARNING
             logger.log(level, "etcd request failed", extra={"request": type(request).__name__, "error": str(error)})
         self._deliver_event(partial(self._core.finish_store_request, request, result))
 
     async def _watch_store(self) -> None:
+        status = self._core.store_status
+        written_bytes = 0  # Sampled one interval before a measurement, because etcd's sizes trail its writes.
         while True:
-            status = await self._store.get_status()
-            self._core.store_status.members, self._core.store_status.size_bytes = status.members, status.size_bytes
+            reports_by_name = await self._store.measure_space()
+            status.members = {name: report is not None for name, report in reports_by_name.items()}
+            if reports := [report for report in reports_by_name.values() if report]:
+                status.size_bytes = max(report.file_bytes for report in reports)
+                status.quota.quota_bytes = min(filter(None, (report.quota_bytes for report in reports)), default=None)
+                status.quota.record_measurement(max(report.used_bytes for report in reports), written_bytes)
+            written_bytes = status.quota.written_bytes
+            self._core.is_quota_exceeded = self._store.is_quota_exceeded
             self._metrics = self._collect_metrics()
             await asyncio.sleep(STATUS_INTERVAL)
 
@@ -254,6 +289,7 @@ class Coordinator:
             "coordinator_active": core.is_active,
             "coordinator_epoch": core.head.position.epoch if core.head else 0,
             "coordinator_connections": len(self._connections),
+            "coordinator_relayed_connections": len(self._relay_tasks),
             "coordinator_batches_total": core.confirmed_batch_count,
             "etcd_size_bytes": core.store_status.size_bytes,
             "etcd_members_up": sum(core.store_status.members.values()),

@@ -23,7 +23,7 @@ import msgspec
 from wedgeline.config import Role
 from wedgeline.errors import AuthenticationError, ProtocolError, RegistryMismatchError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
-from wedgeline.protocol.codec import decode_message, encode_message
+from wedgeline.protocol.codec import decode_message, encode_message, encode_value
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.registry import election, schema
@@ -31,6 +31,7 @@ from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, Batch, BatchQueue
 from wedgeline.registry.clock import Clock
 from wedgeline.registry.machine import StateMachine
 from wedgeline.registry.packed_parts import ReadPart, WritePart
+from wedgeline.registry.quota import QUOTA_HINT
 from wedgeline.registry.state import Settings, State, StoreStatus
 from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage, StoreRequest, StoreResult, Transaction
 
@@ -41,6 +42,7 @@ OVERDUE_SECONDS = 0.25  # Service time stops when a batch or a tick is this late
 OUTAGE_SECONDS = 1.0  # After a delay this long, every timer gets a full term.
 MIN_SUSPENSION_TIMEOUT = 3.0
 MAX_SUSPENSION_TIMEOUT = 10.0
+RELAY_REPORT_DELAY = 1.0  # A relay that lasts this long was not caused by a merely slow handshake.
 ID_COUNTER_LIMIT = 1 << (ID_COUNTER_BITS - 1)  # An epoch that has used this many ids is ended.
 
 WORKER_REQUEST_TYPES = frozenset(get_args(control.WorkerRequest))
@@ -67,7 +69,16 @@ class CloseConnection:
     connection_id: int
 
 
-Output = SendAnswer | CloseConnection | StoreRequest | ReadPart | WritePart
+@dataclass(frozen=True, slots=True)
+class StartRelay:
+    """Connect to `node_name` in the client's role, send `first_call`, and join the two connections for good."""
+
+    connection_id: int
+    node_name: str
+    first_call: control.Call
+
+
+Output = SendAnswer | CloseConnection | StartRelay | StoreRequest | ReadPart | WritePart
 
 
 @dataclass(slots=True)
@@ -93,6 +104,7 @@ class CoordinatorCore:
         self.head: schema.Head | None = None  # The last that it has read or written.
         self.revision = 0  # Of its last confirmed transaction.
         self.confirmed_batch_count = 0
+        self.is_quota_exceeded = False  # Set by the driver, and only displayed.
         self._seen_position = Position()  # The highest that it has read as a standby or confirmed while active.
         self._detector = election.FailureDetector(node_name)
         self._takeover_count = 0
@@ -105,6 +117,8 @@ class CoordinatorCore:
         self._suspension_timeout = MIN_SUSPENSION_TIMEOUT
         self._next_store_time = self._next_timer_time = 0.0
         self._client_ids: dict[int, str] = {}  # By connection id, from `Hello` on.
+        self._routes: dict[str, tuple[int, int]] = {}  # The route number and the connection id, by client id.
+        self._relay_times: dict[int, float] = {}  # When each connection through a standby began, by connection id.
         self._outputs: list[Output] = []
 
     @property
@@ -141,6 +155,8 @@ class CoordinatorCore:
             if now >= self._next_timer_time and not is_overdue:
                 self._next_timer_time = now + TIMER_INTERVAL
                 self.machine.run_timers()
+                relay_times = self._relay_times.values()
+                self.store_status.relayed_client_count = sum(now - time >= RELAY_REPORT_DELAY for time in relay_times)
             part_cache = self.machine.state.part_cache
             self._part_requests += part_cache.requests
             self._outputs += part_cache.requests
@@ -164,13 +180,18 @@ class CoordinatorCore:
                     f"the worker credential does not permit {type(request).__name__}; use the admin's cluster file"
                 )
             if isinstance(request, control.Hello):
-                self._register_client(connection_id, request.client_id)
-            elif connection_id not in self._client_ids and not isinstance(request, control.Ping):
+                self._register_client(connection_id, request)
+            elif connection_id not in self._client_ids and not isinstance(request, control.Ping | control.OpenRelay):
                 raise ProtocolError("a connection must start with Hello")
         except WedgelineError as error:
             self._answer_at_once(connection_id, call.call_id, Failure.create(error))
             return
-        if isinstance(request, control.Hello | control.Ping):
+        if isinstance(request, control.OpenRelay) and (node_name := self._find_relay_target()):
+            # The target gets `Ping`, which it answers itself, so no route has two relays.
+            first_call = msgspec.structs.replace(call, request=msgspec.Raw(encode_value(control.Ping())))
+            self.close_connection(connection_id)
+            self._outputs.append(StartRelay(connection_id, node_name, first_call))
+        elif isinstance(request, control.Hello | control.Ping | control.OpenRelay):
             self._answer_at_once(connection_id, call.call_id, self._describe_self())
         elif self.machine is None or not self.is_active:
             self._answer_at_once(connection_id, call.call_id, control.NotActive())
@@ -196,22 +217,47 @@ class CoordinatorCore:
                 self._answer_at_once(connection_id, call.call_id, Failure.create(failure))
                 raise
 
-    def _register_client(self, connection_id: int, client_id: str) -> None:
-        if connection_id not in self._client_ids:
-            self._client_ids[connection_id] = client_id
-            if machine := self._active_machine:
-                machine.open_connection(connection_id, client_id)
-        elif self._client_ids[connection_id] != client_id:
-            raise ProtocolError("a connection cannot change its client_id")
+    def _register_client(self, connection_id: int, hello: control.Hello) -> None:
+        if connection_id in self._client_ids:
+            if self._client_ids[connection_id] != hello.client_id:
+                raise ProtocolError("a connection cannot change its client_id")
+            return
+        route_number, previous_id = self._routes.get(hello.client_id, (hello.route_number, connection_id))
+        if hello.route_number < route_number:
+            raise ProtocolError(f"route_number is {hello.route_number}, but the client has route {route_number}")
+        self._client_ids[connection_id] = hello.client_id
+        self._routes[hello.client_id] = hello.route_number, connection_id
+        if hello.is_relayed:
+            self._relay_times[connection_id] = self.clock.monotonic
+        if machine := self._active_machine:
+            machine.open_connection(connection_id, hello.client_id)
+        # A partitioned connection would otherwise get grants that nobody reads, and hide the death of the client.
+        if hello.route_number > route_number:
+            self._drop_connection(previous_id)
 
     def close_connection(self, connection_id: int, is_closed_by_peer: bool = True) -> None:
-        if self._client_ids.pop(connection_id, None) is not None and (machine := self._active_machine):
+        client_id = self._client_ids.pop(connection_id, None)
+        if client_id is None:
+            return
+        self._relay_times.pop(connection_id, None)
+        if client_id in self._routes and self._routes[client_id][1] == connection_id:
+            del self._routes[client_id]
+        if machine := self._active_machine:
             machine.close_connection(connection_id, is_closed_by_peer)
+
+    def _drop_connection(self, connection_id: int) -> None:
+        self.close_connection(connection_id, is_closed_by_peer=False)
+        self._outputs.append(CloseConnection(connection_id))
 
     def _close_connections(self) -> None:
         for connection_id in list(self._client_ids):
-            self.close_connection(connection_id, is_closed_by_peer=False)
-            self._outputs.append(CloseConnection(connection_id))
+            self._drop_connection(connection_id)
+
+    def _find_relay_target(self) -> str:
+        """Return the name of the active coordinator if this is a standby that knows it, or else an empty string."""
+        if self.phase != Phase.STANDBY or self.head is None or self.head.node_name == self._node_name:
+            return ""
+        return self.head.node_name or ""
 
     def _answer_at_once(self, connection_id: int, call_id: int, reply: control.Reply) -> None:
         self._outputs.append(SendAnswer(connection_id, encode_message(control.Answer(call_id, reply))))
@@ -219,10 +265,14 @@ class CoordinatorCore:
     def _describe_self(self) -> control.Pong:
         epoch = self.head.position.epoch if self.head else 0
         if self.is_active:
-            return control.Pong(True, epoch)
-        if self._is_suspended or not self._is_store_reachable:
-            return control.Pong(False, epoch, "it cannot reach a quorum of etcd")
-        return control.Pong(False, epoch, self.halt_reason or self.phase.value)
+            return control.Pong(True, epoch, active_name=self._node_name)
+        if self.is_quota_exceeded:
+            detail = f"etcd has exceeded its quota; if that lasts, {QUOTA_HINT}"
+        elif self._is_suspended or not self._is_store_reachable:
+            detail = "it cannot reach a quorum of etcd"
+        else:
+            detail = self.halt_reason or (self.head.halt_reason if self.head else None) or self.phase.value
+        return control.Pong(False, epoch, detail, self._find_relay_target())
 
     # The store
 
@@ -244,6 +294,11 @@ class CoordinatorCore:
             self._read = None
             self._observe_head(result.value)
 
+    def abandon_load(self, request: StoreRequest) -> None:
+        """The outcome of a `ReadPage` whose revision the store no longer has."""
+        if request is self._read:
+            self.step_down()
+
     def _start_read(self, request: ReadHead | ReadPage) -> None:
         self._read = request
         self._outputs.append(request)
@@ -254,7 +309,8 @@ class CoordinatorCore:
         if previous:
             self._seen_position = max(self._seen_position, previous.position)
         if previous and previous.halt_reason:
-            self.phase, self.halt_reason = Phase.HALTED, previous.halt_reason
+            if previous.halt_reason != election.RESTORE_HALT_REASON:
+                self.phase, self.halt_reason = Phase.HALTED, previous.halt_reason
         elif self._detector.observe_head(previous, self.clock.monotonic):
             self._takeover_count += 1
             epoch = previous.position.epoch + 1 if previous else 1
@@ -270,6 +326,7 @@ class CoordinatorCore:
         transaction = Transaction(expected_head, new_head, batch.writes, batch.deleted_prefixes)
         if self.halt_reason:
             transaction, batch = Transaction(expected_head, new_head), Batch(batch.position)
+        self.store_status.quota.written_bytes += batch.byte_count
         self._start_transaction(InFlight(transaction, head, batch))
 
     def _start_transaction(self, in_flight: InFlight) -> None:

@@ -9,17 +9,22 @@ every linearizable read on that member for 6 s.
 """
 
 import asyncio
+import contextlib
+import logging
 from collections.abc import Awaitable, Callable
-from typing import Any
+from pathlib import Path
+from typing import Any, Self
 
 import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import ConfigurationError, UnavailableError
+from wedgeline.registry.etcd_space import MemberSpace, SpaceReport
 from wedgeline.registry.schema import HEAD_KEY
-from wedgeline.registry.state import StoreStatus
 from wedgeline.registry.store import HeadValue, Page, ReadPage, Transaction
+
+logger = logging.getLogger(__name__)
 
 HEDGE_DELAY = 0.2
 HEDGE_BYTES_PER_SECOND = 10e6  # A large transaction waits longer before it is repeated.
@@ -28,7 +33,8 @@ ERROR_DELAY = 0.03
 ATTEMPT_COUNT = 12
 HEAD_READ_TIMEOUT = 2.0
 REQUEST_TIMEOUT = 10.0
-STATUS_TIMEOUT = 2.0
+PREFIX_READ_TIMEOUT = 300.0
+RECLAIM_INTERVAL = 2.0
 UNUSED_KEY = HEAD_KEY + b".unused"
 METADATA = (("hasleader", "true"),)  # A member without a leader fails at once.
 CHANNEL_OPTIONS = (
@@ -37,6 +43,20 @@ CHANNEL_OPTIONS = (
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 500),
 )
+
+
+class QuotaExceededError(UnavailableError):
+    """etcd refuses every put until its space alarm is cleared. The transaction may have been applied."""
+
+
+class RevisionCompactedError(UnavailableError):
+    """The revision is no longer stored, so a repeat would fail too."""
+
+
+_ERROR_TYPES = {
+    "etcdserver: mvcc: database space exceeded": QuotaExceededError,
+    "etcdserver: mvcc: required revision has been compacted": RevisionCompactedError,
+}
 
 
 def compute_prefix_end(prefix: bytes) -> bytes:
@@ -56,12 +76,12 @@ def load_tls_credentials(config: ClusterConfig) -> Any:
 
 
 class Member:
-    def __init__(self, node: RegistryNodeConfig, credentials: Any) -> None:
+    def __init__(self, node: RegistryNodeConfig, credentials: Any, tls_directory: Path) -> None:
         self.name = node.name
         host = f"[{node.host}]" if ":" in node.host else node.host
         self.channel = grpc.aio.secure_channel(f"{host}:{node.etcd_client_port}", credentials, CHANNEL_OPTIONS)
         self.key_value = rpc_pb2_grpc.KVStub(self.channel)
-        self.maintenance = rpc_pb2_grpc.MaintenanceStub(self.channel)
+        self.space = MemberSpace(node, self.channel, tls_directory)
 
 
 class EtcdStore:
@@ -69,21 +89,35 @@ class EtcdStore:
 
     def __init__(self, config: ClusterConfig, preferred_node_name: str | None = None) -> None:
         credentials = load_tls_credentials(config)
-        self._members = [Member(node, credentials) for node in config.registry_nodes]
+        assert config.etcd.tls_directory is not None
+        self._members = [Member(node, credentials, config.etcd.tls_directory) for node in config.registry_nodes]
         names = [member.name for member in self._members]
         self._member_index = names.index(preferred_node_name) if preferred_node_name else 0
+        self.is_quota_exceeded = False  # The outcome of the last transaction.
+        self._next_reclaim_time = 0.0
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
 
     async def close(self) -> None:
         for member in self._members:
             await member.channel.close()
 
     async def read_head(self) -> HeadValue:
+        return self._extract_head((await self._request_head()).responses[0].response_range)
+
+    async def _read_revision(self) -> int:
+        return int((await self._request_head()).header.revision)
+
+    async def _request_head(self) -> Any:
         """Read through the Raft log. With no comparison, the write in the failure branch is never executed."""
         request = rpc_pb2.TxnRequest()
         request.success.add(request_range={"key": HEAD_KEY})
         request.failure.add(request_delete_range={"key": UNUSED_KEY})
-        response = await self._call_members("Txn", request, HEDGE_DELAY, HEAD_READ_TIMEOUT)
-        return self._extract_head(response.responses[0].response_range)
+        return await self._call_members("Txn", request, HEDGE_DELAY, HEAD_READ_TIMEOUT)
 
     async def commit_transaction(self, transaction: Transaction) -> HeadValue:
         request = rpc_pb2.TxnRequest()
@@ -101,7 +135,14 @@ class EtcdStore:
                 put.key, put.value = key, value
         request.failure.add(request_range={"key": HEAD_KEY})
         hedge_delay = HEDGE_DELAY + request.ByteSize() / HEDGE_BYTES_PER_SECOND
-        response = await self._call_members("Txn", request, hedge_delay, REQUEST_TIMEOUT)
+        try:
+            response = await self._call_members("Txn", request, hedge_delay, REQUEST_TIMEOUT)
+        except UnavailableError as error:
+            self.is_quota_exceeded = isinstance(error, QuotaExceededError)
+            if self.is_quota_exceeded:
+                await self._reclaim_space()
+            raise
+        self.is_quota_exceeded = False
         if response.succeeded:
             return HeadValue(transaction.new_head, response.header.revision)
         return self._extract_head(response.responses[0].response_range)
@@ -122,20 +163,35 @@ class EtcdStore:
         response = await self._call_members("Range", request, PAGE_HEDGE_DELAY, REQUEST_TIMEOUT)
         return Page([entry.value for entry in response.kvs], response.kvs[-1].key + b"\0" if response.more else None)
 
+    async def read_prefix(self, prefix: bytes) -> dict[bytes, bytes]:
+        """Return the present keys and values under `prefix`. gRPC limits them to 2 GiB in all."""
+        revision = await self._read_revision()
+        request = rpc_pb2.RangeRequest(
+            key=prefix, range_end=compute_prefix_end(prefix), revision=revision, serializable=True
+        )
+        response = await self._call_members("Range", request, REQUEST_TIMEOUT, PREFIX_READ_TIMEOUT)
+        return {entry.key: entry.value for entry in response.kvs}
+
     async def compact_history(self, revision: int) -> None:
-        request = rpc_pb2.CompactionRequest(revision=revision)
-        await self._call_members("Compact", request, REQUEST_TIMEOUT, REQUEST_TIMEOUT)
+        """Return when the revisions before `revision` are removed."""
+        request = rpc_pb2.CompactionRequest(revision=revision, physical=True)
+        with contextlib.suppress(RevisionCompactedError):
+            await self._call_members("Compact", request, REQUEST_TIMEOUT, REQUEST_TIMEOUT)
 
-    async def get_status(self) -> StoreStatus:
-        async def get_size(member: Member) -> int | None:
-            try:
-                return int((await member.maintenance.Status(rpc_pb2.StatusRequest(), timeout=STATUS_TIMEOUT)).dbSize)
-            except grpc.RpcError:
-                return None
+    async def measure_space(self) -> dict[str, SpaceReport | None]:
+        """Return the report of each member by name, or None for one that does not answer."""
+        reports = await asyncio.gather(*(member.space.measure_space() for member in self._members))
+        return {member.name: report for member, report in zip(self._members, reports, strict=True)}
 
-        sizes = await asyncio.gather(*map(get_size, self._members))
-        members = {member.name: size is not None for member, size in zip(self._members, sizes, strict=True)}
-        return StoreStatus(members, max(size or 0 for size in sizes))
+    async def _reclaim_space(self) -> None:
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep(self._next_reclaim_time - loop.time())
+        logger.error("etcd has exceeded its quota; compacting and defragmenting it")
+        await self.compact_history(await self._read_revision())
+        for member in self._members:  # In turn, so that a quorum keeps running.
+            await member.space.defragment_database()
+        await self._members[self._member_index].space.clear_space_alarms()
+        self._next_reclaim_time = loop.time() + RECLAIM_INTERVAL
 
     async def _call_members(self, method_name: str, request: Any, hedge_delay: float, timeout: float) -> Any:
         loop = asyncio.get_running_loop()
@@ -156,6 +212,8 @@ class EtcdStore:
                         response = attempt.result()
                     except grpc.RpcError as rpc_error:
                         error = f"{self._members[member_index].name}: {rpc_error.details()}"
+                        if error_type := _ERROR_TYPES.get(rpc_error.details()):
+                            raise error_type(error) from None
                     else:
                         self._member_index = member_index
                         return response

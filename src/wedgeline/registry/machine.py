@@ -20,7 +20,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_message
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.messages import Failure, Position
-from wedgeline.protocol.records import ObjectPointer, decode_bitmap
+from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, decode_bitmap
 from wedgeline.registry import schema
 from wedgeline.registry.exports.archiving import ArchiveScheduler
 from wedgeline.registry.exports.deletion import Deleter
@@ -35,6 +35,7 @@ from wedgeline.registry.overview import Overview
 from wedgeline.registry.packed_parts import PartMissError
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.quota import handle_call_when_full
 from wedgeline.registry.replicas.inventory import Receiver
 from wedgeline.registry.replicas.orphans import OrphanCollector
 from wedgeline.registry.replicas.receivers import Receivers
@@ -57,6 +58,7 @@ Handler = Callable[[PendingCall, Any], control.Reply | Topic]
 class StateMachine:
     def __init__(self, state: State, store_status: StoreStatus) -> None:
         self.state = state
+        self._quota = store_status.quota
         self.scheduler = scheduler = Scheduler(state)
         self.sessions = sessions = Sessions(state)
         self._sealer = Sealer(state, sessions)
@@ -177,6 +179,9 @@ class StateMachine:
             state.locations.receivers.update({info.name: Receiver(info) for info in state.settings.receivers})
             state.save_membership()
         self.sessions.finish_restore()
+        for token, lease in list(self.scheduler.leases.items()):
+            if token >> ID_COUNTER_BITS < state.head.recovery_epoch:  # Its revocation may be among the lost writes.
+                self.scheduler.revoke_client_leases(lease.terms.client_id)
         self.restart_timers()
 
     def has_position(self, position: Position) -> bool:
@@ -252,7 +257,7 @@ class StateMachine:
             if deadline <= state.clock.service:
                 del self._grace_deadlines[client_id]
                 self.scheduler.revoke_client_leases(client_id)
-                self.sessions.seal_client_sessions(client_id)
+                self.sessions.record_disconnect(client_id)
         self.scheduler.expire_leases()
         self._archive.expire_archivers()
         self.sessions.seal_silent_sessions()
@@ -262,6 +267,8 @@ class StateMachine:
         self._finisher.apply_pending_finishes()
         self._packer.start_jobs()
         self._observer.sample_state()
+        if not self._quota.is_full:
+            state.parked.notify_kinds(TopicKind.STORE_SPACE)
         # Backoffs end, partition holders reconnect and senders fall silent without a notification.
         state.parked.notify_kinds(TopicKind.CLAIM, TopicKind.SESSION, TopicKind.REPORT, TopicKind.ARCHIVE)
         self._run_notified_calls()
@@ -311,6 +318,8 @@ class StateMachine:
         That is linearizable: a change that the reply misses is in the same batch, so nobody has been told of it yet.
         """
         request, handler = call.request, self._handlers[type(call.request)]
+        if self._quota.is_full:
+            return handle_call_when_full(handler, call, self.state.clock.monotonic)
         is_run_status = isinstance(request, control.GetRunStatus) and not request.wait_seconds
         is_status = is_run_status or isinstance(request, control.GetClusterStatus)
         if not is_status or call.position != self.state.batches.position:

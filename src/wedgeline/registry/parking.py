@@ -19,8 +19,9 @@ class TopicKind(enum.IntEnum):
     DRAINED = 3  # `key` is a run id.
     PACKED_PART = 4
     REPORT = 5  # `key` is a frame set id.
-    CLAIM = 6  # `key` is a processor. The calls of one topic are served first in, first out.
-    ARCHIVE = 7  # `key` is whether the archiver may release frames. Served like claims.
+    STORE_SPACE = 6
+    CLAIM = 7  # `key` is a processor. The calls of one topic are served first in, first out.
+    ARCHIVE = 8  # `key` is whether the archiver may release frames. Served like claims.
 
 
 class Topic(NamedTuple):

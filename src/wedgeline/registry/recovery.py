@@ -3,22 +3,38 @@
 import asyncio
 import contextlib
 import secrets
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 import msgspec
 
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import UnavailableError
-from wedgeline.registry.election import create_first_head, create_takeover, decode_head
+from wedgeline.errors import PreconditionError, UnavailableError
+from wedgeline.registry.election import RESTORE_HALT_REASON, create_first_head, create_takeover, decode_head
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.store import Transaction
 
 RECOVERY_TIMEOUT = 30.0
 HALT_POLL_INTERVAL = 1.0
+EPOCH_MARGIN = 1000  # Far more takeovers than can have happened without any surviving node seeing them.
+
+_Result = TypeVar("_Result")
+
+
+async def retry_until_available(function: Callable[..., Awaitable[_Result]], *arguments: object) -> _Result:
+    """Call a method of `EtcdStore` until it succeeds, for at most `RECOVERY_TIMEOUT` seconds."""
+    deadline = asyncio.get_running_loop().time() + RECOVERY_TIMEOUT
+    while asyncio.get_running_loop().time() < deadline:
+        with contextlib.suppress(UnavailableError):
+            return await function(*arguments)
+    return await function(*arguments)
 
 
 def create_recovery(head_value: bytes | None, minimum_epoch: int, writer_id: str) -> tuple[Transaction, int]:
     """Return the transaction that starts an epoch without a coordinator or a halt, and that epoch."""
     previous = decode_head(head_value)
+    if previous and previous.halt_reason == RESTORE_HALT_REASON:
+        raise PreconditionError(RESTORE_HALT_REASON)
     epoch = max(minimum_epoch, previous.position.epoch + 1 if previous else 1)
     head = msgspec.structs.replace(create_first_head(previous, epoch, writer_id, None), recovery_epoch=epoch)
     return create_takeover(head_value, head), epoch
@@ -29,33 +45,21 @@ async def raise_epoch(config: ClusterConfig, minimum_epoch: int) -> int:
 
     `minimum_epoch` must exceed every epoch that was ever used, so that no id or token is issued twice.
     """
-    store = EtcdStore(config)
-    deadline = asyncio.get_running_loop().time() + RECOVERY_TIMEOUT
-    try:
-        head_value = None  # A transaction that is refused returns the present head.
-        problem = "an active coordinator keeps changing the head"
-        while asyncio.get_running_loop().time() < deadline:
+    async with EtcdStore(config) as store:
+        head_value = None
+        while True:  # A transaction that is refused returns the present head.
             transaction, epoch = create_recovery(head_value, minimum_epoch, secrets.token_hex(16))
-            try:
-                head_value = (await store.commit_transaction(transaction)).value
-            except UnavailableError as error:
-                problem = str(error)
+            head_value = (await retry_until_available(store.commit_transaction, transaction)).value
             if head_value == transaction.new_head:
                 return epoch
-        raise UnavailableError(f"could not raise the epoch within {RECOVERY_TIMEOUT:g} s: {problem}")
-    finally:
-        await store.close()
 
 
 async def wait_until_recovered(config: ClusterConfig) -> None:
     """Return when the head holds no halt."""
-    store = EtcdStore(config)
-    try:
+    async with EtcdStore(config) as store:
         while True:
             await asyncio.sleep(HALT_POLL_INTERVAL)
             with contextlib.suppress(UnavailableError):
                 head = decode_head((await store.read_head()).value)
                 if head is not None and head.halt_reason is None:
                     return
-    finally:
-        await store.close()

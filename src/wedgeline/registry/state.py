@@ -14,6 +14,7 @@ from wedgeline.registry.exports.copies import Copies
 from wedgeline.registry.frame_sets.frame_set import FrameSet, Rows
 from wedgeline.registry.packed_parts import PartCache
 from wedgeline.registry.parking import ParkedCalls, TopicKind
+from wedgeline.registry.quota import QuotaUsage
 from wedgeline.registry.replicas.inventory import Locations
 from wedgeline.registry.runs.run import Run
 from wedgeline.registry.schema import Head, MembershipRecord, RunRecord
@@ -30,11 +31,13 @@ class Settings:
 
 @dataclass
 class StoreStatus:
-    """What the coordinator last saw of etcd and of the standbys. It is only displayed."""
+    """What the coordinator last saw of etcd and of the standbys. All but `quota` is only displayed."""
 
     members: dict[str, bool] = field(default_factory=dict)
     size_bytes: int = 0
     silent_standbys: list[str] = field(default_factory=list)
+    relayed_client_count: int = 0  # Clients that reach this coordinator only through a standby.
+    quota: QuotaUsage = field(default_factory=QuotaUsage)
 
 
 class State:

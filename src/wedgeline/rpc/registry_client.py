@@ -1,45 +1,31 @@
-"""A connection to whichever coordinator is active.
+"""The blocking registry client. Calls from any thread go to a `ControlDriver` on one background thread."""
 
-Calls from any thread are multiplexed on it. One background thread reads the answers, finds the active coordinator
-again when the connection fails or stalls, and repeats every unanswered call there.
-"""
-
+import asyncio
 import contextlib
-import itertools
-import math
-import secrets
-import select
 import threading
 import time
-from collections.abc import Hashable, Sequence
+import weakref
+from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Future
-from dataclasses import dataclass, field
 from typing import TypeVar
 
-import msgspec
+import uvloop
 
 from wedgeline.config import Credential
-from wedgeline.errors import AuthenticationError, ProtocolError, UnavailableError, WedgelineError
+from wedgeline.errors import ProtocolError, UnavailableError
 from wedgeline.protocol import control
-from wedgeline.protocol.codec import encode_value
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.placement import Membership
-from wedgeline.transport.connection import CONNECT_TIMEOUT, CONNECTION_ERRORS, Connection, Endpoint, describe_error
+from wedgeline.rpc.control_channel import OutgoingCall
+from wedgeline.rpc.control_driver import CLOSED_MESSAGE, ControlDriver
+from wedgeline.transport.connection import Endpoint
 
 DEFAULT_TIMEOUT = 30.0
 MAX_WAIT_SECONDS = 60.0  # A longer wait is a sequence of parked requests.
-POLL_INTERVAL = 0.25
-STALL_TIMEOUT = 0.5  # An answer that is this late makes the client look for a newer coordinator.
-PING_INTERVAL = 1.0
+MEMBERSHIP_REFRESH_TIMEOUT = 1.0
+CLOSE_TIMEOUT = 1.0
 
 _Reply = TypeVar("_Reply")
-
-
-@dataclass(slots=True)
-class _PendingCall:
-    request: control.Request
-    due_time: float  # When a parked request stops waiting.
-    answer: Future[control.Reply] = field(default_factory=Future)
 
 
 class RegistryClient:
@@ -48,31 +34,27 @@ class RegistryClient:
         coordinators: Sequence[Endpoint],
         credential: Credential,
         registry_id: str | None = None,
-        seen_position: Position = Position(),  # noqa: B008 - immutable
+        seen_position: Position | None = None,
     ) -> None:
-        self.registry_id = registry_id
-        self._seen = seen_position, b""  # With its proof. One value, because other threads read it.
-        self._coordinators = list(coordinators)
         self.credential = credential
+        self.is_closed = False
         self.unanswered_request_keys: dict[Hashable, str] = {}  # Left by a caller for the next that asks the same.
-        self._client_id = secrets.token_hex(16)
-        self._lock = threading.Lock()  # Guards `_pending` and `_connection`, and orders sends.
-        self._pending: dict[int, _PendingCall] = {}
-        self._call_ids = itertools.count(1)
-        self._connection: Connection | None = None
-        self._problems: dict[str, str] = {}
+        self._driver = ControlDriver(coordinators, credential, registry_id, seen_position)
+        self._channel = self._driver.channel
         self._membership: Membership | None = None
-        self._latest_membership_version = 0
-        self._closed = threading.Event()
-        threading.Thread(target=self._maintain_connection, name="wedgeline-registry", daemon=True).start()
+        self._lock = threading.RLock()  # Orders each use of `_loop` before the close.
+        self._loop = uvloop.new_event_loop()
+        self._task = self._loop.create_task(self._driver.run_forever())
+        self._thread = threading.Thread(target=self._run_loop, name="wedgeline-registry", daemon=True)
+        self._thread.start()
+
+    @property
+    def registry_id(self) -> str | None:
+        return self._channel.registry_id
 
     @property
     def seen_position(self) -> Position:
-        return self._seen[0]
-
-    @property
-    def is_closed(self) -> bool:
-        return self._closed.is_set()
+        return self._channel.seen_position
 
     def call(
         self, request: control.Request, reply_type: type[_Reply], timeout: float | None = DEFAULT_TIMEOUT
@@ -84,179 +66,76 @@ class RegistryClient:
         return reply
 
     def call_any(self, request: control.Request, timeout: float | None = DEFAULT_TIMEOUT) -> control.Reply:
-        call_id, pending = self._start_call(request)
+        future = self.start_call(request)
         try:
-            reply = pending.answer.result(None if timeout is None else timeout + getattr(request, "wait_seconds", 0))
+            reply = future.result(None if timeout is None else timeout + getattr(request, "wait_seconds", 0))
         except TimeoutError:
             raise UnavailableError(
                 f"the registry did not answer within {timeout:g} s ({self.describe_problems()}); "
                 "check that the registry nodes are running"
             ) from None
         finally:
-            self._pending.pop(call_id, None)
+            future.cancel()
         if isinstance(reply, Failure):
             raise reply.to_error()
         return reply
 
-    def start_call(self, request: control.Request) -> Future[control.Reply]:
-        """Repeat `request` in the background until it is answered. An error is a `Failure` in the future's result."""
-        return self._start_call(request)[1].answer
+    def start_call(self, request: control.Request) -> "Future[control.Reply]":
+        """Return at once. The call is repeated on each new route until it is answered or the future is cancelled.
+
+        An error, and the close of the client, give a `Failure` as the result. Callbacks of the future must not block.
+        """
+        future: Future[control.Reply] = Future()
+
+        def set_result(reply: control.Reply) -> None:
+            if future.set_running_or_notify_cancel():
+                future.set_result(reply)
+
+        def abandon_if_cancelled(done_future: "Future[control.Reply]") -> None:
+            if done_future.cancelled() and (unanswered_call := call_reference()):
+                self._call_on_loop(self._channel.abandon_call, unanswered_call)
+
+        call = OutgoingCall(request, time.monotonic(), set_result)
+        call_reference = weakref.ref(call)  # A reference cycle would keep large requests and replies in memory.
+        future.add_done_callback(abandon_if_cancelled)
+        if not self._call_on_loop(self._driver.start_call, call):
+            set_result(Failure.create(UnavailableError(CLOSED_MESSAGE)))
+        return future
 
     def send_without_waiting(self, request: control.Request) -> None:
         """Deliver `request` in the background, and discard the reply."""
-        with contextlib.suppress(UnavailableError):  # Raised only by a closed client.
-            self._start_call(request)
+        self.start_call(request)
 
     def get_membership(self, timeout: float | None = DEFAULT_TIMEOUT) -> Membership:
         """Return the receivers. Once known, they stay available while the registry is down."""
-        if self._membership is None or self._membership.version < self._latest_membership_version:
+        # The version falls if the registry is restored from a dump.
+        if self._membership is None or self._membership.version != self._channel.membership_version:
             try:
-                reply = self.call(control.GetMembership(), control.MembershipReply, 1 if self._membership else timeout)
-                self._membership = reply.membership
+                timeout = MEMBERSHIP_REFRESH_TIMEOUT if self._membership else timeout
+                self._membership = self.call(control.GetMembership(), control.MembershipReply, timeout).membership
             except UnavailableError:
                 if self._membership is None:
                     raise
-            self._latest_membership_version = self._membership.version
+                self._channel.membership_version = self._membership.version  # Until the registry answers again.
         return self._membership
 
     def describe_problems(self) -> str:
-        problems = "; ".join(f"{name}: {problem}" for name, problem in sorted(self._problems.copy().items()))
-        return problems or "no coordinator has answered"
+        return self._channel.describe_problems()
 
     def close(self) -> None:
-        self._closed.set()
-        if connection := self._connection:
-            connection.shutdown()
-        self._fail_pending_calls(UnavailableError("the client is closed"))
-
-    def _start_call(self, request: control.Request) -> tuple[int, _PendingCall]:
-        encoded_request = encode_value(request)
-        pending = _PendingCall(request, time.monotonic() + getattr(request, "wait_seconds", 0))
         with self._lock:
-            if self._closed.is_set():
-                raise UnavailableError("the client is closed")
-            call_id = next(self._call_ids)
-            self._pending[call_id] = pending
-            self._send_call(call_id, encoded_request)
-        return call_id, pending
+            self._call_on_loop(self._task.cancel)
+            self.is_closed = True
+        if threading.current_thread() is not self._thread:
+            self._thread.join(CLOSE_TIMEOUT)  # A host name lookup can delay the end of the loop.
 
-    def _create_call(self, call_id: int, encoded_request: bytes) -> control.Call:
-        position, proof = self._seen
-        return control.Call(call_id, self.registry_id, position, msgspec.Raw(encoded_request), proof)
-
-    def _send_call(self, call_id: int, encoded_request: bytes) -> None:
-        if self._connection is not None:
-            try:
-                self._connection.send_message(self._create_call(call_id, encoded_request))
-            except OSError:
-                self._connection.shutdown()  # The background thread reconnects and repeats the call.
-
-    def _fail_pending_calls(self, error: WedgelineError) -> None:
+    def _call_on_loop(self, function: Callable[..., object], *arguments: object) -> bool:
+        """Return False if the client is closed."""
         with self._lock:
-            for call_id in list(self._pending):
-                if pending := self._pending.pop(call_id, None):
-                    pending.answer.set_result(Failure.create(error))
+            if not self.is_closed:
+                self._loop.call_soon_threadsafe(function, *arguments)
+            return not self.is_closed
 
-    def _maintain_connection(self) -> None:
-        successor = None
-        while True:
-            found = successor or self._find_active_coordinator(self._coordinators, minimum_epoch=0)
-            if found is None:
-                if self._closed.wait(0.1):
-                    return
-                continue
-            coordinator, connection, epoch = found
-            self._coordinators = [coordinator, *(other for other in self._coordinators if other is not coordinator)]
-            self._replace_connection(connection)
-            successor = None
-            try:
-                successor = self._receive_answers(connection, epoch)
-            except CONNECTION_ERRORS as error:
-                self._problems[coordinator.name] = describe_error(error)
-            connection.shutdown()
-            self._replace_connection(None)
-            connection.close()
-            if successor is None and self._closed.wait(0.01):
-                return
-
-    def _replace_connection(self, connection: Connection | None) -> None:
-        with self._lock:
-            self._connection = connection
-            for call_id, pending in list(self._pending.items()):
-                request = pending.request
-                if hasattr(request, "wait_seconds"):
-                    request = msgspec.structs.replace(request, wait_seconds=max(0, pending.due_time - time.monotonic()))
-                self._send_call(call_id, encode_value(request))
-
-    def _find_active_coordinator(
-        self, candidates: Sequence[Endpoint], minimum_epoch: int
-    ) -> tuple[Endpoint, Connection, int] | None:
-        authentication_errors = []
-        for coordinator in sorted(candidates, key=lambda other: self._problems.get(other.name) == "timed out"):
-            # A hung coordinator must not delay failover, but a busy one must get a longer second attempt.
-            timeout = CONNECT_TIMEOUT if self._problems.get(coordinator.name) == "timed out" else STALL_TIMEOUT
-            connection = None
-            try:
-                connection = Connection.open(coordinator, self.credential, timeout)
-                connection.send_message(self._create_call(0, encode_value(control.Hello(self._client_id))))
-                pong = connection.receive_message(control.answer_decoder).reply
-                if not isinstance(pong, control.Pong):
-                    raise pong.to_error() if isinstance(pong, Failure) else ProtocolError("Hello got no Pong")
-                if pong.is_active and pong.epoch >= minimum_epoch:
-                    self._problems[coordinator.name] = "active, but has not confirmed the request"
-                    connection.set_timeouts(CONNECT_TIMEOUT, CONNECT_TIMEOUT)
-                    return coordinator, connection, pong.epoch
-                self._problems[coordinator.name] = pong.detail or "standby"
-            except CONNECTION_ERRORS as error:
-                self._problems[coordinator.name] = describe_error(error)
-                if isinstance(error, AuthenticationError):
-                    authentication_errors.append(error)
-            if connection is not None:
-                connection.close()
-        if len(authentication_errors) > len(self._coordinators) // 2:
-            self._fail_pending_calls(authentication_errors[0])
-        return None
-
-    def _receive_answers(self, connection: Connection, epoch: int) -> tuple[Endpoint, Connection, int] | None:
-        """Return a connection to a newer coordinator, or None to search again.
-
-        The connection stays open during a stall, because closing it would revoke the leases of this client.
-        """
-        poller = select.poll()
-        poller.register(connection.socket, select.POLLIN)
-        answer_time = confirmation_time = next_check_time = time.monotonic()
-        ping_time = math.inf
-        while not self._closed.is_set():
-            if poller.poll(POLL_INTERVAL * 1000):
-                answer = connection.receive_message(control.answer_decoder)
-                reply = answer.reply
-                if isinstance(reply, control.NotActive) or (isinstance(reply, control.Pong) and not reply.is_active):
-                    return None
-                self._deliver_answer(answer)
-                answer_time, ping_time = time.monotonic(), math.inf
-                if answer.registry_id is not None:
-                    confirmation_time = answer_time
-                    continue  # This coordinator is active. A search would block on a hung one, and delay the answers.
-            now = time.monotonic()
-            if now < next_check_time or not self._pending:
-                continue
-            if ping_time == math.inf and now - answer_time > PING_INTERVAL - POLL_INTERVAL:
-                ping_time = now
-                with self._lock:
-                    self._send_call(0, encode_value(control.Ping()))
-            due_time = min([ping_time, *(pending.due_time for pending in list(self._pending.values()))])
-            delay = now - max(due_time, confirmation_time)
-            if delay > STALL_TIMEOUT and (
-                successor := self._find_active_coordinator(self._coordinators[1:], epoch + 1)
-            ):
-                return successor
-            next_check_time = time.monotonic() + min(max(delay / 8, POLL_INTERVAL / 2), 1)
-        return None
-
-    def _deliver_answer(self, answer: control.Answer) -> None:
-        if answer.registry_id is not None and self.registry_id in (None, answer.registry_id):
-            self.registry_id = answer.registry_id
-            self._seen = max(self._seen, (answer.position, answer.position_proof))
-            self._latest_membership_version = answer.membership_version
-        if pending := self._pending.pop(answer.call_id, None):
-            pending.answer.set_result(answer.reply)
+    def _run_loop(self) -> None:
+        with contextlib.closing(self._loop), contextlib.suppress(asyncio.CancelledError):
+            self._loop.run_until_complete(self._task)

@@ -9,13 +9,13 @@ import socket
 import struct
 import time
 from collections.abc import Sequence
-from typing import Protocol, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 
 from wedgeline.config import Credential
 from wedgeline.errors import WedgelineError
-from wedgeline.protocol.codec import PREFIX_SIZE, decode_length, decode_message, encode_message
+from wedgeline.protocol.codec import MessageParser, encode_message
 from wedgeline.protocol.handshake import CHALLENGE, ClientHandshake
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.records import Payload
@@ -61,7 +61,7 @@ class Connection:
 
     def __init__(self, tcp_socket: socket.socket) -> None:
         self.socket = tcp_socket
-        self._unparsed = bytearray()
+        self._stream_parser: MessageParser[Any] | None = None
 
     @classmethod
     def open(cls, endpoint: Endpoint, credential: Credential, timeout: float = CONNECT_TIMEOUT) -> "Connection":
@@ -98,23 +98,16 @@ class Connection:
     def receive_message(
         self, decoder: "msgspec.msgpack.Decoder[_Message]", size_limit: int = MAX_CONTROL_MESSAGE_SIZE
     ) -> _Message:
-        length = decode_length(self.receive_bytes(PREFIX_SIZE), size_limit)
-        return decode_message(decoder, self.receive_bytes(length))
+        parser = MessageParser(decoder, size_limit)
+        while size := parser.missing_size:
+            parser.feed_bytes(self.socket.recv(size, socket.MSG_WAITALL))
+        return next(parser)
 
     def receive_available_messages(self, decoder: "msgspec.msgpack.Decoder[_Message]") -> list[_Message]:
         """Make one system call, and return the messages that it completes. For streams without payloads."""
-        chunk = self.socket.recv(1 << 16)
-        if not chunk:
-            raise ConnectionResetError("connection closed by the peer")
-        self._unparsed += chunk
-        messages = []
-        while len(self._unparsed) >= PREFIX_SIZE:
-            end = PREFIX_SIZE + decode_length(self._unparsed[:PREFIX_SIZE], MAX_CONTROL_MESSAGE_SIZE)
-            if len(self._unparsed) < end:
-                break
-            messages.append(decode_message(decoder, self._unparsed[PREFIX_SIZE:end]))
-            del self._unparsed[:end]
-        return messages
+        self._stream_parser = self._stream_parser or MessageParser(decoder)
+        self._stream_parser.feed_bytes(self.socket.recv(1 << 16))
+        return list(self._stream_parser)
 
     def receive_bytes(self, size: int) -> bytes:
         chunks = []

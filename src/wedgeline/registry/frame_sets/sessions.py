@@ -3,9 +3,11 @@
     OPEN ──final report──▶ ENDED
       └──disconnect, silence, finish or reopen──▶ SEALING ──sealing.py──▶ SEALED
 
-An open or sealing session holds its partition, so each frame number has one writer.
+An open or sealing session holds its partition, so each frame number has one writer. A session that receivers still hear
+from is alive: neither a disconnect nor silence at the coordinator seals it.
 """
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -24,6 +26,8 @@ from wedgeline.registry.schema import SessionRecord, SessionState
 from wedgeline.registry.state import State
 
 SILENCE_TIMEOUT = 10.0
+HEARTBEAT_TIMEOUT = 1.5  # A disconnected sender is alive if a receiver has heard from it within this many seconds.
+CUT_OFF_TIMEOUT = 3.0  # A sender that is alive, and has not reported for this many seconds, cannot reach the registry.
 MAX_REPORT_FAILURE_SIZE = 2 << 20
 # After this many reports over SILENCE_TIMEOUT seconds, a sender has reported each acknowledgment from before them.
 CATCH_UP_REPORT_COUNT = 10
@@ -37,6 +41,8 @@ class ActiveSession:
     contact_time: float  # Of its last report, or of the start of sealing.
     disk_loss_time: float
     seal_position: Position  # A directive confirmed after it excludes a sealing session, and follows every disk loss.
+    receiver_contact_time: float = -math.inf  # When a receiver last said that it hears from the sender.
+    is_disconnected: bool = False  # Its client has had no connection for the grace period, and no report since.
     report_count: int = 0  # Since `disk_loss_time`.
 
     @property
@@ -93,7 +99,8 @@ class Sessions:
             record for record in frame_set.active_sessions.values() if record.partition.overlaps(request.partition)
         ]
         for holder in holders:
-            if holder.state == SessionState.OPEN and state.connection_counts[holder.client_id]:
+            is_alive = state.connection_counts[holder.client_id] or self.is_cut_off(self.active[holder.session_id])
+            if holder.state == SessionState.OPEN and is_alive:
                 raise PartitionHeldError(
                     f"another sender holds partition {holder.partition.index}/{holder.partition.count} of run "
                     f"{run.info.name}; close that sender, or choose a partition that does not overlap it"
@@ -132,6 +139,7 @@ class Sessions:
         if len(rows) or failures:
             self._state.save_frames(session.frame_set, record.session_id, rows, failures)
         session.contact_time = self._state.clock.service
+        session.is_disconnected = False
         session.report_count += len(rows) < MAX_REPORT_ROW_COUNT
         if request.is_final:
             # Every acknowledgment is reported, so adoption need not hold the partition.
@@ -216,20 +224,38 @@ class Sessions:
     def list_open_session_ids(self) -> list[int]:
         return [session_id for session_id, session in self.active.items() if session.record.state == SessionState.OPEN]
 
+    def record_receiver_contact(self, session_ids: list[int]) -> None:
+        for session_id in session_ids:
+            if session := self.active.get(session_id):
+                session.receiver_contact_time = self._state.clock.service
+
+    def is_cut_off(self, session: ActiveSession) -> bool:
+        """Return whether receivers hear from the sender of an open session, but the coordinator does not."""
+        now = self._state.clock.service
+        is_heard = session.record.state == SessionState.OPEN and now - session.receiver_contact_time < HEARTBEAT_TIMEOUT
+        return is_heard and now - session.contact_time >= CUT_OFF_TIMEOUT
+
     def seal_silent_sessions(self) -> None:
+        now = self._state.clock.service
         for session in self.active.values():
-            if self._state.clock.service - session.contact_time >= SILENCE_TIMEOUT:
+            if session.is_disconnected and not self._state.connection_counts[session.record.client_id]:
+                deadline = session.receiver_contact_time + HEARTBEAT_TIMEOUT
+            else:
+                deadline = max(session.contact_time, session.receiver_contact_time) + SILENCE_TIMEOUT
+            if now >= deadline:
                 self.start_sealing(session)
 
-    def seal_client_sessions(self, client_id: str) -> None:
+    def record_disconnect(self, client_id: str) -> None:
+        """Have `seal_silent_sessions` seal the sessions of a disconnected client once no receiver hears from them."""
         for session in self.active.values():
             if session.record.client_id == client_id:
-                self.start_sealing(session)
+                session.is_disconnected = True
 
     def restart_timers(self) -> None:
         for session in self.active.values():
             if session.record.state == SessionState.OPEN:
                 session.contact_time = self._state.clock.service
+                session.is_disconnected = False
 
     def forget_frame_set(self, frame_set: FrameSet) -> None:
         for session_id in frame_set.sessions:

@@ -47,6 +47,7 @@ class Receivers:
         quarantined = {records.series: records.decode_numbers() for records in request.quarantined}
         for description in request.descriptions:
             parse_rows(description.table)
+        self._sessions.record_receiver_contact(request.heard_session_ids)
         self._suspect_unreported_loss(request)
         receiver = self._register_receiver(request.receiver, request.health.disk_ids)
         if receiver.health:

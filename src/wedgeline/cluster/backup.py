@@ -1,0 +1,40 @@
+"""`wedgeline registry dump` and `wedgeline registry restore`."""
+
+import asyncio
+import functools
+from pathlib import Path
+
+from wedgeline.cluster import probes
+from wedgeline.cluster.files import write_file
+from wedgeline.cluster.recovery import collect_seen_epoch
+from wedgeline.config import ClusterConfig
+from wedgeline.errors import PreconditionError
+from wedgeline.registry.dump import count_runs, decode_dump, encode_dump, read_dump, restore_dump
+from wedgeline.units import format_size
+
+
+def dump_registry(config: ClusterConfig, path: Path, force: bool) -> str:
+    """Return a sentence that says what was done."""
+    if path.exists() and not (force and path.is_file()):
+        raise PreconditionError(f"{path} exists; choose another name, or pass --force to replace a regular file")
+    dump = asyncio.run(read_dump(config))
+    write_file(path, encode_dump(dump), 0o600)
+    return f"Wrote {path} ({format_size(path.stat().st_size)}). Runs: {count_runs(dump)}."
+
+
+def restore_registry(config: ClusterConfig, path: Path, force: bool) -> str:
+    """Return a sentence that says what was done."""
+    dump = decode_dump(path.read_bytes(), str(path))
+    # Whatever was saved under an id is in two failure domains, so one that answers has seen the epoch of that id.
+    seen_epoch, silent_receivers = collect_seen_epoch(config)
+    if len({receiver.domain for receiver in silent_receivers}) > 1:
+        raise PreconditionError(
+            f"{', '.join(receiver.name for receiver in silent_receivers)} do not answer, so the ids that were issued "
+            "after the dump are unknown; start them, or remove those that are gone for good from the cluster file"
+        )
+    credential, nodes = config.load_credential(), config.registry_nodes
+    reports = probes.probe_nodes(functools.partial(probes.get_guard_report, include_log=True), nodes, credential)
+    if len(reports) == len(nodes) and not any(report.state.log for report in reports.values()):
+        probes.permit_bootstrap(nodes[0], credential)
+    epoch = asyncio.run(restore_dump(config, dump, seen_epoch, force))
+    return f"Restored {path} and raised the epoch to {epoch}. Runs: {count_runs(dump)}."

@@ -1,0 +1,114 @@
+"""A consistent copy of the registry's keys, and putting one back.
+
+A dump file is `MAGIC`, the XXH3-128 of the rest, and a MessagePack map of the keys to their stored values.
+
+A restore is a chain of conditional transactions, like a coordinator's. The first deposes the active coordinator and
+marks the head, so that none takes over from a partial registry. The last removes the mark, and starts a recovery epoch.
+"""
+
+import secrets
+
+import msgspec
+import xxhash
+
+from wedgeline.config import ClusterConfig
+from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError
+from wedgeline.protocol.messages import Position
+from wedgeline.registry import schema
+from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, BATCH_SIZE_LIMIT
+from wedgeline.registry.election import RESTORE_HALT_REASON, create_first_head, decode_head
+from wedgeline.registry.etcd import EtcdStore
+from wedgeline.registry.recovery import EPOCH_MARGIN, retry_until_available
+from wedgeline.registry.store import Transaction
+
+MAGIC = b"wedgeline registry dump 1\n"
+KEY_PREFIX = b"wedgeline/"
+_HEADER_SIZE = len(MAGIC) + 16
+
+Dump = dict[bytes, bytes]
+
+
+def encode_dump(dump: Dump) -> bytes:
+    body = msgspec.msgpack.encode(dump)
+    return MAGIC + xxhash.xxh3_128_digest(body) + body
+
+
+def decode_dump(content: bytes, file_name: str) -> Dump:
+    if not content.startswith(MAGIC):
+        raise InvalidRequestError(f"{file_name} was not written by `wedgeline registry dump`")
+    body = memoryview(content)[_HEADER_SIZE:]
+    if content[len(MAGIC) : _HEADER_SIZE] != xxhash.xxh3_128_digest(body):
+        raise InvalidRequestError(f"{file_name} is truncated or corrupt: its checksum does not match")
+    return msgspec.msgpack.decode(body, type=Dump)
+
+
+def count_runs(dump: Dump) -> int:
+    prefix = schema.RunRecord.format_key()
+    return sum(key.startswith(prefix) for key in dump)
+
+
+async def read_dump(config: ClusterConfig) -> Dump:
+    async with EtcdStore(config) as store:
+        dump = await retry_until_available(store.read_prefix, KEY_PREFIX)
+    head = decode_head(dump.get(schema.HEAD_KEY))
+    if head is None or head.halt_reason == RESTORE_HALT_REASON:
+        raise UnavailableError(RESTORE_HALT_REASON if head else "the registry is empty: no coordinator has run yet")
+    return dump
+
+
+async def restore_dump(config: ClusterConfig, dump: Dump, seen_epoch: int, force: bool) -> int:
+    """Replace the registry, and return its epoch. `seen_epoch` is the highest that any other node reported."""
+    dumped_head = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head)
+    async with EtcdStore(config) as store:
+        head = await _mark_head(store, dumped_head, max(seen_epoch, dumped_head.position.epoch), force)
+        *first_writes, last_writes = _split_writes(dump)
+        for writes in first_writes:
+            head = await _write_records(store, head, writes, RESTORE_HALT_REASON)
+        return (await _write_records(store, head, last_writes, None)).position.epoch
+
+
+async def _mark_head(store: EtcdStore, dumped_head: schema.Head, seen_epoch: int, force: bool) -> schema.Head:
+    """Delete every record, and return the head that keeps coordinators from taking over."""
+    value = (await retry_until_available(store.read_head)).value
+    previous = decode_head(value)
+    if not force and not (previous and previous.halt_reason == RESTORE_HALT_REASON):
+        runs = await retry_until_available(store.read_prefix, schema.RunRecord.format_key())
+        if runs:
+            raise PreconditionError(
+                f"the registry is not empty (its run count is {len(runs)}), and a restore discards everything since "
+                "the dump; save it with `wedgeline registry dump`, then pass --force"
+            )
+    prefixes = [record_type.format_key() for record_type in schema.LOAD_ORDER]
+    while True:  # A transaction that is refused returns the present head.
+        previous = decode_head(value)
+        epoch = max(seen_epoch, previous.position.epoch if previous else 0) + EPOCH_MARGIN
+        head = create_first_head(dumped_head, epoch, secrets.token_hex(16), None)
+        head = msgspec.structs.replace(head, recovery_epoch=epoch, halt_reason=RESTORE_HALT_REASON)
+        transaction = Transaction(value, schema.encode_stored(head), deleted_prefixes=prefixes)
+        value = (await retry_until_available(store.commit_transaction, transaction)).value
+        if value == transaction.new_head:
+            return head
+
+
+def _split_writes(dump: Dump) -> list[dict[bytes, bytes | None]]:
+    batches: list[dict[bytes, bytes | None]] = [{}]
+    byte_count = 0
+    for key, value in dump.items():
+        if len(batches[-1]) >= BATCH_OPERATION_LIMIT or byte_count >= BATCH_SIZE_LIMIT:
+            batches.append({})
+            byte_count = 0
+        if key != schema.HEAD_KEY:
+            batches[-1][key] = value
+            byte_count += len(value)
+    return batches
+
+
+async def _write_records(
+    store: EtcdStore, head: schema.Head, writes: dict[bytes, bytes | None], halt_reason: str | None
+) -> schema.Head:
+    position = Position(head.position.epoch, head.position.batch + 1)
+    next_head = msgspec.structs.replace(head, position=position, halt_reason=halt_reason)
+    transaction = Transaction(schema.encode_stored(head), schema.encode_stored(next_head), writes)
+    if (await retry_until_available(store.commit_transaction, transaction)).value != transaction.new_head:
+        raise UnavailableError("another `wedgeline registry restore` has started, and replaces this one")
+    return next_head

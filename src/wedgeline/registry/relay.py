@@ -1,0 +1,42 @@
+"""A standby's relay of one client connection to the active coordinator.
+
+The relay connects with the credential of the client's role, so the client gains no permission. When either connection
+ends, so does the other, and the active coordinator sees a dead client as it would on a direct connection.
+"""
+
+import asyncio
+
+from wedgeline.config import Credential, RegistryNodeConfig
+from wedgeline.protocol.codec import encode_message
+from wedgeline.protocol.control import Call
+from wedgeline.registry.connections import MAX_UNSENT_SIZE, ClientConnection
+from wedgeline.rpc.framing import READ_SIZE, open_stream, write_bytes
+from wedgeline.transport.connection import CONNECT_TIMEOUT, CONNECTION_ERRORS
+
+
+async def relay_connection(
+    connection: ClientConnection, target: RegistryNodeConfig, admin_credential: Credential, first_call: Call
+) -> None:
+    """Run until `target` closes its connection. The caller cancels this when `connection` closes."""
+    writer: asyncio.StreamWriter | None = None
+
+    def forward_call(call: Call) -> None:
+        # A client must wait for the answer to `OpenRelay`, and one that outruns the coordinator is disconnected.
+        if writer is None or writer.transport.get_write_buffer_size() > MAX_UNSENT_SIZE:
+            connection.abort()
+        else:
+            write_bytes(writer, encode_message(call))
+
+    connection.receive_call = forward_call
+    try:
+        async with asyncio.timeout(CONNECT_TIMEOUT):
+            reader, writer = await open_stream(target, admin_credential.derive(connection.role))
+        forward_call(first_call)
+        while data := await reader.read(READ_SIZE):
+            connection.send_answer(data)
+        connection.close()
+    except CONNECTION_ERRORS:
+        connection.abort()
+    finally:
+        if writer:
+            writer.transport.abort()

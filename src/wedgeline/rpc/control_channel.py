@@ -1,0 +1,254 @@
+"""A client's side of the control protocol, without I/O: events in, actions out.
+
+Rules:
+- Calls use one route: a connection to the active coordinator, directly or through a standby that relays.
+- Every unanswered call is repeated on each new route.
+- A route is never closed before another has answered, because closing it would revoke the client's leases.
+- A route that answers no `Ping` gives way to any route to the same coordinator. One that answers, but confirms no call,
+  gives way only to a higher epoch. A relay also gives way to a direct route.
+
+The driver calls `take_actions` after each event and at `wakeup_time`. It queues what is sent on a connection that is
+still being opened.
+"""
+
+import itertools
+import math
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from wedgeline.errors import ProtocolError, UnavailableError, WedgelineError
+from wedgeline.protocol import control
+from wedgeline.protocol.codec import encode_value
+from wedgeline.protocol.messages import Failure, Position
+from wedgeline.rpc.coordinator_search import CloseConnection, CoordinatorSearch, OpenConnection
+from wedgeline.transport.connection import describe_error
+
+# A `Ping` is sent after this many seconds without a byte from the route: with a call that is due, with only parked
+# calls, and with no call. The last keeps an idle client's leases, which the coordinator's TCP keepalive would end.
+DUE_PING_DELAY = 0.25
+PARKED_PING_DELAY = 1.0
+IDLE_PING_DELAY = 3.0
+PONG_TIMEOUT = 0.5
+MAX_PONG_TIMEOUT = 8.0
+LARGE_REQUEST_SIZE = 16 << 10
+CONFIRMATION_TIMEOUT = 0.5  # A call that is this late starts a search for a higher epoch.
+DIRECT_PROBE_INTERVAL = 3.0  # While the route is a relay.
+UNTRACKED_CALL_ID = 0
+
+
+class OutgoingCall:
+    """The constructor raises `InvalidRequestError` if `request` cannot be encoded."""
+
+    def __init__(self, request: control.Request, now: float, on_reply: Callable[[control.Reply], None]) -> None:
+        self.request, self.on_reply = request, on_reply
+        self.encoded_request = encode_value(request)
+        self.due_time: float = now + getattr(request, "wait_seconds", 0)  # When a parked request stops waiting.
+        self.call_id = UNTRACKED_CALL_ID
+        # A `Ping` queues behind a large request on a slow link. Without a longer timeout for each repeat, the route
+        # would change for ever before the request arrives.
+        self.pong_timeout = PONG_TIMEOUT
+
+
+@dataclass(frozen=True, slots=True)
+class SendCall:
+    connection_id: int
+    call: control.Call
+
+
+@dataclass(frozen=True, slots=True)
+class DeliverReply:
+    call: OutgoingCall
+    reply: control.Reply
+
+
+Action = OpenConnection | CloseConnection | SendCall | DeliverReply
+
+
+@dataclass(slots=True)
+class Route:
+    connection_id: int
+    node_name: str
+    active_name: str  # Differs from `node_name` on a relay.
+    epoch: int
+    receive_time: float
+    confirmation_time: float  # Of the last answer that etcd had confirmed.
+    direct_probe_time: float
+    ping_time: float = math.inf  # Of the `Ping` since `receive_time`.
+
+    @property
+    def is_relay(self) -> bool:
+        return self.node_name != self.active_name
+
+
+class ControlChannel:
+    """Other threads may read the public attributes, and call `describe_problems`."""
+
+    def __init__(
+        self, node_names: Sequence[str], client_id: str, registry_id: str | None, seen_position: Position
+    ) -> None:
+        self.registry_id = registry_id
+        self.membership_version = 0  # In the latest answer.
+        self.route: Route | None = None
+        self.wakeup_time = 0.0
+        self._client_id = client_id
+        self._seen = seen_position, b""  # With its proof.
+        self._calls: dict[int, OutgoingCall] = {}
+        self._call_ids = itertools.count(UNTRACKED_CALL_ID + 1)
+        self._route_numbers = itertools.count(1)
+        self._replaced_connection_ids: list[int] = []
+        self._actions: list[Action] = []
+        self._search = CoordinatorSearch(node_names, self._actions.append, self._send_untracked_call)
+
+    @property
+    def seen_position(self) -> Position:
+        return self._seen[0]
+
+    def describe_problems(self) -> str:
+        problems = "; ".join(f"{name}: {problem}" for name, problem in sorted(self._search.problems.copy().items()))
+        return problems or "no coordinator has answered"
+
+    # Events
+
+    def start_call(self, call: OutgoingCall) -> None:
+        call.call_id = next(self._call_ids)
+        self._calls[call.call_id] = call
+        if self.route:
+            self._send_call(self.route.connection_id, call.call_id, call.encoded_request)
+
+    def abandon_call(self, call: OutgoingCall) -> None:
+        """Do not repeat `call`, and discard its answer."""
+        self._calls.pop(call.call_id, None)
+
+    def fail_calls(self, error: WedgelineError) -> None:
+        self._actions += [DeliverReply(call, Failure.create(error)) for call in self._calls.values()]
+        self._calls.clear()
+
+    def receive_answers(self, connection_id: int, answers: Iterable[control.Answer], now: float) -> None:
+        """Bytes have arrived. `answers` is empty if they complete no message."""
+        if self.route and self.route.connection_id == connection_id:
+            self.route.receive_time = now
+            self.route.ping_time = math.inf
+            while self._replaced_connection_ids:
+                self._actions.append(CloseConnection(self._replaced_connection_ids.pop()))
+        for answer in answers:
+            if self.route and self.route.connection_id == connection_id:
+                self._receive_route_answer(self.route, answer, now)
+            elif connection_id in self._search.probes:
+                self._receive_probe_reply(connection_id, answer.reply, now)
+
+    def fail_connection(self, connection_id: int, error: Exception) -> None:
+        if self.route and self.route.connection_id == connection_id:
+            self._search.problems[self.route.node_name] = describe_error(error)
+            self._actions.append(CloseConnection(connection_id))
+            self.route = None
+            self._search.stop_rounds()  # The next search starts at once, and without backoff.
+        elif connection_id in self._search.probes:
+            self._search.fail_probe(connection_id, error)
+            if authentication_error := self._search.authentication_error:
+                self.fail_calls(authentication_error)
+
+    def take_actions(self, now: float) -> list[Action]:
+        """Run the timers, and return what the driver has to do, in order."""
+        if self.route:
+            self.wakeup_time = min(self._watch_route(self.route, now), self._search.wakeup_time)
+        else:
+            self._search.start_rounds(now)
+            self._search.run_timers(now, excluded_name=None, needs_relay=True)
+            self.wakeup_time = self._search.wakeup_time
+        actions = self._actions.copy()
+        self._actions.clear()
+        return actions
+
+    # The route
+
+    def _watch_route(self, route: Route, now: float) -> float:
+        """Ping `route`, and search while it is silent or confirms nothing. Return the time of its next timer."""
+        calls = self._calls.values()
+        due_time = min([call.due_time for call in calls], default=math.inf)
+        next_ping_time = min(
+            max(due_time, route.receive_time) + DUE_PING_DELAY,
+            route.receive_time + (PARKED_PING_DELAY if calls else IDLE_PING_DELAY),
+        )
+        if route.ping_time == math.inf and now >= next_ping_time:
+            route.ping_time = now
+            self._send_untracked_call(route.connection_id, control.Ping())
+        silence_time = self._get_silence_time(route)
+        stall_time = max(due_time, route.confirmation_time) + CONFIRMATION_TIMEOUT
+        is_silent = now >= silence_time
+        if is_silent or now >= stall_time:
+            self._search.start_rounds(now)
+        else:
+            self._search.stop_rounds()
+        if is_silent:
+            self._search.problems[route.node_name] = describe_error(TimeoutError())
+        self._search.run_timers(now, None if is_silent else route.node_name, needs_relay=is_silent)
+        if now >= route.direct_probe_time:
+            route.direct_probe_time = now + DIRECT_PROBE_INTERVAL
+            self._search.start_probe(route.active_name, now)
+        return min(time for time in (next_ping_time, silence_time, stall_time, route.direct_probe_time) if time > now)
+
+    def _receive_route_answer(self, route: Route, answer: control.Answer, now: float) -> None:
+        reply = answer.reply
+        if isinstance(reply, control.NotActive) or (isinstance(reply, control.Pong) and not reply.is_active):
+            self.fail_connection(route.connection_id, UnavailableError("no longer active"))
+            return
+        if answer.registry_id is not None:
+            route.confirmation_time = now
+            if self.registry_id in (None, answer.registry_id):
+                self.registry_id = answer.registry_id
+                self.membership_version = answer.membership_version
+                self._seen = max(self._seen, (answer.position, answer.position_proof))
+        if call := self._calls.pop(answer.call_id, None):
+            self._actions.append(DeliverReply(call, reply))
+
+    def _receive_probe_reply(self, connection_id: int, pong: control.Reply, now: float) -> None:
+        probe = self._search.probes[connection_id]
+        if not isinstance(pong, control.Pong):
+            self.fail_connection(connection_id, ProtocolError(f"the reply is {pong!r:.200}, expected Pong"))
+        elif pong.is_active and self._is_better_route(pong.epoch, probe.is_relay, now):
+            self._search.accept_probe(connection_id)
+            route = Route(connection_id, probe.node_name, pong.active_name, pong.epoch, now, now, math.inf)
+            self._replace_route(route, now)
+        else:
+            self._search.reject_probe(connection_id, pong)
+
+    def _is_better_route(self, epoch: int, is_relay: bool, now: float) -> bool:
+        route = self.route
+        if route is None or epoch != route.epoch:
+            return route is None or epoch > route.epoch
+        return now >= self._get_silence_time(route) or (route.is_relay and not is_relay)
+
+    def _get_silence_time(self, route: Route) -> float:
+        return route.ping_time + max([call.pong_timeout for call in self._calls.values()], default=PONG_TIMEOUT)
+
+    def _replace_route(self, route: Route, now: float) -> None:
+        if self.route:
+            # It is closed when `Hello` is answered. A coordinator that saw the close first would mark a receiver down.
+            self._replaced_connection_ids.append(self.route.connection_id)
+            for call in self._calls.values():
+                if len(call.encoded_request) > LARGE_REQUEST_SIZE:
+                    call.pong_timeout = min(2 * call.pong_timeout, MAX_PONG_TIMEOUT)
+        self.route = route
+        self._search.problems[route.node_name] = "active, but has not confirmed the request"
+        if route.is_relay:
+            self._search.problems[route.node_name] = (
+                f"relays to {route.active_name}, which has not confirmed the request"
+            )
+            route.direct_probe_time = now + DIRECT_PROBE_INTERVAL
+        hello = control.Hello(self._client_id, next(self._route_numbers), route.is_relay)
+        self._send_untracked_call(route.connection_id, hello)
+        for call in self._calls.values():
+            if hasattr(call.request, "wait_seconds"):
+                wait_seconds = max(call.due_time - now, 0)
+                call.encoded_request = encode_value(msgspec.structs.replace(call.request, wait_seconds=wait_seconds))
+            self._send_call(route.connection_id, call.call_id, call.encoded_request)
+
+    def _send_untracked_call(self, connection_id: int, request: control.Request) -> None:
+        self._send_call(connection_id, UNTRACKED_CALL_ID, encode_value(request))
+
+    def _send_call(self, connection_id: int, call_id: int, encoded_request: bytes) -> None:
+        position, proof = self._seen
+        call = control.Call(call_id, self.registry_id, position, msgspec.Raw(encoded_request), proof)
+        self._actions.append(SendCall(connection_id, call))

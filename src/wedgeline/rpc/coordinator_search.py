@@ -1,0 +1,129 @@
+"""Finds routes to the active coordinator. No I/O.
+
+A round opens a connection to every registry node and sends `Ping`. A standby's connection is then turned into a relay,
+unless the active coordinator answers directly within `RELAY_DELAY`. Each probe has its own timeout, so a node that
+hangs delays no other.
+"""
+
+import itertools
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from wedgeline.errors import AuthenticationError
+from wedgeline.protocol import control
+from wedgeline.transport.connection import describe_error
+
+PROBE_TIMEOUT = 2.0
+RELAY_DELAY = 0.1
+MIN_ROUND_INTERVAL = 0.1
+MAX_ROUND_INTERVAL = 1.0
+ROUND_BACKOFF = 1 / 8  # The interval between two rounds, as a fraction of the duration of the search.
+
+
+@dataclass(frozen=True, slots=True)
+class OpenConnection:
+    connection_id: int
+    node_name: str
+
+
+@dataclass(frozen=True, slots=True)
+class CloseConnection:
+    connection_id: int
+
+
+@dataclass(slots=True)
+class Probe:
+    node_name: str
+    deadline: float
+    is_relay: bool = False
+    awaits_relay: bool = False  # A standby has answered. At `deadline`, the probe asks it to relay.
+
+
+class CoordinatorSearch:
+    def __init__(
+        self,
+        node_names: Sequence[str],
+        emit_action: Callable[[OpenConnection | CloseConnection], None],
+        send_request: Callable[[int, control.Request], None],
+    ) -> None:
+        self._node_names, self._emit_action, self._send_request = node_names, emit_action, send_request
+        self.probes: dict[int, Probe] = {}  # By connection id.
+        self.problems: dict[str, str] = {}  # By node name.
+        self._authentication_errors: dict[str, AuthenticationError] = {}
+        self._connection_ids = itertools.count()
+        self._start_time = self._round_time = math.inf
+
+    @property
+    def wakeup_time(self) -> float:
+        return min([self._round_time, *(probe.deadline for probe in self.probes.values())])
+
+    @property
+    def authentication_error(self) -> AuthenticationError | None:
+        """Set if a majority of the nodes has another secret. A minority may merely be misconfigured."""
+        errors = list(self._authentication_errors.values())
+        return errors[0] if len(errors) > len(self._node_names) // 2 else None
+
+    def start_rounds(self, now: float) -> None:
+        if self._start_time == math.inf:
+            self._start_time = self._round_time = now
+
+    def stop_rounds(self) -> None:
+        """Open probes continue, because one of them may find a better route."""
+        self._start_time = self._round_time = math.inf
+
+    def run_timers(self, now: float, excluded_name: str | None, needs_relay: bool) -> None:
+        for connection_id, probe in list(self.probes.items()):
+            if now < probe.deadline:
+                continue
+            if not probe.awaits_relay:
+                self.fail_probe(connection_id, TimeoutError())
+            elif needs_relay and not self._has_probe(probe.node_name, is_relay=True):
+                self.probes[connection_id] = Probe(probe.node_name, now + PROBE_TIMEOUT, is_relay=True)
+                self._send_request(connection_id, control.OpenRelay())
+            else:
+                self._close_probe(connection_id)
+        if now >= self._round_time:
+            interval = min(max((now - self._start_time) * ROUND_BACKOFF, MIN_ROUND_INTERVAL), MAX_ROUND_INTERVAL)
+            self._round_time = now + interval
+            for name in self._node_names:
+                if name != excluded_name:
+                    self.start_probe(name, now)
+
+    def start_probe(self, node_name: str, now: float) -> None:
+        if node_name in self._node_names and not self._has_probe(node_name, is_relay=False):
+            connection_id = next(self._connection_ids)
+            self.probes[connection_id] = Probe(node_name, now + PROBE_TIMEOUT)
+            self._emit_action(OpenConnection(connection_id, node_name))
+            self._send_request(connection_id, control.Ping())
+
+    def accept_probe(self, connection_id: int) -> None:
+        """Leave the connection open for the caller."""
+        self._authentication_errors.clear()
+        del self.probes[connection_id]
+
+    def reject_probe(self, connection_id: int, pong: control.Pong) -> None:
+        probe = self.probes[connection_id]
+        if not probe.is_relay and not pong.is_active:
+            self._authentication_errors.pop(probe.node_name, None)
+            self.problems[probe.node_name] = pong.detail
+            if pong.active_name and self._start_time < math.inf:
+                probe.awaits_relay = True
+                probe.deadline = self._start_time + RELAY_DELAY
+                return
+        self._close_probe(connection_id)
+
+    def fail_probe(self, connection_id: int, error: Exception) -> None:
+        probe = self.probes[connection_id]
+        if not probe.is_relay:
+            self.problems[probe.node_name] = describe_error(error)
+            if isinstance(error, AuthenticationError):
+                self._authentication_errors[probe.node_name] = error
+        self._close_probe(connection_id)
+
+    def _close_probe(self, connection_id: int) -> None:
+        del self.probes[connection_id]
+        self._emit_action(CloseConnection(connection_id))
+
+    def _has_probe(self, node_name: str, is_relay: bool) -> bool:
+        return any(probe.node_name == node_name and probe.is_relay == is_relay for probe in self.probes.values())

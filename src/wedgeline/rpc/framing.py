@@ -1,0 +1,59 @@
+"""Authenticated streams and framed messages on an event loop. `transport.connection` is the blocking counterpart."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+
+from wedgeline.config import Credential
+from wedgeline.protocol.codec import MessageParser
+from wedgeline.protocol.handshake import CHALLENGE, ClientHandshake
+from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
+from wedgeline.transport.connection import Endpoint, configure_socket
+
+READ_SIZE = 1 << 18
+
+_Message = TypeVar("_Message")
+
+
+async def open_stream(endpoint: Endpoint, credential: Credential) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    """Connect and authenticate. The caller sets the timeout."""
+    reader, writer = await asyncio.open_connection(endpoint.host, endpoint.port, limit=READ_SIZE)
+    try:
+        configure_socket(writer.get_extra_info("socket"))
+        handshake = ClientHandshake(credential, endpoint.name)
+        write_bytes(writer, handshake.greeting)
+        try:
+            challenge = await reader.readexactly(CHALLENGE.size)
+        except asyncio.IncompleteReadError:
+            raise ConnectionResetError("connection closed by the peer") from None
+        write_bytes(writer, handshake.answer_challenge(challenge))
+    except BaseException:
+        writer.transport.abort()
+        raise
+    return reader, writer
+
+
+def write_bytes(writer: asyncio.StreamWriter, data: bytes) -> None:
+    """Do nothing if the connection has failed: its reader gets the error."""
+    if not writer.is_closing():
+        writer.write(data)
+
+
+async def read_message(
+    read: Callable[[int], Awaitable[bytes]],
+    decoder: "msgspec.msgpack.Decoder[_Message]",
+    size_limit: int = MAX_CONTROL_MESSAGE_SIZE,
+    timeout: float | None = None,
+) -> _Message:
+    """Read one message and no byte beyond it. `timeout` starts at its first byte.
+
+    `read` returns at most as many bytes as it is asked for, and none at the end of the stream.
+    """
+    parser = MessageParser(decoder, size_limit)
+    parser.feed_bytes(await read(parser.missing_size))
+    async with asyncio.timeout(timeout):
+        while size := parser.missing_size:
+            parser.feed_bytes(await read(size))
+    return next(parser)

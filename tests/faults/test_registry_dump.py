@@ -1,0 +1,78 @@
+import signal
+
+import pytest
+
+import wedgeline
+from tests.support import run_cli
+from tests.support.etcd import EtcdMembers
+from wedgeline.cluster.backup import dump_registry, restore_registry
+from wedgeline.cluster.recovery import recover_registry
+from wedgeline.errors import InvalidRequestError, PreconditionError, StaleTokenError, WedgelineError
+from wedgeline.registry import dump
+
+
+def test_restore_after_every_registry_disk_is_lost_reuses_no_token(cluster, tmp_path):
+    members, path = EtcdMembers(cluster), tmp_path / "registry.dump"
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", "processor", wedge_size=1)
+        with run.open_sender() as sender:
+            sender.send_frames(0, [b"first", b"second"])
+        client.claim_wedge("processor", timeout=60).commit(b"result")
+        revoked_lease = client.claim_wedge("processor", timeout=60, lease_duration=600)
+        run_cli("registry", "dump", path, cluster=cluster)
+        revoked_lease.release()
+
+        highest_token = revoked_lease.token
+        for _ in range(2):  # The second restore starts from the same epoch in the dump.
+            members.kill(0, 1, 2)
+            for index in range(3):
+                members.wipe(index)
+                cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
+                cluster.start_node(f"coordinator-{index}")
+            members.start(0, 1, 2)
+            members.wait_for_refusal(0, "registry restore")
+            run_cli("registry", "restore", path, cluster=cluster)
+
+            with pytest.raises(StaleTokenError):
+                revoked_lease.renew(timeout=60)
+            lease = client.claim_wedge("processor", timeout=60)
+            assert lease.token > highest_token
+            highest_token = lease.token
+            assert [frame.payload for frame in lease.iter_frames()] == [b"second"]
+            assert run.get_result(0).payload == b"result"
+            members.wait_for_voters()
+
+
+def test_restore_refuses_unsafe_input_and_can_be_repeated_after_an_interruption(cluster, tmp_path, monkeypatch):
+    config, path = cluster.config, tmp_path / "registry.dump"
+    with wedgeline.connect(cluster.config_path) as client:
+        client.create_run("dumped", "processor")
+        dump_registry(config, path, force=False)
+        forgotten_run = client.create_run("forgotten", "processor")
+        with pytest.raises(PreconditionError, match="exists"):
+            dump_registry(config, path, force=False)
+        with pytest.raises(PreconditionError, match="--force"):
+            restore_registry(config, path, force=False)
+        for content, message in ((path.read_bytes()[:-1], "truncated"), (b"text", "not written by")):
+            (tmp_path / "invalid").write_bytes(content)
+            with pytest.raises(InvalidRequestError, match=message):
+                restore_registry(config, tmp_path / "invalid", force=True)
+        assert len(client.list_runs()) == 2
+
+        with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+            patch.setattr(dump, "_split_writes", lambda _: 1 / 0)
+            restore_registry(config, path, force=True)
+        with pytest.raises(WedgelineError, match="restore` has not finished"):
+            recover_registry(config, None)
+        with pytest.raises(WedgelineError, match="restore` has not finished"):
+            dump_registry(config, path, force=True)
+
+        monkeypatch.setattr(dump, "BATCH_OPERATION_LIMIT", 1)
+        restore_registry(config, path, force=False)
+        assert [run.name for run in client.list_runs(timeout=60)] == ["dumped"]
+        assert client.create_run("next", "processor").info.run_id > forgotten_run.info.run_id
+
+    for name in ("receiver-0", "receiver-1"):
+        cluster.signal_node(name, signal.SIGKILL)
+    with pytest.raises(PreconditionError, match="receiver-0, receiver-1 do not answer"):
+        restore_registry(config, path, force=True)

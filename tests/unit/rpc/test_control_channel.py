@@ -1,0 +1,116 @@
+"""`ControlChannel` against three model nodes, on a virtual clock."""
+
+import pytest
+
+from wedgeline.errors import AuthenticationError
+from wedgeline.protocol import control
+from wedgeline.protocol.messages import Position
+from wedgeline.rpc.control_channel import ControlChannel, DeliverReply, OutgoingCall, SendCall
+from wedgeline.rpc.coordinator_search import OpenConnection
+
+STEP = 0.01
+
+
+class ModelNetwork:
+    def __init__(self):
+        self.channel = ControlChannel(["a", "b", "c"], "client", None, Position())
+        self.now = 0.0
+        self.active_name, self.epoch = "a", 1
+        self.unreachable_names = set()  # From the client only.
+        self.errors = {}  # Raised by a connection to the node, by name.
+        self.confirms_calls = True
+        self.paths = {}  # The node names along each open connection.
+        self.confirmed_requests, self.replies = [], []
+
+    def start_call(self, request):
+        self.channel.start_call(OutgoingCall(request, self.now, self.replies.append))
+
+    def advance_time(self, seconds):
+        for _ in range(round(seconds / STEP)):
+            self.now += STEP
+            for action in self.channel.take_actions(self.now):
+                self._execute_action(action)
+
+    def _execute_action(self, action):
+        if isinstance(action, DeliverReply):
+            action.call.on_reply(action.reply)
+        elif isinstance(action, OpenConnection):
+            self.paths[action.connection_id] = [action.node_name]
+        elif not isinstance(action, SendCall):
+            del self.paths[action.connection_id]
+        elif (path := self.paths[action.connection_id])[0] in self.errors:
+            self.channel.fail_connection(action.connection_id, self.errors[path[0]])
+        elif path[0] not in self.unreachable_names:
+            self._answer_call(action.connection_id, path, action.call)
+
+    def _answer_call(self, connection_id, path, call):
+        request = control.request_decoder.decode(call.request)
+        if isinstance(request, control.OpenRelay):
+            path.append(self.active_name)
+        if isinstance(request, control.OpenRelay | control.Ping | control.Hello):
+            pong = control.Pong(path[-1] == self.active_name, self.epoch, "", self.active_name)
+            self.channel.receive_answers(connection_id, [control.Answer(call.call_id, pong)], self.now)
+        elif self.confirms_calls:
+            self.confirmed_requests.append(request)
+            self.channel.receive_answers(connection_id, [control.Answer(call.call_id, control.Done(), "id")], self.now)
+
+
+@pytest.fixture
+def network():
+    network = ModelNetwork()
+    network.advance_time(0.2)
+    assert list(network.paths.values()) == [["a"]]
+    return network
+
+
+def test_call_is_relayed_within_a_second_and_the_direct_route_returns(network):
+    network.unreachable_names = {"a", "b"}
+    network.start_call(control.GetMembership())
+    network.advance_time(1)
+    assert network.replies == [control.Done()]
+    assert network.paths[network.channel.route.connection_id] == ["c", "a"]
+
+    network.unreachable_names = set()
+    network.advance_time(4)
+    assert list(network.paths.values()) == [["a"]]
+
+
+def test_parked_call_is_repeated_within_two_seconds_with_the_rest_of_its_wait(network):
+    network.unreachable_names = {"a"}
+    network.start_call(control.ListResults(1, 0, wait_seconds=60))
+    network.advance_time(2)
+    (request,) = network.confirmed_requests
+    assert 58 < request.wait_seconds < 59
+
+
+def test_idle_client_moves_to_a_relay_before_its_connection_times_out(network):
+    network.unreachable_names = {"a"}
+    network.advance_time(5)
+    assert network.channel.route.is_relay
+
+
+@pytest.mark.parametrize("unreachable_names", ["", "abc"])
+def test_stalled_route_stays_open_while_there_is_no_better_one(network, unreachable_names):
+    route = network.channel.route
+    network.unreachable_names, network.confirms_calls = set(unreachable_names), False
+    network.start_call(control.GetMembership())
+    network.advance_time(30)
+    assert network.channel.route is route
+    assert len(network.paths) <= 4
+
+
+def test_successor_is_found_while_the_previous_coordinator_hangs(network):
+    network.unreachable_names = {"a"}
+    network.active_name, network.epoch = "b", 2
+    network.start_call(control.GetMembership())
+    network.advance_time(0.6)
+    assert network.replies == [control.Done()]
+
+
+@pytest.mark.parametrize(("names", "reply_type"), [("b", "Done"), ("abc", "Failure")])
+def test_calls_fail_only_if_a_majority_has_another_secret(names, reply_type):
+    network = ModelNetwork()
+    network.errors = dict.fromkeys(names, AuthenticationError("another secret"))
+    network.start_call(control.GetMembership())
+    network.advance_time(0.1)
+    assert [type(reply).__name__ for reply in network.replies] == [reply_type]
