@@ -79,6 +79,7 @@ class Receiver(Process):
         self.host = world.hosts[name]
         self._disk = self.host.disk
         self._admission, self._inventory = Admission(name), InventoryChanges()
+        self._heard_session_ids = []
         self._registry = RegistryClient(self, self._disk.registry_id, self._disk.seen_position)
         self._unsynced_writes, self._sync_time = [], 0.0
         self._credits = {}  # By the endpoint of a sender's stream.
@@ -184,6 +185,9 @@ class Receiver(Process):
             self._credits[endpoint] = None
             self.update_credits()
             return
+        if isinstance(message, data.Heartbeat):
+            self._heard_session_ids.append(message.session_id)
+            return
         if message.forward_to is not None:
             self._forward_batch(message, partial(self._send_outcome, endpoint, message.batch_id, message.forward_to))
         on_done = partial(self._send_outcome, endpoint, message.batch_id, self.name)
@@ -241,8 +245,11 @@ class Receiver(Process):
             task_ids, changes = self._tasks.take_report(), self._inventory.take_changes()
             quarantined = list_quarantined(group_addresses(sorted(self._disk.quarantined_addresses)))
             fields = (self._applied_position, self._describe_health(), descriptions, *task_ids, quarantined)
+            session_ids, self._heard_session_ids = self._heard_session_ids, []
             directive = yield from self._registry.call(
-                control.SyncReceiver(self.host.info, stream_key, sequence, *changes, *fields)
+                control.SyncReceiver(
+                    self.host.info, stream_key, sequence, *changes, *fields, heard_session_ids=session_ids
+                )
             )
             was_serving = self._admission.is_serving
             self._apply_directive(directive)
