@@ -19,6 +19,14 @@ ARENA_SIZE = MAX_FRAME_SIZE
 MIN_POOLED_SIZE = 256 << 10  # Below this, a copy costs less than a system call of its own.
 MAX_IDLE_BYTES = 256 << 20  # In free buffers of other sizes, when the pool must grow.
 SIZE_CLASS_BITS = 2  # Four capacities for each power of two.
+HUGE_PAGE_SIZE = 2 << 20
+
+_MAP_FIXED = 0x10
+_MADV_COLLAPSE = 25  # Linux 6.1. Unlike `MADV_HUGEPAGE`, it works under the default `shmem_enabled=never`.
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long)
+_libc.mmap.restype = ctypes.c_void_p
+_libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
 
 def _get_address(buffer: mmap.mmap | memoryview) -> int:
@@ -26,15 +34,34 @@ def _get_address(buffer: mmap.mmap | memoryview) -> int:
 
 
 class _Arena:
-    """Its pages take memory only once they are written."""
+    """Its pages take memory only from `take_bytes` on."""
 
     def __init__(self) -> None:
         self.descriptor = os.memfd_create("wedgeline-frames")
         weakref.finalize(self, os.close, self.descriptor).atexit = False
         os.ftruncate(self.descriptor, ARENA_SIZE)
-        self.memory = mmap.mmap(self.descriptor, ARENA_SIZE)
-        self.address = _get_address(self.memory)
+        # Huge pages need an aligned address, so the file is mapped over a part of a larger mapping, which owns it.
+        self._mapping = mmap.mmap(-1, ARENA_SIZE + HUGE_PAGE_SIZE, mmap.MAP_PRIVATE)
+        self._padding = -_get_address(self._mapping) % HUGE_PAGE_SIZE
+        self.address = _get_address(self._mapping) + self._padding
+        protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED
+        if _libc.mmap(self.address, ARENA_SIZE, protection, flags, self.descriptor, 0) != self.address:
+            raise MemoryError(f"cannot map {ARENA_SIZE} bytes for frames: {os.strerror(ctypes.get_errno())}")
+        self.memory = memoryview(self._mapping)[self._padding :]
         self.used_bytes = 0
+
+    def take_bytes(self, size: int) -> int:
+        """Return their offset. Huge pages fault in and are sent faster; a kernel that refuses them uses small ones."""
+        offset = self.used_bytes
+        self.used_bytes += size
+        page_offsets = range(-(-offset // HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE, self.used_bytes, HUGE_PAGE_SIZE)
+        for page_offset in page_offsets:
+            self.memory[page_offset] = 0  # An empty range cannot be collapsed.
+        _libc.madvise(self.address + page_offsets.start, len(page_offsets) * HUGE_PAGE_SIZE, _MADV_COLLAPSE)
+        return offset
+
+    def free_pages(self, offset: int, size: int) -> None:
+        self._mapping.madvise(mmap.MADV_REMOVE, self._padding + offset, size)
 
 
 _Slot = tuple[_Arena, int]  # With its offset.
@@ -85,15 +112,14 @@ class FramePool:
         for size, slots in self._resident_slots.items():
             while slots and idle_bytes > MAX_IDLE_BYTES:
                 arena, offset = slot = slots.popleft()
-                arena.memory.madvise(mmap.MADV_REMOVE, offset, size)
+                arena.free_pages(offset, size)
                 self._empty_slots[size].append(slot)
                 idle_bytes -= size
         if self._empty_slots[capacity]:
             return self._empty_slots[capacity].pop()
         if self._arena is None or self._arena.used_bytes + capacity > ARENA_SIZE:
             self._arena = _Arena()
-        self._arena.used_bytes += capacity
-        return self._arena, self._arena.used_bytes - capacity
+        return self._arena, self._arena.take_bytes(capacity)
 
 
 def is_pooled(view: memoryview) -> bool:
