@@ -147,7 +147,7 @@ MUTATIONS = {
     "omit-short-last-wedge": Mutation(
         "leases",
         "have all their frames and no result",
-        [Replacement("registry/frame_sets/frame_set.py", "frames |= bitmaps.create_range(", "bitmaps.create_range(")],
+        [Replacement("registry/frame_sets/frame_set.py", " | bitmaps.create_range(frame_count, stop)", "")],
     ),
     "advance-watermark-past-hole": Mutation(
         "overflow",
@@ -155,8 +155,8 @@ MUTATIONS = {
         [
             Replacement(
                 "registry/runs/run.py",
-                "while self.watermark in self.completed:",
-                "while self.watermark <= self.completed.max():",
+                "if wedge.wedge_index == self.watermark:\n            self.advance_watermark()",
+                "self.watermark = self.completed.max() + 1",
             )
         ],
     ),

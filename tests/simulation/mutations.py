@@ -4,10 +4,12 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.receiver.admission import Admission
+from wedgeline.registry import run_status
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.core import CoordinatorCore, SendAnswer
 from wedgeline.registry.exports.retention import Retention
 from wedgeline.registry.frame_sets import sealing
+from wedgeline.registry.packing import Packer
 from wedgeline.registry.replicas.copying import CopyPlanner
 from wedgeline.registry.replicas.draining import Drainer
 from wedgeline.registry.runs import queries
@@ -101,8 +103,8 @@ def advance_watermark_past_holes(monkeypatch):
 
 
 def omit_last_gap(monkeypatch):
-    list_gaps = queries.list_gaps
-    monkeypatch.setattr(queries, "list_gaps", lambda *arguments: list_gaps(*arguments)[:-1])
+    list_gaps = run_status.list_gaps
+    monkeypatch.setattr(run_status, "list_gaps", lambda *arguments: list_gaps(*arguments)[:-1])
 
 
 def read_without_awaiting_reports(monkeypatch):
@@ -131,3 +133,10 @@ def release_before_results(monkeypatch):
 
 def discard_unjudged_frames(monkeypatch):
     monkeypatch.setattr(Retention, "find_non_hits", lambda _self, _frame_set, frames: frames)
+
+
+def summarize_results_that_the_part_lacks(monkeypatch):
+    summarize_wedges = Packer._summarize_wedges
+    monkeypatch.setattr(
+        Packer, "_summarize_wedges", lambda self, run, _, parts: summarize_wedges(self, run, run.committed[:], parts)
+    )

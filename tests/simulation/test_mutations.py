@@ -23,6 +23,7 @@ SEED_LIMIT = 2000  # Most mutations are caught within 50 seeds.
         (mutations.answer_before_confirmation, "halted, although the store lost nothing|promise"),
         (mutations.never_revoke_leases, "liveness"),
         (mutations.read_without_awaiting_reports, "promise 1"),
+        (mutations.summarize_results_that_the_part_lacks, "next cursor|promise 2|has no record"),
         (mutations.exclude_without_revoking, "promise 2"),
         (mutations.advance_watermark_past_holes, "promise 4"),
         (mutations.release_unverified_frames, "release: frame .* is in no file|found damaged or absent"),

@@ -43,6 +43,8 @@ class World:
             repair_delay=choose([0.3, 2.0]),
             pack_delay=choose([0.3, 1.0, 60.0]),
             admin_key=b"key",
+            part_frame_count=choose([2, 6, 1000]),
+            part_wedge_count=choose([1, 2, 1000]),
             reservation_timeout=2.0,
         )
         self.operation_limit = choose([1, 3, 2000])

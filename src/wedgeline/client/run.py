@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
 import msgspec
+from pyroaring import BitMap
 
 from wedgeline.client.export_audit import ExportAudit, FileMapper
 from wedgeline.client.lease import Frame, decode_frame_numbers, iter_table_frames
@@ -30,6 +31,7 @@ from wedgeline.protocol.records import (
     compute_checksum,
     decode_bitmap,
     format_ranges,
+    iter_ranges,
     pack_rows,
     unpack_rows,
 )
@@ -42,6 +44,7 @@ if TYPE_CHECKING:
     from wedgeline.formats.image_format import ImageFormat
 
 PAGE_SIZE = 50_000
+LOSS_POLL_INTERVAL = 0.5
 BULK_READ_PRIORITY = 2**63 - 1  # After every worker, whose priority is its token.
 
 
@@ -136,7 +139,11 @@ class Attachments(Mapping[str, bytes]):
         self._read = functools.cache(lambda name: records.read_object(info.attachments[name], info.primaries))
 
     def __getitem__(self, name: str) -> bytes:
-        return self._read(name)
+        try:
+            return self._read(name)
+        except UnavailableError as error:
+            remedy = f"if it is lost, `wedgeline run reprocess --attach {name}=FILE` replaces it"
+            raise UnavailableError(f"cannot read attachment {name}: {error}; {remedy}") from None
 
     def __contains__(self, name: object) -> bool:
         return name in self._names
@@ -255,14 +262,20 @@ class Run:
     def wait_until_complete(self, timeout: float | None = None, allow_gaps: bool = False) -> RunStatus:
         """Wait until the run is finished and every wedge that can have a result has one."""
         deadline = math.inf if timeout is None else time.monotonic() + timeout
+        loss_deadline = deadline
         while True:
             wait_seconds = min(max(deadline - time.monotonic(), 0), MAX_WAIT_SECONDS)
             request = control.GetRunStatus(self.info.run_id, 11, wait_seconds)
             grace_seconds = None if timeout is None else max(deadline - time.monotonic() - wait_seconds, 2)
             status = self._registry.call(request, control.RunStatusReply, grace_seconds).status
-            if status.is_drained:
+            if status.is_drained and not status.lost_result_count:
                 break
-            if time.monotonic() >= deadline:
+            if status.is_drained:
+                loss_deadline = min(loss_deadline, time.monotonic() + DEFAULT_TIMEOUT)  # Receivers may be restarting.
+                if time.monotonic() >= loss_deadline:
+                    raise IncompleteRunError(self._describe_lost_results(status.lost_result_wedges))
+                time.sleep(LOSS_POLL_INTERVAL)
+            elif time.monotonic() >= deadline:
                 raise UnavailableError(
                     f"run {self.name} is not complete after {timeout:g} s: {status.completed_wedge_count} of "
                     f"{status.wedge_count} wedges are done, {status.failing_wedge_count} are failing, "
@@ -277,18 +290,34 @@ class Run:
     def get_result(self, wedge_index: int, timeout: float = DEFAULT_TIMEOUT) -> Result | None:
         validate_range("wedge_index", wedge_index, 0, limits.MAX_FRAME_COUNT)
         reply = self._registry.call(control.GetResult(self.info.run_id, wedge_index), control.ResultList, timeout)
+        if any(entry.is_lost for entry in reply.results):
+            raise UnavailableError(self._describe_lost_results([wedge_index]))
         return next(self.read_results(reply.results, timeout), None)
 
     def iter_results(
         self, after: int | None = None, follow: bool = False, timeout: float = DEFAULT_TIMEOUT
     ) -> Iterator[Result]:
-        """Yield the results after the cursor `after`, in commit order. With `follow`, until the run is drained."""
+        """Yield the results after the cursor `after`, in commit order. With `follow`, until the run is drained.
+
+        Results that are lost for good raise `UnavailableError` only after all the others.
+        """
+        lost_count = 0
         for page in self._iter_result_pages(after or 0, follow, timeout):
-            yield from self.read_results(page, timeout)
+            readable_entries = [entry for entry in page.results if not entry.is_lost]
+            lost_count += page.lost_count + len(page.results) - len(readable_entries)
+            yield from self.read_results(readable_entries, timeout)
+        if lost_count:
+            raise UnavailableError(self._describe_lost_results(self.get_status(100, timeout).lost_result_wedges))
+
+    def _describe_lost_results(self, wedge_indexes: Iterable[int]) -> str:
+        return (
+            f"no reachable receiver holds the results of wedges {format_ranges(iter_ranges(BitMap(wedge_indexes)))} of "
+            f"run {self.name}; `wedgeline run reprocess` computes them again"
+        )
 
     def list_accepted_results(self, timeout: float = DEFAULT_TIMEOUT, after: int = 0) -> list[control.AcceptedResult]:
         """Return the results after the cursor `after` in commit order. `read_results` fetches their payloads."""
-        return [entry for page in self._iter_result_pages(after, False, timeout) for entry in page]
+        return [entry for page in self._iter_result_pages(after, False, timeout) for entry in page.results]
 
     def read_results(self, entries: list[control.AcceptedResult], timeout: float = DEFAULT_TIMEOUT) -> Iterator[Result]:
         payloads = self._records.iter_objects([entry.pointer for entry in entries], self.info.primaries, timeout)
@@ -313,7 +342,10 @@ class Run:
         return frame.payload if frame else None
 
     def iter_frames(self, frame_numbers: range, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
-        """Yield the saved frames among the consecutive `frame_numbers`, in order, except those discarded for good."""
+        """Yield the saved frames among the consecutive `frame_numbers`, in order, except those discarded for good.
+
+        Frames that are lost for good raise `UnavailableError` only after all the others.
+        """
         return self._iter_frames(frame_numbers, timeout, skips_discarded=True)
 
     def _iter_frames(self, frame_numbers: range, timeout: float, skips_discarded: bool) -> Iterator[Frame]:
@@ -326,13 +358,18 @@ class Run:
                 raise _OutdatedTableError
 
         first_frame, awaits_reports = frame_numbers.start, True
+        lost_frames = BitMap()
         while first_frame < frame_numbers.stop:
             stop = min(frame_numbers.stop, first_frame + PAGE_SIZE)
             request = control.GetFrameTable(self.info.run_id, first_frame, stop - first_frame, awaits_reports)
             page = self._registry.call(request, control.FrameTable, timeout)
             awaits_reports &= not page.has_all_reports
-            if skips_discarded and page.archived and (discarded := decode_bitmap(page.archived.discarded_frames)):
-                table = pack_rows(row for row in unpack_rows(page.table) if row[0] not in discarded)
+            omitted_frames = decode_bitmap(page.lost_frames) if page.lost_frames else BitMap()
+            lost_frames |= omitted_frames
+            if skips_discarded and page.archived:
+                omitted_frames |= decode_bitmap(page.archived.discarded_frames)
+            if omitted_frames:
+                table = pack_rows(row for row in unpack_rows(page.table) if row[0] not in omitted_frames)
                 page = msgspec.structs.replace(page, table=table)
             with contextlib.suppress(_OutdatedTableError):
                 for frame in iter_table_frames(
@@ -341,6 +378,9 @@ class Run:
                     first_frame = frame.number + 1
                     yield frame
                 first_frame = stop
+        if lost_frames:
+            numbers = format_ranges(iter_ranges(lost_frames))
+            raise UnavailableError(f"no receiver has a valid copy of frame {numbers} of run {self.name}; send it again")
 
     def get_discarded_frames(self, timeout: float = DEFAULT_TIMEOUT) -> list[int]:
         """Return the sorted numbers of the frames that `wedgeline archive --keep hits` has left out."""
@@ -400,13 +440,13 @@ class Run:
         except PreconditionError as error:
             raise PreconditionError("; ".join(filter(None, [str(error), audit.describe_problems()]))) from None
 
-    def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[list[control.AcceptedResult]]:
+    def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[control.ResultList]:
         while True:
             request = control.ListResults(self.info.run_id, after, MAX_WAIT_SECONDS if follow else 0)
             page = self._registry.call(request, control.ResultList, timeout)
-            if page.results:
-                yield page.results
-                after = page.results[-1].cursor
+            if page.results or page.lost_count:
+                yield page
+                after += len(page.results) + page.lost_count
             elif page.is_drained or not follow:
                 return
 

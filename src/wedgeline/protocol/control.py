@@ -425,6 +425,7 @@ class FrameTable(Message, frozen=True):
     stripe_size: StripeSize | None = None
     has_all_reports: bool = False  # Every sender has reported since the request, so further pages need not wait.
     archived: ArchivedFrames | None = None
+    lost_frames: bytes | None = None  # Roaring bitmap of the rows whose every copy is lost for good.
 
 
 # Leases
@@ -533,6 +534,7 @@ class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
     counters: dict[str, int]
     hit_frames: bytes | None = None  # As committed.
     excluded_frames: bytes | None = None  # Roaring bitmap. None if the wedge has no excluded frame.
+    is_lost: bool = False  # Every copy of its payload is lost for good.
 
 
 class GetResult(Message, frozen=True):
@@ -553,6 +555,7 @@ class ListResults(Message, frozen=True):
 class ResultList(Message, frozen=True):
     results: list[AcceptedResult]
     is_drained: bool = False
+    lost_count: int = 0  # Results after the requested cursor whose records are lost for good. `results` is then empty.
 
 
 class GetWedgeHistory(Message, frozen=True):

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from wedgeline.protocol.messages import Position
 from wedgeline.registry.schema import Record, encode_stored
 
-# A batch closes at the first end of a group past these limits. A group has at most about 100 operations and
+# A batch closes at the first end of a group past these limits. A group has at most about 1,100 operations and
 # MAX_GROUP_SIZE bytes, so a transaction stays within etcd's configured 4,096 operations and 8 MiB.
 BATCH_OPERATION_LIMIT = 2000
 BATCH_SIZE_LIMIT = 2 << 20

@@ -42,8 +42,11 @@ def _check_frame_set(machine: StateMachine, frame_set: FrameSet) -> None:
     kept = frame_set.saved - locations.get_discarded_frames(frame_set.frame_set_id)
     assert bitmaps.compute_union(addresses) == kept, "each saved frame is required or discarded"
     assert sum(map(len, addresses)) == len(kept), "each saved frame has one address"
-    packed_count = sum(part.entry_count for part in frame_set.parts)
-    assert len(frame_set.rows.numbers) + packed_count == len(frame_set.saved), "each saved frame has one row"
+    logged = bitmaps.compute_union(section.frames for section in frame_set.log.sections)
+    assert frame_set.rows.numbers == logged, "exactly the rows of the frame log are in memory"
+    if all(numbers for _, numbers in frame_set.parts.entries):  # No part is lost.
+        packed = bitmaps.compute_union(numbers for _, numbers in frame_set.parts.entries)
+        assert logged | packed == frame_set.saved, "each saved frame has a row"
     assert not frame_set.saved or frame_set.saved.max() < frame_set.extent, "the frame count covers each saved frame"
     assert frame_set.run_ids, "each frame set has a run"
     for first, second in itertools.combinations(frame_set.active_sessions.values(), 2):
@@ -64,7 +67,7 @@ def _check_run(machine: StateMachine, run: Run) -> None:
     passed = run.completed | run.skipped
     assert bitmaps.create_range(0, run.watermark) <= passed, "each wedge below the watermark has a result"
     assert run.watermark not in passed, "the watermark stops only at a hole"
-    packed_count = sum(part.entry_count for part in run.parts)
+    packed_count = run.parts.entry_offsets[-1]
     cursors = [wedge.result.cursor for wedge in run.committed if wedge.result]
     assert cursors == list(range(packed_count + 1, len(run.completed) + 1)), "each result has the next cursor"
     for index, wedge in run.wedges.items():
@@ -93,14 +96,24 @@ def describe_durable_state(machine: StateMachine) -> dict[str, Any]:
             frame_set_id: (
                 frame_set.record,
                 frame_set.rows.get_rows(frame_set.rows.numbers).tobytes(),
-                frame_set.parts,
+                frame_set.parts.entries,
                 frame_set.saved_bytes,
                 frame_set.classify_gaps(),
             )
             for frame_set_id, frame_set in state.frame_sets.items()
         },
         "runs": {
-            run_id: (run.record, run.wedges, run.parts, run.full, run.completed, run.failing, run.watermark)
+            run_id: (
+                run.record,
+                run.wedges,
+                run.parts.entries,
+                run.counters,
+                run.exclusions,
+                run.full,
+                run.completed,
+                run.failing,
+                run.watermark,
+            )
             for run_id, run in state.runs.items()
         },
     }

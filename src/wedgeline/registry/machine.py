@@ -26,7 +26,6 @@ from wedgeline.registry.exports.archiving import ArchiveScheduler
 from wedgeline.registry.exports.deletion import Deleter
 from wedgeline.registry.exports.recording import ExportRecorder
 from wedgeline.registry.frame_sets.finishing import Finisher
-from wedgeline.registry.frame_sets.frame_set import FrameSet, parse_rows, sort_unique_rows
 from wedgeline.registry.frame_sets.report_barrier import confirm_cluster_gaps
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -142,19 +141,15 @@ class StateMachine:
             case schema.TombstoneRecord():
                 state.tombstones.add(record.collection_id)
             case schema.FrameSetRecord():
-                state.frame_sets[record.frame_set_id] = FrameSet(record, state.part_cache)
-                self._finisher.restore_frame_set(state.frame_sets[record.frame_set_id])
-                state.change_times[record.frame_set_id] = state.clock.service
+                self._finisher.restore_frame_set(state.add_frame_set(record))
             case _ if isinstance(record, schema.COPY_RECORD_TYPES):
                 state.copies.restore_record(record)
             case schema.FrameSummaryRecord():
                 self._packer.restore_frame_set(record)
+            case schema.LostPartRecord():
+                self._packer.forget_part(record)
             case schema.FrameLogRecord():
-                frame_set = state.frame_sets[record.frame_set_id]
-                frame_set.log.next_sequence = record.sequence + 1
-                frame_set.add_failures(record.failures)
-                for session_id, table in record.tables.items():
-                    state.apply_rows(frame_set, session_id, sort_unique_rows(parse_rows(table)))
+                state.restore_frames(record)
             case schema.SessionRecord():
                 self.sessions.add_session(record)
             case schema.RunRecord():
@@ -174,6 +169,7 @@ class StateMachine:
             pointers = [wedge.result.pointer for wedge in run.committed if wedge.result]
             sizes = {pointer.object_id: pointer.size for pointer in pointers}
             state.locations.require_new_objects(run.run_id, sizes, state.batches.position)
+            run.advance_watermark()
             self.scheduler.clear_pin_without_result(run)
         if not state.membership.version:
             state.locations.receivers.update({info.name: Receiver(info) for info in state.settings.receivers})
@@ -266,11 +262,14 @@ class StateMachine:
         self._receivers.retire_drained_receivers()
         self._finisher.apply_pending_finishes()
         self._packer.start_jobs()
+        state.lost_results.advance_searches()
         self._observer.sample_state()
         if not self._quota.is_full:
             state.parked.notify_kinds(TopicKind.STORE_SPACE)
-        # Backoffs end, partition holders reconnect and senders fall silent without a notification.
-        state.parked.notify_kinds(TopicKind.CLAIM, TopicKind.SESSION, TopicKind.REPORT, TopicKind.ARCHIVE)
+        # Backoffs end, partition holders reconnect, senders fall silent and rows are recovered without a notification.
+        state.parked.notify_kinds(
+            TopicKind.CLAIM, TopicKind.SESSION, TopicKind.REPORT, TopicKind.PACKED_PART, TopicKind.ARCHIVE
+        )
         self._run_notified_calls()
         now = state.clock.monotonic
         for call in [call for calls in state.parked.by_topic.values() for call in calls if call.deadline <= now]:

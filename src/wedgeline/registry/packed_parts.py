@@ -1,15 +1,23 @@
-"""A bounded cache of packed parts, which the receivers store. The coordinator does the reads and writes."""
+"""Packed parts, which the receivers store: an index and a bounded cache. The coordinator does the reads and writes."""
 
+from array import array
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol.records import ObjectPointer
+from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import Clock
+from wedgeline.registry.replicas.inventory import Locations
 from wedgeline.registry.schema import PackedPart
 
-CACHE_SIZE = 128 << 20
+CACHE_SIZE = 24 << 20
+PIN_SECONDS = 5.0  # A call that waits for some of its parts keeps the others cached for this long, past `CACHE_SIZE`.
 READ_RETRY_DELAY = 1.0
 
 
@@ -29,43 +37,85 @@ class WritePart:
 
 
 class PartMissError(Exception):
-    """A part is being read. A handler raises this before it changes anything, and runs again after the read."""
+    """Packed data is being fetched. A handler raises this before it changes anything, and runs again afterwards."""
+
+
+class IndexedPart(NamedTuple):
+    part: PackedPart
+    numbers: BitMap  # Its frames or wedges. A superset for the parts of version 0.1.0, which stored only their bounds.
+
+
+class PartIndex:
+    """The parts of one collection, oldest first."""
+
+    def __init__(self) -> None:
+        self.entries: list[IndexedPart] = []
+        self.entry_offsets = [0]  # The sum of `entry_count` before each part, then the total.
+        self._bounds = array("q")  # The first and last number of each part.
+
+    def add_parts(self, parts: list[PackedPart], numbers: BitMap) -> None:
+        for part in parts:
+            self.entries.append(IndexedPart(part, numbers & bitmaps.create_range(part.first, part.last + 1)))
+            self.entry_offsets.append(self.entry_offsets[-1] + part.entry_count)
+            self._bounds.extend((part.first, part.last))
+
+    def iter_parts(self, numbers: BitMap) -> Iterator[IndexedPart]:
+        """Yield the parts that may hold some of `numbers`, newest first."""
+        firsts, lasts = np.array(self._bounds).reshape(-1, 2).T
+        for index in np.flatnonzero((firsts <= numbers.max()) & (lasts >= numbers.min()))[::-1]:
+            if self.entries[index].numbers.intersect(numbers):
+                yield self.entries[index]
 
 
 class PartCache:
-    def __init__(self, clock: Clock) -> None:
+    def __init__(self, clock: Clock, locations: Locations) -> None:
         self._clock = clock
+        self._locations = locations
         self._payloads: OrderedDict[ObjectPointer, bytes] = OrderedDict()
         self._byte_count = 0
+        self._pin_deadlines: dict[ObjectPointer, float] = {}
         self._reading: set[ObjectPointer] = set()
         self._failures: dict[ObjectPointer, tuple[float, str]] = {}  # Retry time and error.
         self.requests: list[ReadPart | WritePart] = []
 
+    def find_problem(self, pointer: ObjectPointer) -> str | None:
+        """Return why the part cannot be read at present, or None."""
+        if pointer in self._payloads:
+            return None
+        if self._locations.is_object_lost(pointer):
+            return "no reachable receiver holds a copy"
+        retry_time, error = self._failures.get(pointer, (self._clock.monotonic, ""))
+        return error if self._clock.monotonic < retry_time else None
+
     def get_payloads(self, parts: Sequence[PackedPart], primaries: list[str]) -> list[bytes]:
-        missing_pointers = []
-        for part in parts:
-            if part.pointer in self._payloads:
-                self._payloads.move_to_end(part.pointer)
-            else:
-                missing_pointers.append(part.pointer)
+        pointers = [part.pointer for part in parts]
+        missing_pointers = [pointer for pointer in pointers if pointer not in self._payloads]
         for pointer in missing_pointers:
-            retry_time, error = self._failures.get(pointer, (self._clock.monotonic, ""))
-            if self._clock.monotonic < retry_time:
-                raise UnavailableError(f"cannot read the packed records of this run: {error}")
+            if problem := self.find_problem(pointer):
+                raise UnavailableError(f"cannot read the packed records of this run: {problem}")
             if pointer not in self._reading:
                 self._reading.add(pointer)
                 self.requests.append(ReadPart(pointer, primaries))
         if missing_pointers:
+            self._pin_deadlines.update(dict.fromkeys(pointers, self._clock.monotonic + PIN_SECONDS))
             raise PartMissError
-        return [self._payloads[part.pointer] for part in parts]
+        for pointer in pointers:
+            self._payloads.move_to_end(pointer)
+            self._pin_deadlines.pop(pointer, None)
+        return [self._payloads[pointer] for pointer in pointers]
 
     def store_payload(self, pointer: ObjectPointer, payload: bytes) -> None:
         self._reading.discard(pointer)
         self._failures.pop(pointer, None)
-        self._byte_count += len(payload) - len(self._payloads.get(pointer, b""))
+        self._byte_count += len(payload) - len(self._payloads.pop(pointer, b""))
+        now = self._clock.monotonic
+        self._pin_deadlines = {pinned: deadline for pinned, deadline in self._pin_deadlines.items() if deadline > now}
+        while self._byte_count > CACHE_SIZE:
+            oldest = next((cached for cached in self._payloads if cached not in self._pin_deadlines), None)
+            if oldest is None:
+                break
+            self._byte_count -= len(self._payloads.pop(oldest))
         self._payloads[pointer] = payload
-        while self._byte_count > CACHE_SIZE and len(self._payloads) > 1:
-            self._byte_count -= len(self._payloads.popitem(last=False)[1])
 
     def record_failure(self, pointer: ObjectPointer, error: str) -> None:
         self._reading.discard(pointer)

@@ -1,179 +1,269 @@
-"""Moves the frame tables and wedge records of idle, drained runs out of etcd.
+"""Checkpoints: moves frame rows and the records of completed wedges out of etcd, so that a takeover loads only a tail.
 
-A job stores immutable packed parts on the receivers, one at a time. Then one atomic group writes a summary and
-deletes the keys that the parts replace. Nothing is ever unpacked: a later change is stored in etcd as usual, on top
-of the summary, and the next job appends further parts.
+A job stores the oldest rows of a frame set, or the oldest results of a run, as one immutable part on the receivers.
+One atomic group appends a summary of them and deletes their keys. A collection is packed whenever it has a full part,
+and entirely once it has had no new frame or result for `pack_delay`, whether or not it is finished.
+
+Nothing that a job packs can change meanwhile: a saved row and a completed wedge are immutable. Nothing is unpacked,
+and no summary is rewritten. The state is the sum of the summaries, in order, and of the keys that remain.
 """
 
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
 
 import msgspec
+from pyroaring import BitMap
 
 from wedgeline.protocol.control import FailedFrames
-from wedgeline.protocol.records import ObjectPointer, RecordSet, decode_bitmap
+from wedgeline.protocol.records import ROW, ObjectPointer, RecordSet, Series, decode_bitmap
 from wedgeline.registry import bitmaps, schema
-from wedgeline.registry.batches import MAX_GROUP_SIZE
-from wedgeline.registry.frame_sets.frame_set import FrameLog, FrameSet, RowStore
-from wedgeline.registry.packed_parts import WritePart
-from wedgeline.registry.runs.run import PackedWedges, Run
+from wedgeline.registry.frame_sets.frame_log import LogSection
+from wedgeline.registry.frame_sets.frame_set import FrameSet
+from wedgeline.registry.packed_parts import IndexedPart, WritePart
+from wedgeline.registry.runs.run import PackedWedges, Run, add_counters
 from wedgeline.registry.state import State
 
-PART_FRAME_COUNT = 1 << 17
-PART_WEDGE_COUNT = 2000
 MAX_JOB_COUNT = 4
+MAX_LOG_KEY_COUNT = 1000  # Deleted by one job.
 RETRY_DELAY = 10.0
-
-PartContent = tuple[object, int, int, int]  # The value to store, then the other fields of `PackedPart`.
+LOSS_SCAN_INTERVAL = 1.0
 
 
 @dataclass(slots=True)
 class Job:
-    collection: Run | FrameSet
-    version: int
-    contents: Iterator[PartContent]
-    parts: list[schema.PackedPart] = field(default_factory=list)  # The last one is being written.
-
-
-def iter_frame_parts(rows: RowStore) -> Iterator[PartContent]:
-    remaining = rows.numbers.copy()
-    while numbers := bitmaps.take_lowest(remaining, PART_FRAME_COUNT):
-        remaining -= numbers
-        yield rows.get_rows(numbers).tobytes(), numbers.min(), numbers.max(), len(numbers)
-
-
-def iter_wedge_parts(committed: list[schema.WedgeRecord]) -> Iterator[PartContent]:
-    for start in range(0, len(committed), PART_WEDGE_COUNT):
-        wedges = committed[start : start + PART_WEDGE_COUNT]
-        indexes = [wedge.wedge_index for wedge in wedges]
-        records = [msgspec.Raw(msgspec.msgpack.encode(wedge)) for wedge in wedges]
-        yield PackedWedges(indexes, records), min(indexes), max(indexes), len(wedges)
-
-
-def get_frame_set(collection: Run | FrameSet) -> FrameSet:
-    return collection.frame_set if isinstance(collection, Run) else collection
+    part: schema.PackedPart
+    payload: bytes
+    save_summary: Callable[[list[schema.PackedPart]], None]
 
 
 class Packer:
     def __init__(self, state: State) -> None:
         self._state = state
         self._jobs: dict[int, Job] = {}  # By collection id.
+        self._retry_time = 0.0
+        self._loss_scan_time = 0.0
 
     def has_job(self, collection_id: int) -> bool:
-        """Whether a part of the collection that is not required may still become so."""
         return collection_id in self._jobs
 
     def start_jobs(self) -> None:
         state = self._state
+        self._replace_lost_parts()
         for collection_id, change_time in list(state.change_times.items()):
-            if len(self._jobs) >= MAX_JOB_COUNT:
+            if len(self._jobs) >= MAX_JOB_COUNT or state.clock.service < self._retry_time:
                 return
-            if state.clock.service - change_time < state.settings.pack_delay or collection_id in self._jobs:
+            if collection_id in self._jobs:
                 continue
-            collection = state.runs.get(collection_id) or state.frame_sets[collection_id]
-            frame_set = get_frame_set(collection)
-            run_ids = [collection_id] if isinstance(collection, Run) else frame_set.run_ids
-            if collection.is_packed:
-                del state.change_times[collection_id]
-            elif all(state.runs[run_id].is_drained for run_id in run_ids):
-                contents = (
-                    iter_wedge_parts(collection.committed)
-                    if isinstance(collection, Run)
-                    else iter_frame_parts(collection.rows)
-                )
-                self._jobs[collection_id] = Job(collection, frame_set.version, contents)
-                self._advance_job(collection_id)
+            is_idle = state.clock.service - change_time >= state.settings.pack_delay
+            if run := state.runs.get(collection_id):
+                self._pack_wedges(run, is_idle)
+            else:
+                self._pack_frames(state.frame_sets[collection_id], is_idle)
 
     def finish_write(self, pointer: ObjectPointer, is_stored: bool) -> None:
-        collection_id = pointer.collection_id
-        job = self._jobs[collection_id]
-        is_deleted = collection_id in self._state.tombstones
-        if is_stored and not is_deleted and job.version == get_frame_set(job.collection).version:
-            self._advance_job(collection_id)
+        state = self._state
+        job = self._jobs.pop(pointer.collection_id)
+        if pointer.collection_id in state.tombstones:
             return
-        del self._jobs[collection_id]
-        if not is_deleted:
-            self._state.change_times[collection_id] = self._state.clock.service + (0 if is_stored else RETRY_DELAY)
-
-    def _advance_job(self, collection_id: int) -> None:
-        state, job = self._state, self._jobs[collection_id]
-        if content := next(job.contents, None):
-            payload = schema.encode_stored(content[0])
-            pointer = ObjectPointer.create(collection_id, state.allocate_id(), payload)
-            job.parts.append(schema.PackedPart(pointer, *content[1:]))
-            state.part_cache.requests.append(
-                WritePart(pointer, get_frame_set(job.collection).record.primaries, payload)
-            )
-            return
-        del self._jobs[collection_id], state.change_times[collection_id]
-        self._require_metadata(part.pointer for part in job.parts)
-        if isinstance(job.collection, Run):
-            self._summarize_run(job.collection, job.parts)
+        if is_stored:
+            job.save_summary([job.part])
+            state.part_cache.store_payload(pointer, job.payload)  # Workers and readers are seldom far behind.
         else:
-            self._summarize_frame_set(job.collection, job.parts)
-        state.batches.end_group()
+            self._retry_time = state.clock.service + RETRY_DELAY
 
-    def _summarize_run(self, run: Run, parts: list[schema.PackedPart]) -> None:
+    def _start_job(
+        self,
+        collection_id: int,
+        primaries: list[str],
+        content: object,
+        numbers: BitMap,
+        save_summary: Callable[[list[schema.PackedPart]], None],
+    ) -> None:
+        payload = schema.encode_stored(content)
+        pointer = ObjectPointer.create(collection_id, self._state.allocate_id(), payload)
+        part = schema.PackedPart(pointer, numbers.min(), numbers.max(), len(numbers))
+        self._jobs[collection_id] = Job(part, payload, save_summary)
+        self._state.part_cache.requests.append(WritePart(pointer, primaries, payload))
+
+    def _replace_keys(self, summary: schema.Record, keys: list[bytes]) -> None:
+        batches = self._state.batches
+        batches.put_record(summary)
+        for key in keys:
+            batches.delete_key(key)
+        batches.end_group()
+
+    def _require_records(self, parts: list[schema.PackedPart], required: list[tuple[RecordSet, int]]) -> None:
+        locations, position = self._state.locations, self._state.batches.position
+        for records, byte_count in required:
+            locations.require_records(records.series, records.decode_numbers(), byte_count, position)
+        for part in parts:
+            locations.require_metadata(part.pointer, position)
+
+    def _compress_required(self, collection_id: int) -> None:
+        """Bitmaps that grew number by number take a bit for each, until they are converted to ranges."""
+        for series in self._state.locations.list_series(collection_id):
+            self._state.locations.required[series].run_optimize()
+
+    # Runs
+
+    def _pack_wedges(self, run: Run, is_idle: bool) -> None:
+        part_wedge_count = self._state.settings.part_wedge_count
+        if not run.committed:
+            del self._state.change_times[run.run_id]
+        elif is_idle or len(run.committed) >= part_wedge_count:
+            wedges = run.committed[:part_wedge_count]
+            indexes = [wedge.wedge_index for wedge in wedges]
+            content = PackedWedges(indexes, [msgspec.Raw(msgspec.msgpack.encode(wedge)) for wedge in wedges])
+            save_summary = partial(self._summarize_wedges, run, wedges)
+            self._start_job(run.run_id, run.info.primaries, content, BitMap(indexes), save_summary)
+
+    def _summarize_wedges(self, run: Run, wedges: list[schema.WedgeRecord], parts: list[schema.PackedPart]) -> None:
+        pointers: defaultdict[Series, list[ObjectPointer]] = defaultdict(list)
+        counters: dict[str, int] = {}
+        for wedge in wedges:
+            assert wedge.result is not None
+            pointers[wedge.result.pointer.series].append(wedge.result.pointer)
+            add_counters(
+                counters, {name: value for name, value in wedge.result.counters.items() if name in run.counters}
+            )
+            del run.wedges[wedge.wedge_index]
+        del run.committed[: len(wedges)]
+        required = [
+            (
+                RecordSet.create(series, BitMap(pointer.row[0] for pointer in group)),
+                sum(pointer.size for pointer in group),
+            )
+            for series, group in pointers.items()
+        ]
+        indexes = BitMap(wedge.wedge_index for wedge in wedges)
         summary = schema.RunSummaryRecord(
             run.run_id,
-            run.parts + parts,
-            self._state.locations.list_required(run.run_id),
-            bitmaps.serialize_bitmap(run.completed),
-            run.counters,
+            parts,
+            required,
+            bitmaps.serialize_bitmap(indexes),
+            counters,
             run.mean_wedge_seconds,
+            self._state.allocate_id(),
         )
-        if self._replace_keys(summary, schema.WedgeRecord.format_key(run.run_id)):
-            run.parts, run.wedges, run.committed, run.is_packed = summary.parts, {}, [], True
-
-    def _summarize_frame_set(self, frame_set: FrameSet, parts: list[schema.PackedPart]) -> None:
-        frame_set_id = frame_set.frame_set_id
-        summary = schema.FrameSummaryRecord(
-            frame_set_id,
-            frame_set.parts + parts,
-            self._state.locations.list_required(frame_set_id),
-            frame_set.saved_bytes,
-            [FailedFrames(bitmaps.serialize_bitmap(frames), reason) for reason, frames in frame_set.failures.items()],
-        )
-        if self._replace_keys(summary, schema.FrameLogRecord.format_key(frame_set_id)):
-            frame_set.parts, frame_set.is_packed = summary.parts, True
-            frame_set.rows, frame_set.log = RowStore(), FrameLog(frame_set_id)
-
-    def _replace_keys(self, summary: schema.Record, prefix: bytes) -> bool:
-        """A summary that is too large for one transaction is not written, and its collection stays in etcd."""
-        if len(schema.encode_stored(summary)) > MAX_GROUP_SIZE:
-            return False
-        self._state.batches.put_record(summary)
-        self._state.batches.delete_prefix(prefix)
-        return True
+        run.parts.add_parts(parts, indexes)
+        self._require_records(parts, [])
+        self._compress_required(run.run_id)
+        self._replace_keys(summary, [wedge.key for wedge in wedges])
 
     def restore_run(self, summary: schema.RunSummaryRecord) -> None:
-        run = self._state.runs[summary.run_id]
-        self._state.locations.release_collection(run.run_id)  # The summary lists the attachments too.
-        self._restore_required(summary.required)
-        self._require_metadata([*run.info.attachments.values(), *(part.pointer for part in summary.parts)])
-        run.completed = decode_bitmap(summary.completed_wedges)
-        run.ready -= run.completed
-        run.advance_watermark()
-        run.parts, run.counters, run.mean_wedge_seconds = summary.parts, summary.counters, summary.mean_wedge_seconds
-        run.is_packed = True
+        run, indexes = self._state.runs[summary.run_id], decode_bitmap(summary.completed_wedges)
+        self._require_records(summary.parts, summary.required)
+        run.parts.add_parts(summary.parts, indexes)
+        run.completed |= indexes
+        run.ready -= indexes
+        add_counters(run.counters, summary.counters)
+        run.mean_wedge_seconds = summary.mean_wedge_seconds
+
+    # Frame sets
+
+    def _pack_frames(self, frame_set: FrameSet, is_idle: bool) -> None:
+        if not frame_set.log.sections:
+            del self._state.change_times[frame_set.frame_set_id]
+            return
+        sections = []
+        size = key_count = 0
+        for section in frame_set.log.sections:
+            sections.append(section)
+            size += section.size
+            key_count += len(section.sequences)
+            if size >= self._state.settings.part_frame_count * ROW.size or key_count >= MAX_LOG_KEY_COUNT:
+                break
+        else:
+            if not is_idle:
+                return
+        frame_set.log.close_section()
+        save_summary = partial(self._summarize_frames, frame_set, sections)
+        if numbers := bitmaps.compute_union(section.frames for section in sections) & frame_set.rows.numbers:
+            table = frame_set.rows.get_rows(numbers).tobytes()
+            self._start_job(frame_set.frame_set_id, frame_set.record.primaries, table, numbers, save_summary)
+        else:
+            save_summary([])
+
+    def _summarize_frames(
+        self, frame_set: FrameSet, sections: list[LogSection], parts: list[schema.PackedPart]
+    ) -> None:
+        """The summary has the present addresses and reasons. Loading repeats the later records that changed them."""
+        frame_set_id, locations = frame_set.frame_set_id, self._state.locations
+        frames = bitmaps.compute_union(section.frames for section in sections)
+        failed_frames = bitmaps.compute_union(section.failed_frames for section in sections)
+        summary = schema.FrameSummaryRecord(
+            frame_set_id,
+            parts,
+            [
+                (RecordSet(series, bitmaps.serialize_bitmap(numbers)), len(numbers) * locations.get_mean_size(series))
+                for series in locations.list_series(frame_set_id)
+                if series.holds_frames and (numbers := frames & locations.required[series])
+            ],
+            sum(section.saved_bytes for section in sections),
+            [
+                FailedFrames(bitmaps.serialize_bitmap(numbers & failed_frames), reason)
+                for reason, numbers in frame_set.failures.items()
+                if numbers.intersect(failed_frames)
+            ],
+            self._state.allocate_id(),
+            bitmaps.serialize_bitmap(frames),
+        )
+        del frame_set.log.sections[: len(sections)]
+        frame_set.rows.remove_rows(frames - bitmaps.compute_union(section.frames for section in frame_set.log.sections))
+        frame_set.parts.add_parts(parts, frames)
+        frame_set.saved.run_optimize()
+        self._require_records(parts, [])
+        self._compress_required(frame_set_id)
+        sequences = [sequence for section in sections for sequence in section.sequences]
+        self._replace_keys(
+            summary, [schema.FrameLogRecord.format_key(frame_set_id, sequence) for sequence in sequences]
+        )
 
     def restore_frame_set(self, summary: schema.FrameSummaryRecord) -> None:
-        frame_set, locations = self._state.frame_sets[summary.frame_set_id], self._state.locations
-        self._restore_required(summary.required)
-        self._require_metadata(part.pointer for part in summary.parts)
-        frame_set.saved = bitmaps.compute_union(
-            locations.required[series] for series in locations.list_series(summary.frame_set_id) if series.holds_frames
-        )
-        frame_set.saved |= self._state.copies.get_frame_copies(summary.frame_set_id).released.numbers
-        frame_set.add_failures(summary.failures)
-        frame_set.parts, frame_set.saved_bytes, frame_set.is_packed = summary.parts, summary.saved_bytes, True
-
-    def _restore_required(self, required: list[tuple[RecordSet, int]]) -> None:
-        for records, byte_count in required:
-            self._state.locations.require_records(
-                records.series, records.decode_numbers(), byte_count, self._state.batches.position
+        frame_set = self._state.frame_sets[summary.frame_set_id]
+        if summary.frames is None:
+            frames = bitmaps.compute_union(
+                records.decode_numbers() for records, _ in summary.required if records.series.holds_frames
             )
+        else:
+            frames = decode_bitmap(summary.frames)
+        if frames.intersect(frame_set.saved):
+            self._state.locations.release_frames(summary.frame_set_id, frames)
+        self._require_records(summary.parts, summary.required)
+        frame_set.parts.add_parts(summary.parts, frames)
+        frame_set.saved |= frames
+        frame_set.saved_bytes += summary.saved_bytes
+        frame_set.add_failures(summary.failures)
 
-    def _require_metadata(self, pointers: Iterable[ObjectPointer]) -> None:
-        for pointer in pointers:
-            self._state.locations.require_metadata(pointer, self._state.batches.position)
+    def _replace_lost_parts(self) -> None:
+        """Recover the rows of each frame part that is lost for good, and then stop requiring it."""
+        state = self._state
+        if state.clock.service < self._loss_scan_time or not state.locations.is_loss_final:
+            return
+        self._loss_scan_time = state.clock.service + LOSS_SCAN_INTERVAL
+        damaged_ids = {series.collection_id for series in state.locations.lost if not series.holds_frames}
+        for frame_set_id in sorted(damaged_ids & state.frame_sets.keys()):
+            frame_set = state.frame_sets[frame_set_id]
+            for entry in frame_set.parts.entries:
+                if state.locations.is_object_lost(entry.part.pointer):
+                    self._replace_lost_part(frame_set, entry)
+
+    def _replace_lost_part(self, frame_set: FrameSet, lost: IndexedPart) -> None:
+        state = self._state
+        unknown_frames = lost.numbers - frame_set.rows.numbers
+        for part, numbers in frame_set.parts.iter_parts(lost.numbers):
+            if len(numbers) == part.entry_count and not state.locations.is_object_lost(part.pointer):
+                unknown_frames -= numbers
+        if not state.row_recovery.request_rows(frame_set.frame_set_id, unknown_frames):
+            record = schema.LostPartRecord(frame_set.frame_set_id, lost.part.pointer.object_id)
+            self.forget_part(record)
+            state.batches.put_record(record)
+            state.batches.end_group()
+
+    def forget_part(self, record: schema.LostPartRecord) -> None:
+        for part, numbers in self._state.frame_sets[record.frame_set_id].parts.entries:
+            if part.pointer.object_id == record.object_id:
+                numbers.clear()
+                self._state.locations.release_object(part.pointer)

@@ -60,6 +60,7 @@ class RunReporter:
         gap_classes = frame_set.classify_gaps()
         wedge_count = run.wedge_count
         blocking_frames = frame_set.find_final_gaps() - run.excluded
+        lost_result_count, lost_result_wedges = self._state.lost_results.find_wedges(run)
         exclusions = run.classify_exclusions()
         frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
         status = RunStatus(
@@ -71,8 +72,8 @@ class RunReporter:
             creation_time=run.record.creation_time,
             is_finished=frame_set.record.frame_count is not None,
             is_drained=run.is_drained,
-            is_complete=run.is_drained and not blocking_frames,
-            is_packed=run.is_packed and frame_set.is_packed,
+            is_complete=run.is_drained and not blocking_frames and not lost_result_count,
+            is_packed=run.is_packed,
             finish_reason=frame_set.record.finish_reason,
             frame_count=frame_set.record.frame_count,
             expected_frame_count=info.expected_frame_count,
@@ -100,6 +101,8 @@ class RunReporter:
             failing_wedges=self._list_failing_wedges(run),
             sender_count=sum(record.state == SessionState.OPEN for record in frame_set.active_sessions.values()),
             worker_count=0 if info.processor is None else self.count_workers(info.processor),
+            lost_result_count=lost_result_count,
+            lost_result_wedges=list(itertools.islice(lost_result_wedges, gap_limit)),
             is_paused=run.record.is_paused,
             is_finish_pending=frame_set.record.pending_finish is not None,
             excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),

@@ -14,7 +14,8 @@ from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer, RecordSet
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+OLDEST_FORMAT_VERSION = 1
 HEAD_KEY = b"wedgeline/head"
 
 _Value = TypeVar("_Value")
@@ -25,7 +26,7 @@ def encode_stored(value: object) -> bytes:
 
 
 def decode_stored(data: bytes, value_type: type[_Value]) -> _Value:
-    if data[0] != FORMAT_VERSION:
+    if not OLDEST_FORMAT_VERSION <= data[0] <= FORMAT_VERSION:
         raise RegistryMismatchError(
             f"the registry holds format version {data[0]}, expected {FORMAT_VERSION}; upgrade wedgeline on this node"
         )
@@ -171,7 +172,7 @@ class PackedPart(msgspec.Struct, frozen=True, array_like=True):
 
 
 class FrameSummaryRecord(Record):
-    """Replaces the frame log of a packed frame set."""
+    """Replaces the oldest records of a frame log. Format 1 had one for each frame set, without `sequence`."""
 
     KIND = "frame-summary"
     frame_set_id: int
@@ -179,6 +180,21 @@ class FrameSummaryRecord(Record):
     required: list[tuple[RecordSet, int]]  # With the byte count of the records.
     saved_bytes: int
     failures: list[FailedFrames]
+    sequence: int | None = None
+    frames: bytes | None = None  # Roaring bitmap. None in format 1, where every saved frame was in `required`.
+
+    @property
+    def key(self) -> bytes:
+        return self.format_key(self.frame_set_id, *filter(None, [self.sequence]))
+
+
+class LostPartRecord(Record):
+    """A part of a frame set that is lost, and whose surviving rows have been stored again."""
+
+    KIND = "lost-part"
+    KEY_FIELD_COUNT = 2
+    frame_set_id: int
+    object_id: int
 
 
 class FrameLogRecord(Record):
@@ -232,7 +248,7 @@ class ExclusionRecord(Record):
 
 
 class RunSummaryRecord(Record):
-    """Replaces the wedge records of a packed run."""
+    """Replaces the records of the oldest results. Format 1 had one for each run, without `sequence`."""
 
     KIND = "run-summary"
     run_id: int
@@ -241,6 +257,11 @@ class RunSummaryRecord(Record):
     completed_wedges: bytes
     counters: dict[str, int]
     mean_wedge_seconds: float | None
+    sequence: int | None = None
+
+    @property
+    def key(self) -> bytes:
+        return self.format_key(self.run_id, *filter(None, [self.sequence]))
 
 
 class StoredLease(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -296,6 +317,7 @@ LOAD_ORDER: tuple[type[Record], ...] = (
     FrameSetRecord,
     *COPY_RECORD_TYPES,
     FrameSummaryRecord,
+    LostPartRecord,
     FrameLogRecord,
     SessionRecord,
     RunRecord,

@@ -3,21 +3,25 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
+from pyroaring import BitMap
+
 from wedgeline.errors import RunNotFoundError
 from wedgeline.protocol.control import FailedFrames
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import ID_COUNTER_BITS, Series
+from wedgeline.protocol.records import ID_COUNTER_BITS, RecordTable, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import Clock
 from wedgeline.registry.exports.copies import Copies
-from wedgeline.registry.frame_sets.frame_set import FrameSet, Rows
+from wedgeline.registry.frame_sets.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.frame_sets.row_recovery import RowRecovery
 from wedgeline.registry.packed_parts import PartCache
 from wedgeline.registry.parking import ParkedCalls, TopicKind
 from wedgeline.registry.quota import QuotaUsage
 from wedgeline.registry.replicas.inventory import Locations
+from wedgeline.registry.runs.lost_results import LostResults
 from wedgeline.registry.runs.run import Run
-from wedgeline.registry.schema import Head, MembershipRecord, RunRecord
+from wedgeline.registry.schema import FrameLogRecord, FrameSetRecord, Head, MembershipRecord, RunRecord
 
 
 @dataclass(frozen=True)
@@ -27,6 +31,8 @@ class Settings:
     pack_delay: float
     admin_key: bytes = field(repr=False)
     reservation_timeout: float = 60.0  # From the last new attachment of a run that is not created yet.
+    part_frame_count: int = 1 << 17
+    part_wedge_count: int = 1000
 
 
 @dataclass
@@ -55,10 +61,12 @@ class State:
         self.locations = Locations()
         self.copies = Copies()
         self.changed_run_ids: set[int] = set()  # Since the archive last planned its work.
-        self.part_cache = PartCache(clock)
+        self.part_cache = PartCache(clock, self.locations)
+        self.row_recovery = RowRecovery(self.locations)
+        self.lost_results = LostResults(clock, self.locations, self.runs)
         self.parked = ParkedCalls()
         self.connection_counts: Counter[str] = Counter()  # By client id.
-        self.change_times: dict[int, float] = {}  # Of the runs and frame sets that are not packed, by collection id.
+        self.change_times: dict[int, float] = {}  # Of the last frame or result that is not packed, by collection id.
 
     def allocate_id(self) -> int:
         self.next_id += 1
@@ -71,6 +79,10 @@ class State:
         if isinstance(key, str):
             raise RunNotFoundError(f"no run is named {key!r:.200}; `wedgeline run list` shows the names")
         raise RunNotFoundError(f"run {key} was deleted, or was never created")
+
+    def add_frame_set(self, record: FrameSetRecord) -> FrameSet:
+        frame_set = self.frame_sets[record.frame_set_id] = FrameSet(record, self.part_cache, self.row_recovery)
+        return frame_set
 
     def add_run(self, record: RunRecord) -> Run:
         frame_set = self.frame_sets[record.info.frame_set_id]
@@ -98,9 +110,8 @@ class State:
         return list(runs.values())
 
     def notify_run_waiters(self, run: Run) -> None:
-        """Wake the calls that a change to `run` may let through, and postpone its packing."""
+        """Wake the calls that a change to `run` may let through."""
         self._undrained_runs.setdefault(run.info.processor, {})[run.run_id] = run
-        self.change_times[run.run_id] = self.clock.service
         self.changed_run_ids.add(run.run_id)
         self.parked.notify_topic(TopicKind.RESULT, run.run_id)
         if run.info.processor is not None and (run.ready or run.waiting):
@@ -111,28 +122,52 @@ class State:
     def notify_frame_set_waiters(self, frame_set: FrameSet) -> None:
         """Call after a change to the sessions or the frame count of `frame_set`."""
         frame_set.version += 1
-        self.change_times[frame_set.frame_set_id] = self.clock.service
         self.parked.notify_topic(TopicKind.FINISH, frame_set.frame_set_id)
         self.parked.notify_topic(TopicKind.SESSION, frame_set.frame_set_id)
         for run_id in frame_set.run_ids:
             self.notify_run_waiters(self.runs[run_id])
 
-    def apply_rows(self, frame_set: FrameSet, session_id: int, rows: Rows) -> None:
-        """Add sorted, unique rows in memory. A frame that was saved before moves to the address in this session."""
+    def _apply_rows(self, frame_set: FrameSet, session_id: int, rows: Rows) -> tuple[BitMap, int]:
+        """Add sorted, unique rows in memory, and return their numbers and the bytes of the new frames.
+
+        A frame that was saved before moves to the address in this session.
+        """
         numbers = bitmaps.convert_to_bitmap(rows["number"])
         if numbers.intersect(frame_set.saved):
             self.locations.release_frames(frame_set.frame_set_id, numbers)
         series = Series(frame_set.frame_set_id, session_id)
         self.locations.require_records(series, numbers, int(rows["size"].sum(dtype=int)), self.batches.position)
-        frame_set.add_rows(rows, numbers)
+        return numbers, frame_set.add_rows(rows, numbers)
+
+    def restore_frames(self, record: FrameLogRecord) -> None:
+        frame_set = self.frame_sets[record.frame_set_id]
+        frame_set.add_failures(record.failures)
+        changes = [
+            self._apply_rows(frame_set, session_id, sort_unique_rows(parse_rows(table)))
+            for session_id, table in record.tables.items()
+        ]
+        numbers = bitmaps.compute_union(numbers for numbers, _ in changes)
+        frame_set.log.restore_record(record, numbers, sum(new_bytes for _, new_bytes in changes))
+        self.change_times[record.frame_set_id] = self.clock.service
+
+    def save_recovered_rows(self, descriptions: list[RecordTable]) -> None:
+        """Append to the frame log the rows that `row_recovery` has asked a receiver for."""
+        for description in descriptions:
+            series, rows = description.series, sort_unique_rows(parse_rows(description.table))
+            if numbers := self.row_recovery.take_requested_frames(series, bitmaps.convert_to_bitmap(rows["number"])):
+                frame_set, rows = self.frame_sets[series.collection_id], select_rows(rows, numbers)
+                frame_set.rows.put_rows(rows, numbers)
+                frame_set.log.append_report(self.batches, {series.origin: rows.tobytes()}, [], numbers, 0)
+                self.batches.end_group()
+                self.change_times[series.collection_id] = self.clock.service
 
     def save_frames(self, frame_set: FrameSet, session_id: int, rows: Rows, failures: list[FailedFrames]) -> None:
         """Make sorted, unique rows durable, and release the wedges that they fill."""
-        frame_set.log.append_report(self.batches, session_id, rows.tobytes(), failures)
         frame_set.add_failures(failures)
+        numbers, new_bytes = self._apply_rows(frame_set, session_id, rows)
+        frame_set.log.append_report(self.batches, {session_id: rows.tobytes()}, failures, numbers, new_bytes)
         self.change_times[frame_set.frame_set_id] = self.clock.service
         if len(rows):
-            self.apply_rows(frame_set, session_id, rows)
             frame_set.frame_rate.add_amount(self.clock.monotonic, len(rows))
             frame_set.byte_rate.add_amount(self.clock.monotonic, int(rows["size"].sum(dtype=int)))
             self.release_wedges(frame_set, int(rows["number"][0]), int(rows["number"][-1]))

@@ -251,7 +251,8 @@ class SenderCore:
             if (pinned_row := pinned_rows.get(row[0])) is None:
                 keys.append(row[0] // PAGE_FRAME_COUNT)
             else:
-                keys.append(_Verdict.SEND if row == pinned_row else _Verdict.CONFLICT)
+                is_row_lost = pinned_row[1] == 0  # Together with its frame, so the registry accepts any bytes.
+                keys.append(_Verdict.SEND if row == pinned_row or is_row_lost else _Verdict.CONFLICT)
         for key, part in self._split_batch(batch, keys).items():
             if key is _Verdict.SEND:
                 occurrences: defaultdict[int, Iterator[int]] = defaultdict(itertools.count)

@@ -284,14 +284,17 @@ def subtract_inventories(first, second):
 
 
 class Harness:
-    def __init__(self, domains="abc", node_count=1, operation_limit=2000):
+    def __init__(self, domains="abc", node_count=1, operation_limit=2000, **settings):
         self.now = 1000.0
         self.identifiers = itertools.count(1)
         self.store = MemoryStore()
         self.clients = {}
         self.archive_objects, self.is_archive_reachable, self.archive_requests = {}, True, None
         infos = [ReceiverInfo(f"receiver-{index}", "host", 1 + index, domain) for index, domain in enumerate(domains)]
-        self._settings, self._operation_limit = Settings(infos, REPAIR_DELAY, PACK_DELAY, b"key"), operation_limit
+        self._settings, self._operation_limit = (
+            Settings(infos, REPAIR_DELAY, PACK_DELAY, b"key", **settings),
+            operation_limit,
+        )
         self.receivers = [ModelReceiver(self, info) for info in infos]
         self.nodes = []
         for index in range(node_count):

@@ -4,9 +4,8 @@ from pyroaring import BitMap
 
 from wedgeline.protocol.placement import Partition
 from wedgeline.registry.bitmaps import find_overlapping_blocks, select_partition
-from wedgeline.registry.clock import Clock, RateMeter
+from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.frame_sets.frame_set import FrameSet
-from wedgeline.registry.packed_parts import PartCache
 from wedgeline.registry.schema import FrameSetRecord
 
 
@@ -20,7 +19,7 @@ def test_partition_mask_matches_membership(numbers, index, count, block_size):
 @settings(derandomize=True, deadline=None)
 @given(st.integers(0, 60), st.sets(st.integers(0, 60), max_size=8), st.integers(1, 12), st.booleans())
 def test_full_wedges_match_their_definition(frame_count, missing, wedge_size, is_finished):
-    frame_set = FrameSet(FrameSetRecord(1, [], frame_count if is_finished else None), PartCache(Clock()))
+    frame_set = FrameSet(FrameSetRecord(1, [], frame_count if is_finished else None), None, None)
     frame_set.saved = BitMap(set(range(frame_count)) - missing)
     expected = []
     for first in range(0, frame_count, wedge_size):

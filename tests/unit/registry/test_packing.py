@@ -105,6 +105,7 @@ def test_unreachable_receivers_postpone_packing_and_fail_only_archive_reads(harn
     assert not admin.get_status(drained_run).is_packed
     harness.is_archive_reachable = True
     harness.wait_until(lambda: admin.get_status(drained_run).is_packed, timeout=100)
+    harness.restart_coordinator()  # Empties the cache.
     harness.is_archive_reachable = False
     assert admin.get_status(drained_run).completed_wedge_count == 3
     with pytest.raises(UnavailableError, match="packed records"):
@@ -126,5 +127,7 @@ def test_run_changes_while_its_parts_are_being_written(harness, admin, drained_r
     for request in requests:
         harness.transfer_archive(harness.active_node, request)
     harness.advance_time(1)
-    assert not [key for key in harness.store.values if b"summary" in key]
+    assert sum(b"summary" in key for key in harness.store.values) == (2 if change == "fill" else 0)
+    if change == "fill":
+        assert unpack_rows(admin.claim_wedge().table) == create_rows(range(10, 20))
     harness.restart_coordinator()

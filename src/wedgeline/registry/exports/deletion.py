@@ -32,6 +32,7 @@ FRAME_SET_RECORD_TYPES = (
     schema.ExportDirectoryRecord,
     schema.BitmapBlockRecord,
     schema.FrameSummaryRecord,
+    schema.LostPartRecord,
     schema.FrameLogRecord,
     schema.SessionRecord,
 )

@@ -21,7 +21,6 @@ from wedgeline.protocol.records import (
     unpack_rows,
 )
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frame_sets.frame_set import FrameSet
 from wedgeline.registry.replicas.policy import Inventory
 from wedgeline.registry.schema import FrameSetRecord, RunRecord
 from wedgeline.registry.state import State
@@ -80,7 +79,7 @@ class ForgottenRuns:
         while name in state.runs_by_name:
             name += "+"
         record = FrameSetRecord(frame_set_id, state.list_active_receivers())
-        state.frame_sets[frame_set_id] = FrameSet(record, state.part_cache)
+        state.add_frame_set(record)
         info = RunInfo(run_id, frame_set_id, name, None, WEDGE_SIZE, record.primaries, b"{}", attachments)
         state.batches.put_record(record)
         state.batches.put_record(state.add_run(RunRecord(run_id, info, state.clock.wall)).record)

@@ -1,8 +1,10 @@
 """A frame set: which frames are saved, their sizes and checksums, and the gaps between them.
 
-The bitmaps are always in memory. A row is in `rows` until the frame set is packed, and in a packed part after that.
+The bitmaps are always in memory. A row is in `rows` until it is packed, and in a packed part after that. A row
+of size 0 stands for a saved frame whose bytes and row are both lost.
 """
 
+import bisect
 import heapq
 import itertools
 from collections.abc import Iterable, Iterator
@@ -18,18 +20,18 @@ from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import ROW_FIELDS, decode_bitmap, validate_table
 from wedgeline.protocol.status import Gap
 from wedgeline.registry import bitmaps
-from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.packed_parts import PartCache
-from wedgeline.registry.schema import FrameLogRecord, FrameSetRecord, PackedPart, SessionRecord, decode_stored
+from wedgeline.registry.frame_sets.frame_log import FrameLog
+from wedgeline.registry.frame_sets.row_recovery import RowRecovery
+from wedgeline.registry.packed_parts import PartCache, PartIndex, PartMissError
+from wedgeline.registry.schema import FrameSetRecord, SessionRecord, decode_stored
 
 Rows = NDArray[Any]
 
 ROW_TYPE = np.dtype(ROW_FIELDS)
 CHUNK_SIZE = 2048  # Rows in one array.
-LOG_MERGE_COUNT = 64
-LOG_RECORD_SIZE = 256 << 10
 MAX_REASON_COUNT = 64
+RECOVERY_READAHEAD_COUNT = 32_768  # Rows that are recovered together with those that a call needs.
 MAX_GAP_TEXT_SIZE = 12 << 20  # Bytes of the reasons in one list of gaps. Reasons are truncated to fit.
 
 OTHER_REASON = "the sender reported a failure"
@@ -54,6 +56,17 @@ def select_rows(rows: Rows, numbers: BitMap) -> Rows:
     return rows[np.searchsorted(rows["number"], bitmaps.convert_to_array(numbers))]
 
 
+def _select_packed_rows(payload: bytes, numbers: BitMap) -> tuple[Rows, BitMap]:
+    """Return the rows that a packed part has for `numbers`, and their numbers. The cost is that of those rows."""
+    rows = np.frombuffer(decode_stored(payload, memoryview), ROW_TYPE)
+    start, stop = (bisect.bisect_left(rows["number"], number) for number in (numbers.min(), numbers.max() + 1))
+    rows = rows[start:stop]
+    if len(rows) == len(numbers) == numbers.max() + 1 - numbers.min():
+        return rows, numbers
+    numbers = numbers & bitmaps.convert_to_bitmap(rows["number"])
+    return select_rows(rows, numbers), numbers
+
+
 class RowStore:
     """Rows by frame number, at 16 bytes each."""
 
@@ -69,10 +82,22 @@ class RowStore:
             self._chunks[chunk_index][offsets] = rows[row_slice]
 
     def get_rows(self, numbers: BitMap) -> Rows:
+        if numbers and numbers.max() - numbers.min() < len(numbers):
+            chunk_index, offset = divmod(numbers.min(), CHUNK_SIZE)
+            if offset + len(numbers) <= CHUNK_SIZE:  # As for nearly every wedge.
+                return parse_rows(self._chunks[chunk_index][offset : offset + len(numbers)].tobytes())
         rows = np.empty(len(numbers), ROW_TYPE)
         for chunk_index, row_slice, offsets in self._split_by_chunk(bitmaps.convert_to_array(numbers)):
             rows[row_slice] = self._chunks[chunk_index][offsets]
         return rows
+
+    def remove_rows(self, numbers: BitMap) -> None:
+        self.numbers -= numbers
+        self._chunks = {
+            index: chunk
+            for index, chunk in self._chunks.items()
+            if self.numbers.range_cardinality(index * CHUNK_SIZE, (index + 1) * CHUNK_SIZE)
+        }
 
     @staticmethod
     def _split_by_chunk(sorted_numbers: NDArray[Any]) -> Iterator[tuple[int, slice, NDArray[Any]]]:
@@ -82,46 +107,6 @@ class RowStore:
             stop = int(chunk_indexes.searchsorted(chunk_indexes[start], "right"))
             yield int(chunk_indexes[start]), slice(start, stop), offsets[start:stop]
             start = stop
-
-
-class FrameLog:
-    """Appends reports to etcd, and merges small ones, so that the number of keys follows bytes and not reports."""
-
-    def __init__(self, frame_set_id: int) -> None:
-        self._frame_set_id = frame_set_id
-        self._tail: list[FrameLogRecord] = []
-        self._tail_size = 0
-        self.next_sequence = 0
-
-    def append_report(self, batches: BatchQueue, session_id: int, table: bytes, failures: list[FailedFrames]) -> None:
-        record = FrameLogRecord(self._frame_set_id, self.next_sequence, {session_id: table}, failures)
-        self.next_sequence += 1
-        self._tail.append(record)
-        self._tail_size += len(table) + sum(len(failure.frames) + len(failure.reason) for failure in failures)
-        if self._tail_size >= LOG_RECORD_SIZE or len(self._tail) >= LOG_MERGE_COUNT:
-            for merged_record in self._tail[1:]:
-                batches.delete_key(merged_record.key)
-            record = self._merge_tail()
-            self._tail = [record]
-        if self._tail_size >= LOG_RECORD_SIZE:
-            self.close_tail()
-        batches.put_record(record)
-
-    def close_tail(self) -> None:
-        """Merge no later report with an earlier one. A merge keeps the order of reports only within each session."""
-        self._tail, self._tail_size = [], 0
-
-    def _merge_tail(self) -> FrameLogRecord:
-        tables: dict[int, list[bytes]] = {}
-        for record in self._tail:
-            for session_id, table in record.tables.items():
-                tables.setdefault(session_id, []).append(table)
-        return FrameLogRecord(
-            self._frame_set_id,
-            self._tail[0].sequence,
-            {session_id: b"".join(parts) for session_id, parts in tables.items()},
-            [failure for record in self._tail for failure in record.failures],
-        )
 
 
 class GapClass(NamedTuple):
@@ -164,10 +149,11 @@ class ReportProgress:
 
 
 class FrameSet:
-    def __init__(self, record: FrameSetRecord, part_cache: PartCache) -> None:
+    def __init__(self, record: FrameSetRecord, part_cache: PartCache, row_recovery: RowRecovery) -> None:
         self.record = record
         self.frame_set_id = record.frame_set_id
-        self.part_cache = part_cache
+        self._part_cache = part_cache
+        self._row_recovery = row_recovery
         self.run_ids: list[int] = []
         self.sessions: dict[int, SessionRecord] = {}
         self.active_sessions: dict[int, SessionRecord] = {}  # Open or sealing. Their partitions are disjoint.
@@ -178,8 +164,7 @@ class FrameSet:
         self.failures: dict[str, BitMap] = {}  # Disjoint, by reason.
         self.rows = RowStore()
         self.log = FrameLog(self.frame_set_id)
-        self.parts: list[PackedPart] = []
-        self.is_packed = False
+        self.parts = PartIndex()
         self.version = 0  # Rises with each change of the frames, the sessions or the frame count.
         self.frame_rate, self.byte_rate = RateMeter(), RateMeter()
         self._gap_classes: tuple[int, list[GapClass]] = (-1, [])
@@ -195,15 +180,14 @@ class FrameSet:
             return self.record.frame_count
         return max((frames.max() + 1 for frames in (self.saved, *self.failures.values()) if frames), default=0)
 
-    def add_rows(self, rows: Rows, numbers: BitMap) -> None:
-        """`rows` is sorted and unique, and `numbers` holds its frame numbers."""
-        new_numbers = numbers - self.saved
-        new_rows = select_rows(rows, new_numbers)
-        self.rows.put_rows(new_rows, new_numbers)
-        self.saved |= new_numbers
-        self.saved_bytes += int(new_rows["size"].sum(dtype=np.int64))
-        self.is_packed = False
+    def add_rows(self, rows: Rows, numbers: BitMap) -> int:
+        """`rows` is sorted and unique, and `numbers` holds its frame numbers. Return the bytes of the new frames."""
+        new_bytes = int(select_rows(rows, numbers - self.saved)["size"].sum(dtype=np.int64))
+        self.rows.put_rows(rows, numbers)
+        self.saved |= numbers
+        self.saved_bytes += new_bytes
         self.version += 1
+        return new_bytes
 
     def add_failures(self, failures: list[FailedFrames]) -> None:
         for failure in failures:
@@ -212,23 +196,37 @@ class FrameSet:
                 bitmaps.remove_numbers(self.failures, reason, frames)
             has_entry = failure.reason in self.failures or len(self.failures) < MAX_REASON_COUNT
             bitmaps.add_numbers(self.failures, failure.reason if has_entry else OTHER_REASON, frames)
-            self.is_packed = False
             self.version += 1
 
     def get_rows(self, numbers: BitMap) -> Rows:
         """Return the rows of the saved frames among `numbers`, in order. May raise `PartMissError`."""
         numbers = numbers & self.saved
-        packed_numbers = numbers - self.rows.numbers
-        if not packed_numbers:
+        remaining = numbers - self.rows.numbers
+        if not remaining:
             return self.rows.get_rows(numbers)
-        parts = [part for part in self.parts if packed_numbers.range_cardinality(part.first, part.last + 1)]
-        selections = [self.rows.get_rows(numbers - packed_numbers)]
-        packed_array = bitmaps.convert_to_array(packed_numbers)
-        for payload in self.part_cache.get_payloads(parts, self.record.primaries):
-            rows = parse_rows(decode_stored(payload, bytes))
-            candidates = rows[np.minimum(np.searchsorted(rows["number"], packed_array), len(rows) - 1)]
-            selections.append(candidates[candidates["number"] == packed_array])
-        return sort_unique_rows(np.concatenate(selections))
+        selections = [self.rows.get_rows(numbers - remaining)] if len(remaining) < len(numbers) else []
+        parts = [
+            part for part, _ in self.parts.iter_parts(remaining) if not self._part_cache.find_problem(part.pointer)
+        ]
+        for payload in self._part_cache.get_payloads(parts, self.record.primaries):
+            if remaining:
+                rows, found_numbers = _select_packed_rows(payload, remaining)
+                selections.append(rows)
+                remaining = remaining - found_numbers
+        if remaining:
+            selections.append(self._recover_rows(remaining))
+        return selections[0] if len(selections) == 1 else sort_unique_rows(np.concatenate(selections))
+
+    def _recover_rows(self, numbers: BitMap) -> Rows:
+        if self._row_recovery.request_rows(self.frame_set_id, numbers):
+            following = bitmaps.create_range(numbers.max(), numbers.max() + RECOVERY_READAHEAD_COUNT)
+            for _, part_numbers in self.parts.iter_parts(numbers):
+                self._row_recovery.request_rows(self.frame_set_id, (following & part_numbers) - self.rows.numbers)
+            raise PartMissError
+        self._row_recovery.validate_final_loss(numbers)
+        rows = np.zeros(len(numbers), ROW_TYPE)
+        rows["number"] = bitmaps.convert_to_array(numbers)
+        return rows
 
     def find_covered_wedges(self, frames: BitMap, wedge_size: int) -> BitMap:
         """Return the wedges whose numbers are all in `frames`."""

@@ -168,7 +168,5 @@ class Sealer:
             return  # The saved rows are in a packed part. The receiver is asked again.
         bitmaps.add_numbers(self._conflicting_frames, series, bitmaps.convert_to_bitmap(rows["number"][~is_equal]))
         if is_equal.any():
-            frame_set.log.close_tail()  # A frame may return to an earlier session, so the order of the log matters.
             self._state.save_frames(frame_set, series.origin, rows[is_equal], [])
-            frame_set.log.close_tail()
             self._state.batches.end_group()

@@ -17,7 +17,7 @@ from pyroaring import BitMap
 
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import Series
+from wedgeline.protocol.records import ObjectPointer, Series
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
@@ -259,6 +259,19 @@ class Locations(ReplicaPolicy):
             if series in receiver.quarantined and receiver.is_writable:
                 candidates |= numbers & receiver.quarantined[series]
         return find_copies(series, candidates, holders, copy_count)[-1] if candidates else candidates
+
+    @property
+    def is_loss_final(self) -> bool:
+        """Whether no receiver can return with a copy of a lost record."""
+        return all(
+            receiver.is_up or receiver.is_retired or receiver.disk_ids is None for receiver in self.receivers.values()
+        )
+
+    def is_object_lost(self, pointer: ObjectPointer) -> bool:
+        if pointer.series not in self.lost:
+            return False
+        self.assess_series(pointer.series)
+        return pointer.row[0] in self.lost.get(pointer.series, ())
 
     def find_lost_frames(self, frame_set_id: int) -> BitMap:
         frame_series = [series for series in self.list_series(frame_set_id) if series.holds_frames]

@@ -71,6 +71,7 @@ class Receivers:
                 self._restore_undropped_copies(receiver)
                 self._mark_up(receiver)
         self._sealer.adopt_frames(request.descriptions)
+        self._state.save_recovered_rows(request.descriptions)
         collection_ids = receiver.collection_ids.union(series.collection_id for series in quarantined)
         return control.ReceiverDirective(
             self._state.membership,
@@ -78,7 +79,8 @@ class Receivers:
             self._state.next_id,
             needs_full_inventory=not is_in_stream,
             deleted_collection_ids=sorted(self._state.tombstones & collection_ids),
-            describe=self._sealer.list_frames_to_describe(receiver),
+            describe=self._sealer.list_frames_to_describe(receiver)
+            or self._state.row_recovery.list_frames_to_describe(receiver),
             tasks=self._reconciler.plan_tasks(receiver, request) if is_next and request.is_complete else [],
         )
 

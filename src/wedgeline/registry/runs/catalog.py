@@ -6,7 +6,6 @@ from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundErr
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.registry import schema
-from wedgeline.registry.frame_sets.frame_set import FrameSet
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.state import State
 
@@ -38,7 +37,7 @@ class Catalog:
         self._validate_new_run(request)
         if request.source_run_id is None:
             record = schema.FrameSetRecord(state.allocate_id(), state.list_active_receivers())
-            frame_set = state.frame_sets[record.frame_set_id] = FrameSet(record, state.part_cache)
+            frame_set = state.add_frame_set(record)
             state.batches.put_record(record)
         else:
             frame_set = state.get_run(request.source_run_id).frame_set

@@ -1,12 +1,13 @@
 """The reads of one run."""
 
 import numpy as np
+from pyroaring import BitMap
 
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.status import WedgeEvent, WedgeState
 from wedgeline.registry import bitmaps
 from wedgeline.registry.exports.retention import locate_archived_frames
-from wedgeline.registry.frame_sets.frame_set import list_gaps
+from wedgeline.registry.frame_sets.frame_set import FrameSet, list_gaps
 from wedgeline.registry.frame_sets.report_barrier import (
     find_unconfirmed_frames,
     mark_pending_gaps,
@@ -23,7 +24,8 @@ MAX_PAGE_SIZE = 100_000
 MAX_MAP_WEDGE_COUNT = 16 << 20
 
 
-def describe_results(run: Run, wedges: list[WedgeRecord]) -> list[control.AcceptedResult]:
+def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> list[control.AcceptedResult]:
+    has_final_loss = bool(state.locations.lost) and state.locations.is_loss_final
     return [
         control.AcceptedResult(
             wedge.wedge_index,
@@ -33,6 +35,7 @@ def describe_results(run: Run, wedges: list[WedgeRecord]) -> list[control.Accept
             result.counters,
             result.hit_frames,
             run.encode_excluded_frames(wedge.wedge_index),
+            has_final_loss and state.locations.is_object_lost(result.pointer),
         )
         for wedge in wedges
         if (result := wedge.result)
@@ -59,6 +62,16 @@ class RunQueries:
             frame_set.record.stripe_size,
             is_current,
             locate_archived_frames(self._state, frame_set, numbers),
+            self._encode_final_losses(call, frame_set, numbers),
+        )
+
+    def _encode_final_losses(self, call: PendingCall, frame_set: FrameSet, numbers: BitMap) -> bytes | None:
+        locations = self._state.locations
+        if not locations.lost or not locations.is_loss_final:
+            return None
+        frames = locations.find_lost_frames(frame_set.frame_set_id) & numbers
+        return (
+            bitmaps.serialize_bitmap(frames) if frames and not request_frame_reports(call, frame_set, frames) else None
         )
 
     def get_run_status(self, call: PendingCall, request: control.GetRunStatus) -> control.Reply | Topic:
@@ -69,6 +82,8 @@ class RunQueries:
         unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
         if isinstance(unconfirmed_frames, Topic):
             return unconfirmed_frames
+        if request.gap_limit and self._state.lost_results.is_awaited(run):
+            return Topic(TopicKind.PACKED_PART)
         status = self._reporter.describe_run(run, request.gap_limit)
         mark_pending_gaps(unconfirmed_frames, status.gaps, status.lost_frames)
         return control.RunStatusReply(status)
@@ -90,16 +105,23 @@ class RunQueries:
     def get_result(self, _: PendingCall, request: control.GetResult) -> control.Reply:
         run = self._state.get_run(request.run_id)
         wedge = run.get_wedge(request.wedge_index)
-        return control.ResultList(describe_results(run, [wedge] if wedge else []))
+        return control.ResultList(describe_results(self._state, run, [wedge] if wedge else []))
 
     def list_results(self, call: PendingCall, request: control.ListResults) -> control.Reply | Topic:
         """`is_drained` is set only on the page that holds the last result, or after it."""
         run = self._state.get_run(request.run_id)
+        part_index, locations = run.find_cursor_part(request.after), self._state.locations
+        if (
+            part_index is not None
+            and locations.is_loss_final
+            and locations.is_object_lost(run.parts.entries[part_index].part.pointer)
+        ):
+            return control.ResultList([], lost_count=run.parts.entry_offsets[part_index + 1] - request.after)
         wedges = run.list_committed(request.after)
         if not wedges and not run.is_drained and self._state.clock.monotonic < call.deadline:
             return Topic(TopicKind.RESULT, run.run_id)
         is_last_page = request.after + len(wedges) >= len(run.completed)
-        return control.ResultList(describe_results(run, wedges), run.is_drained and is_last_page)
+        return control.ResultList(describe_results(self._state, run, wedges), run.is_drained and is_last_page)
 
     def get_wedge_history(self, _: PendingCall, request: control.GetWedgeHistory) -> control.Reply:
         wedge = self._state.get_run(request.run_id).get_wedge(request.wedge_index)

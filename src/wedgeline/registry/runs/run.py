@@ -2,25 +2,30 @@
 
 The frames of a wedge are its numbers less the excluded ones. A wedge is *full* when it has frames, and all are saved.
 In a run that has a processor, a full wedge is in exactly one of `ready`, `waiting` (for a retry), `leased` and
-`completed`. Its record is in `wedges` until the run is packed, and in a packed part after that.
+`completed`. Its record is in `wedges` until it has a result and is packed.
 """
 
+import bisect
 import heapq
 from typing import NamedTuple
 
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.errors import UnavailableError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.frame_sets.frame_set import FrameSet, GapClass
-from wedgeline.registry.packed_parts import PartCache
+from wedgeline.registry.packed_parts import PartCache, PartIndex
 from wedgeline.registry.schema import PackedPart, RunRecord, StoredResult, WedgeRecord, decode_stored
 
 RESULT_PAGE_SIZE = 1000
+WATERMARK_WINDOW_SIZE = 1024  # Wedges that one bitmap operation searches for a hole.
 MAX_SUMMED_COUNTER_COUNT = 1024
 COUNTER_LIMIT = 2**63 - 1
+
+wedge_decoder = msgspec.msgpack.Decoder(WedgeRecord)
 
 
 class Retry(NamedTuple):
@@ -34,6 +39,12 @@ class PackedWedges(msgspec.Struct, array_like=True):
 
     wedge_indexes: list[int]
     records: list[msgspec.Raw]
+
+
+def add_counters(totals: dict[str, int], counters: dict[str, int]) -> None:
+    for name, value in counters.items():
+        if name in totals or len(totals) < MAX_SUMMED_COUNTER_COUNT:
+            totals[name] = max(-COUNTER_LIMIT, min(totals.get(name, 0) + value, COUNTER_LIMIT))
 
 
 class Run:
@@ -53,8 +64,7 @@ class Run:
         self.failing = BitMap()  # Wedges that have failed and have no result.
         self.wedges: dict[int, WedgeRecord] = {}
         self.committed: list[WedgeRecord] = []  # Those in `wedges` that have a result, in commit order.
-        self.parts: list[PackedPart] = []
-        self.is_packed = False
+        self.parts = PartIndex()
         self.watermark = 0
         self._counted_short_wedges = BitMap()  # Completed wedges that `_omitted_frame_count` covers.
         self._omitted_frame_count = 0
@@ -74,6 +84,12 @@ class Run:
     @property
     def is_drained(self) -> bool:
         return self.frame_set.is_closed and not self.backlog_wedge_count
+
+    @property
+    def is_packed(self) -> bool:
+        """Whether etcd holds none of its frame rows and results."""
+        has_content = bool(self.frame_set.saved) or self.is_drained
+        return has_content and not self.committed and not self.frame_set.log.sections
 
     def discover_wedges(self, first_frame: int, last_frame: int) -> int:
         """Make ready the wedges that a change to this inclusive range of frames has filled, and return their count."""
@@ -115,11 +131,10 @@ class Run:
         self.discover_wedges(frames.min(), frames.max())
 
     def advance_watermark(self) -> None:
-        while self.watermark in self.completed:
-            self.watermark += 1
-        if self.watermark in self.skipped:
-            passed = self.completed | self.skipped
-            self.watermark = (bitmaps.create_range(self.watermark, passed.max() + 2) - passed).min()
+        while self.watermark in self.completed or self.watermark in self.skipped:
+            stop = self.watermark + WATERMARK_WINDOW_SIZE
+            holes = bitmaps.create_range(self.watermark, stop) - self.completed - self.skipped
+            self.watermark = holes.min() if holes else stop
 
     def get_wedge_numbers(self, wedge_index: int) -> BitMap:
         start, frame_count = wedge_index * self.info.wedge_size, self.frame_set.record.frame_count
@@ -176,7 +191,6 @@ class Run:
         self._was_last_grant_retry = self.waiting.pop(wedge_index, None) is not None
         self.ready.discard(wedge_index)
         self.leased.add(wedge_index)
-        self.is_packed = False
 
     def schedule_retry(self, wedge: WedgeRecord, healthy_time: float, suspect_time: float) -> None:
         self.ready.discard(wedge.wedge_index)
@@ -195,33 +209,41 @@ class Run:
         self.committed.append(wedge)
         if wedge.wedge_index == self.watermark:
             self.advance_watermark()
-        for name, value in result.counters.items():
-            if name in self.counters or len(self.counters) < MAX_SUMMED_COUNTER_COUNT:
-                self.counters[name] = max(-COUNTER_LIMIT, min(self.counters.get(name, 0) + value, COUNTER_LIMIT))
+        add_counters(self.counters, result.counters)
         seconds = max(wedge.events[-1][1] - wedge.events[-2][1], 0.0)  # From the grant to the commit.
         mean = self.mean_wedge_seconds or 0.0
         self.mean_wedge_seconds = mean + (seconds - mean) / min(len(self.completed), 200)
 
     def get_wedge(self, wedge_index: int) -> WedgeRecord | None:
         """May raise `PartMissError`, as may `list_committed`."""
-        if wedge_index in self.wedges or wedge_index >= self.wedge_count or wedge_index not in self.completed:
+        if wedge_index in self.wedges or wedge_index >= MAX_FRAME_COUNT or wedge_index not in self.completed:
             return self.wedges.get(wedge_index)
-        for part in self.parts:
-            if part.first <= wedge_index <= part.last:
-                packed = self._read_part(part)
-                if wedge_index in packed.wedge_indexes:
-                    record = packed.records[packed.wedge_indexes.index(wedge_index)]
-                    return msgspec.msgpack.decode(record, type=WedgeRecord)
-        raise AssertionError(f"completed wedge {wedge_index} of run {self.run_id} has no record")
+        problem = None
+        for part, _ in self.parts.iter_parts(BitMap([wedge_index])):
+            try:
+                packed = self.read_part(part)
+            except UnavailableError as error:
+                problem = error
+                continue
+            if wedge_index in packed.wedge_indexes:
+                return wedge_decoder.decode(packed.records[packed.wedge_indexes.index(wedge_index)])
+        assert problem is not None, f"completed wedge {wedge_index} of run {self.run_id} has no record"
+        raise problem
+
+    def find_cursor_part(self, after: int) -> int | None:
+        """Return the index of the part that holds the result after the cursor `after`, or None if it is not packed."""
+        index = bisect.bisect_right(self.parts.entry_offsets, after) - 1
+        return index if index < len(self.parts.entries) else None
 
     def list_committed(self, after: int) -> list[WedgeRecord]:
         """Return one page of the wedges whose cursor is above `after`."""
-        for part in self.parts:
-            if after < part.entry_count:
-                records = self._read_part(part).records[after : after + RESULT_PAGE_SIZE]
-                return [msgspec.msgpack.decode(record, type=WedgeRecord) for record in records]
-            after -= part.entry_count
-        return self.committed[after : after + RESULT_PAGE_SIZE]
+        index = self.find_cursor_part(after)
+        if index is None:
+            start = after - self.parts.entry_offsets[-1]
+            return self.committed[start : start + RESULT_PAGE_SIZE]
+        start = after - self.parts.entry_offsets[index]
+        records = self.read_part(self.parts.entries[index].part).records[start : start + RESULT_PAGE_SIZE]
+        return [wedge_decoder.decode(record) for record in records]
 
-    def _read_part(self, part: PackedPart) -> PackedWedges:
+    def read_part(self, part: PackedPart) -> PackedWedges:
         return decode_stored(self.part_cache.get_payloads([part], self.info.primaries)[0], PackedWedges)

@@ -33,6 +33,7 @@ MAX_SUSPECT_COUNT = 20_000
 FIRST_EVENT_COUNT = 4
 MAX_EVENT_COUNT = 24
 MAX_EVENT_DETAIL_LENGTH = 1000
+TABLE_WAIT_SECONDS = 5.0  # How long past its deadline a claim waits for the packed rows of a ready wedge.
 FINISHED_RUNS = 0  # The key under which the finished runs compete.
 
 
@@ -73,6 +74,7 @@ class Scheduler:
         self._suspect_worker_ids: dict[str, None] = {}  # Oldest first.
         self._credits: dict[str, dict[int, int]] = {}  # By processor, then by run id.
         self._yield_deadlines: dict[str | None, float] = {}  # By processor.
+        self._is_table_awaited = False  # The present claim has passed over a wedge whose packed rows are being read.
 
     def claim_wedge(self, call: PendingCall, request: control.ClaimWedge) -> control.Reply | Topic:
         limits.validate_range(
@@ -81,12 +83,13 @@ class Scheduler:
         if lease := self._leases_by_client.get(call.client_id, {}).get(request.request_key):
             lease.deadline = self._state.clock.service + lease.terms.duration
             return self._describe_grant(lease, lease.run.get_wedge_table(lease.wedge.wedge_index))
+        self._is_table_awaited = False
         is_suspect = request.worker_id in self._suspect_worker_ids
         is_yielding = self._state.clock.service < self._yield_deadlines.get(request.processor, 0.0)
         selection = self._select_wedge(request, is_suspect, allows_repeated_failure=False) if is_yielding else None
         if selection := selection or self._select_wedge(request, is_suspect, allows_repeated_failure=True):
             return self._grant_wedge(call.client_id, request, *selection)
-        if self._state.clock.monotonic >= call.deadline:
+        if self._state.clock.monotonic >= call.deadline + TABLE_WAIT_SECONDS * self._is_table_awaited:
             return self.describe_no_work(request)
         return Topic(TopicKind.CLAIM, request.processor, is_suspect, request.fingerprint)
 
@@ -106,8 +109,10 @@ class Scheduler:
             wedge_index = wedge_indexes.pop(run.run_id)
             try:
                 return run, wedge_index, run.get_wedge_table(wedge_index)
-            except (PartMissError, UnavailableError):
-                continue  # The frame table of this run is packed and not in the cache yet.
+            except PartMissError:
+                self._is_table_awaited = True
+            except UnavailableError:
+                continue  # Other runs may still be readable.
         return None
 
     def _select_run(self, processor: str, runs: list[Run]) -> Run:
@@ -213,6 +218,7 @@ class Scheduler:
         self._save_event(lease, "committed")
         run.add_result(wedge, wedge.result)
         self._state.locations.require_object(pointer, self._state.batches.position)
+        self._state.change_times[run.run_id] = self._state.clock.service
         run.completion_rate.add_amount(self._state.clock.monotonic, 1)
         self._state.notify_run_waiters(run)
         return control.Done()
@@ -342,9 +348,9 @@ class Scheduler:
     def restore_wedge(self, wedge: WedgeRecord) -> None:
         run = self._state.runs[wedge.run_id]
         run.wedges[wedge.wedge_index] = wedge
-        run.is_packed = False
         if wedge.result:
             run.add_result(wedge, wedge.result)  # `finish_restore` requires the objects.
+            self._state.change_times[run.run_id] = self._state.clock.service
         elif wedge.lease:
             self._open_lease(run, wedge, wedge.lease)
             if wedge.failure_count:
