@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import shutil
 import socket
 import subprocess
+import sys
+import threading
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import IO, Any
@@ -20,6 +23,8 @@ from wedgeline.cluster.parent_death import add_parent_death_signal
 from wedgeline.config import ClusterConfig, RegistryNodeConfig, format_address
 from wedgeline.errors import UnavailableError
 from wedgeline.registry.etcd import load_tls_credentials
+
+logger = logging.getLogger(__name__)
 
 READ_TIMEOUT = 1.0
 CHANGE_TIMEOUT = 3.0
@@ -41,7 +46,7 @@ _FIXED_FLAGS = {
     "peer-client-cert-auth": "true",
     "enable-grpc-gateway": "false",
     "logger": "zap",
-    "log-outputs": "stderr",
+    "log-outputs": "stdout",  # JSON records. gRPC and the Go runtime write plain text to stderr.
     "log-level": "warn",
 }
 
@@ -73,17 +78,34 @@ def start_etcd(command: list[str], output_file: IO[bytes] | None = None) -> Iter
     # etcd reads flags from ETCD_* variables, and would send peer traffic through HTTPS_PROXY.
     environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
     # The subprocess support of uvloop would run the fork handlers of gRPC; `Popen` uses vfork, which does not.
-    with subprocess.Popen(
-        add_parent_death_signal(command),
-        env=environment | {"NO_PROXY": "*"},
-        stdout=output_file,
-        stderr=output_file,
-        process_group=0,
-    ) as process:
+    with (
+        contextlib.ExitStack() as stack,
+        subprocess.Popen(
+            add_parent_death_signal(command),
+            env=environment | {"NO_PROXY": "*"},
+            stdout=output_file or sys.__stderr__,
+            stderr=output_file or _open_log_pipe(stack),
+            process_group=0,
+        ) as process,
+    ):
         try:
             yield process
         finally:
             process.kill()
+
+
+def _open_log_pipe(stack: contextlib.ExitStack) -> int:
+    """Return a descriptor, closed by `stack`, whose lines become log records."""
+    read_descriptor, write_descriptor = os.pipe()
+    stack.callback(os.close, write_descriptor)
+
+    def log_lines() -> None:
+        with open(read_descriptor, errors="replace") as pipe:
+            for line in pipe:
+                logger.warning("output of etcd", extra={"line": line.rstrip()})
+
+    threading.Thread(target=log_lines, name="etcd output", daemon=True).start()
+    return write_descriptor
 
 
 def build_etcd_command(
