@@ -111,6 +111,24 @@ def test_watch_redraws_a_terminal_and_ends_when_the_run_is_drained(shared_cluste
         assert process.wait(60) == 0
 
 
+def test_summary_of_paused_excluded_and_stored_runs(client):
+    run = create_unique_run(client)
+    send_frames(run, range(1, 10))
+    run.finish()
+    run.exclude_gaps("not delivered")
+    run.pause()
+    assert [finding.title for finding in run.get_status().findings] == ["Paused"]
+    run.resume()
+    claim_wedge(client, run).commit(b"")
+    assert run.get_status().summary == "Complete: 1 wedge done, without 1 excluded frame"
+
+    stored_run = client.create_run(f"{run.name}-dark", None)
+    send_frames(stored_run, range(200))
+    assert stored_run.get_status().health == "ok"
+    stored_run.finish()
+    assert stored_run.get_status().summary == "Complete: 200 frames saved"
+
+
 def test_check_fails_while_a_receiver_is_down(cluster):
     def run_check():
         return run_cli("status", "--check", cluster=cluster, expected_status=None)

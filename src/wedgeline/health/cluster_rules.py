@@ -56,6 +56,12 @@ def check_archive(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]
 
 
 def check_registry(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:
+    if cluster.relayed_client_count:
+        detail = (
+            f"{format_count(cluster.relayed_client_count, 'client')} cannot reach the active coordinator "
+            f"{cluster.coordinator}, so a standby relays the calls; check the network and firewall to that host"
+        )
+        yield Finding(Health.WARNING, "Coordinator cut off", detail, needs_action=True)
     for name, is_up in cluster.registry_nodes.items():
         if name in cluster.unconfirmed_nodes:
             continue

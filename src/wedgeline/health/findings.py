@@ -12,12 +12,13 @@ REASON_LENGTH_LIMIT = 300
 
 @dataclass(frozen=True, kw_only=True)
 class StorageStatus:
-    """What the receivers together can do."""
+    """What the receivers and etcd can still store."""
 
     down_receivers: list[str]  # Excludes those that may only be reconnecting.
     is_confirmed: bool  # No receiver is reconnecting, so the next two fields and the counts of copies are reliable.
     writable_domain_count: int  # Failure domains that accept frames, or that would if they had space.
     free_frame_bytes: int
+    is_registry_full: bool
 
 
 def sort_findings(findings: Iterable[Finding]) -> list[Finding]:
@@ -44,6 +45,12 @@ def describe_storage_remedy(storage: StorageStatus) -> str:
 
 def find_storage_outage(storage: StorageStatus) -> Finding | None:
     """Return why no frame can be saved, if that is so."""
+    if storage.is_registry_full:
+        detail = (
+            "the registry has reached the quota of etcd, so it records no new run or frame and grants no wedge; "
+            "delete a run, or raise etcd.quota and restart the registry nodes"
+        )
+        return Finding(Health.CRITICAL, "Registry full", detail)
     if not storage.is_confirmed or storage.free_frame_bytes:
         return None
     remedy = describe_storage_remedy(storage)

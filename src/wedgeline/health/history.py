@@ -19,6 +19,7 @@ MAX_MEASUREMENT_SECONDS = 50.0
 class Sample(NamedTuple):
     sample_time: float
     frame_extent: int
+    sender_extent: int  # As `frame_extent`, for the frames that open senders have accepted.
     saved_frame_count: int
     failed_frame_count: int  # Reported by senders.
     ready_wedge_count: int
@@ -101,6 +102,15 @@ class RunHistory:
         """Return the frame number below which every frame should have been saved by now."""
         extents = (sample.frame_extent for sample in self._samples if sample.sample_time <= now - OVERDUE_SECONDS)
         return max(extents, default=0)
+
+    def is_sender_blocked(self, latest: Sample) -> bool:
+        """Return whether a sender has had further frames for `OVERDUE_SECONDS`, in which none was saved."""
+        return latest.sender_extent > latest.frame_extent and any(
+            sample.sample_time <= latest.sample_time - OVERDUE_SECONDS
+            and sample.saved_frame_count == latest.saved_frame_count
+            and sample.sender_extent > latest.frame_extent
+            for sample in self._samples
+        )
 
     def compute_recent_counters(self, latest: Sample) -> tuple[dict[str, int], int]:
         """Return the counters and the frame count of the results of the last `RECENT_SECONDS` that had any."""

@@ -84,7 +84,7 @@ def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
 
 def check_storage(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     """Results have reserved space, so full disks stop only a run that expects frames."""
-    are_results_blocked = run.backlog_wedge_count and storage.writable_domain_count < 2
+    are_results_blocked = run.backlog_wedge_count and (storage.writable_domain_count < 2 or storage.is_registry_full)
     if (outage := find_storage_outage(storage)) and (run.sender_count or not run.is_finished or are_results_blocked):
         yield _create_blocker(outage.health, outage.title, outage.detail)
 
@@ -127,9 +127,9 @@ def check_failures(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         yield _create_blocker(Health.WARNING, "Retrying", detail, needs_action=is_persistent)
 
 
-def check_workers(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
+def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     error_count = run.failing_wedge_count - sum(not wedge.is_processor_error for wedge in run.failing_wedges)
-    if run.is_paused or run.leased_wedge_count or run.backlog_wedge_count <= error_count:
+    if run.is_paused or storage.is_registry_full or run.leased_wedge_count or run.backlog_wedge_count <= error_count:
         return
     has_errors = any(wedge.is_processor_error for wedge in run.failing_wedges)
     if has_errors and run.idle_seconds < FAILURE_BACKOFF_SECONDS:
@@ -143,7 +143,8 @@ def check_workers(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             yield _create_blocker(Health.WARNING, "Recovering", "no worker has connected since the registry's outage")
     elif not run.worker_count:
         if not run.completed_wedge_count or run.seconds_since_result >= CLAIM_INTERVAL_SECONDS:
-            yield _create_blocker(health, "No workers", f"{backlog}; {remedy}")
+            detail = f"{backlog}; {remedy}, or check that those running can reach the registry"
+            yield _create_blocker(health, "No workers", detail)
     elif run.idle_seconds >= UNSERVED_WARNING_SECONDS:
         if run.busy_worker_count:
             detail = f"{backlog}; the workers serve other runs, so {remedy}, or use `wedgeline run priority`"
@@ -170,6 +171,17 @@ def check_stall(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
 
 
 def check_sender(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
+    if run.is_sender_cut_off and not run.is_recovering:
+        detail = (
+            "receivers hear from the sender, but the registry does not, so its frames cannot be processed yet; "
+            "check the network between the sender and the registry nodes"
+        )
+        yield _create_blocker(Health.CRITICAL, "Sender cut off", detail)
+        return
+    if run.is_sender_blocked and not run.is_recovering:
+        detail = "the sender has frames, but none is being saved; its log names the cause"
+        yield _create_blocker(Health.WARNING, "Stalled", detail, needs_action=True)
+        return
     if run.is_finished:
         return
     remedy = f"start it again, or use `wedgeline run finish {run.name}`"

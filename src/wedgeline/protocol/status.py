@@ -140,6 +140,8 @@ class RunStatus(msgspec.Struct, kw_only=True):
     overdue_frame_limit: int = 0  # A pending frame below this number has been overtaken for 3 s or more.
     overdue_frame_count: int = 0
     overdue_frames: list[Gap] = []  # The first few ranges.
+    is_sender_blocked: bool = False  # A sender has had frames for 3 s, in which none was saved.
+    is_sender_cut_off: bool = False  # Receivers hear from a sender, but the registry does not.
     is_losing_frames: bool = False  # An open sender has given up frames in the last 10 s.
     lost_sender_count: int = 0  # Senders that ended without closing, and have no successor.
     sealing_receivers: list[str] | None = None  # Set while sealing is overdue: the receivers that have not answered.
@@ -208,6 +210,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     coordinator: str
     epoch: int
     registry_nodes: dict[str, bool]  # Whether each node's etcd member answers.
+    relayed_client_count: int = 0  # Clients that reach the active coordinator only through a standby.
     silent_standbys: list[str] = []
     unconfirmed_nodes: list[str] = []  # Not heard from since a recent outage of the registry; they may be up.
     etcd_size_bytes: int

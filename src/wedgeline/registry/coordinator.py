@@ -13,6 +13,7 @@ from functools import partial
 
 from wedgeline.config import ClusterConfig, Role
 from wedgeline.errors import RegistryMismatchError, UnavailableError, WedgelineError
+from wedgeline.health.findings import SEVERITIES
 from wedgeline.observability import start_metrics_server
 from wedgeline.protocol.control import Call
 from wedgeline.protocol.placement import Membership, ReceiverInfo
@@ -297,6 +298,7 @@ class Coordinator:
         if core.machine and core.is_active:
             state = core.machine.state
             metrics |= {
+                "health": SEVERITIES[core.machine.overview.describe_cluster().health],
                 "runs": len(state.runs),
                 "sender_sessions": len(core.machine.sessions.active),
                 "leases": len(core.machine.scheduler.leases),

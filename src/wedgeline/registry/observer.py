@@ -16,6 +16,7 @@ from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import Gap, LeaseStatus, RunStatus, Trend
 from wedgeline.registry import bitmaps
+from wedgeline.registry.frame_sets.finishing import get_sender_extent, list_open_sessions
 from wedgeline.registry.frame_sets.frame_set import FrameSet, GapClass, list_gaps
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -72,7 +73,8 @@ class Observer:
         self._recovery_position = Position()
         self._busy_worker_counts: dict[str | None, int] = {}  # By processor, at the last sample.
         self._first_new_run_id = 0  # Runs from this id on were created after the last outage.
-        self._confirmed_down_nodes: list[str] = []  # As of the last sample outside a recovery.
+        self._confirmed_down_nodes: list[str] = []  # This and the next are of the last sample outside a recovery.
+        self._confirmed_members: dict[str, bool] = {}
 
     @property
     def is_recovering(self) -> bool:
@@ -90,6 +92,7 @@ class Observer:
         self._next_sample_time = now + SAMPLE_INTERVAL
         if not self.is_recovering:
             self._confirmed_down_nodes = self._list_silent_nodes()
+            self._confirmed_members = dict(self._store_status.members)
         for run_id, history in list(self._histories.items()):
             if (run := state.runs.get(run_id)) and run.is_drained:
                 self._final_counters[run_id] = history.compute_recent_counters(self._create_sample(run))
@@ -120,6 +123,7 @@ class Observer:
         return Sample(
             sample_time=self._state.clock.service,
             frame_extent=run.frame_set.extent,
+            sender_extent=get_sender_extent(run.frame_set, list_open_sessions(run.frame_set)),
             saved_frame_count=len(run.frame_set.saved),
             failed_frame_count=sum(map(len, run.frame_set.failures.values())),
             ready_wedge_count=len(run.ready),
@@ -138,6 +142,12 @@ class Observer:
         return [name for name, receiver in receivers.items() if not receiver.is_up and not receiver.is_retired] + [
             name for name, is_up in store.members.items() if not is_up or name in store.silent_standbys
         ]
+
+    def get_registry_members(self) -> dict[str, bool]:
+        """A reply needs a quorum, so a poll that found none dates from the outage."""
+        members = self._store_status.members
+        is_outdated = self.is_recovering and 2 * sum(members.values()) <= len(members)
+        return dict((is_outdated and self._confirmed_members) or members)
 
     def list_unconfirmed_nodes(self) -> list[str]:
         """Return the nodes that have not answered since an outage, and were not down before it."""
@@ -166,6 +176,7 @@ class Observer:
                 name for name in self._list_silent_nodes() if name in receivers and name not in unconfirmed_nodes
             ],
             is_confirmed=receivers.keys().isdisjoint(unconfirmed_nodes),
+            is_registry_full=self._store_status.quota.is_full,
             writable_domain_count=len(free_bytes),
             # The largest domain can hold only as much as the others together.
             free_frame_bytes=min(total // 2, total - max(free_bytes.values(), default=0)),
@@ -183,12 +194,16 @@ class Observer:
         if run.is_drained:
             return
         history = self._get_history(run)
+        status.overdue_frame_limit = history.get_overdue_extent(now)
         status.overdue_frame_count, status.overdue_frames = select_gaps(
             [gap_class for gap_class in gap_classes if gap_class.is_pending],
-            required_frames & bitmaps.create_range(0, self.get_overdue_extent(run)),
+            required_frames & bitmaps.create_range(0, status.overdue_frame_limit),
         )
-        status.overdue_frame_limit = self.get_overdue_extent(run)
         status.is_losing_frames = status.sender_count > 0 and now - history.loss_time < RECENT_SECONDS
+        status.is_sender_blocked = history.is_sender_blocked(self._create_sample(run))
+        status.is_sender_cut_off = any(
+            self._sessions.is_cut_off(self._sessions.active[session_id]) for session_id in run.frame_set.active_sessions
+        )
         status.seconds_since_frame = now - history.frame_time
         if len(run.completed) == history.last_result_sample.completed_wedge_count:
             status.seconds_since_result = now - history.last_result_sample.sample_time
@@ -205,10 +220,6 @@ class Observer:
             if status.backlog_trend == Trend.GROWING and not (status.sender_count and status.ingest_frames_per_second):
                 status.backlog_trend = Trend.STEADY
             self._add_worker_demand(run, status, self._state.list_undrained_runs(run.info.processor))
-
-    def get_overdue_extent(self, run: Run) -> int:
-        history = self._histories.get(run.run_id)
-        return history.get_overdue_extent(self._state.clock.service) if history else 0
 
     def _add_recent_counters(self, run: Run, status: RunStatus) -> None:
         if history := self._histories.get(run.run_id):

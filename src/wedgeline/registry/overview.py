@@ -64,7 +64,8 @@ class Overview:
             len(numbers | locations.under_replicated.get(series, numbers)) * locations.get_mean_size(series)
             for series, numbers in (locations.under_replicated | locations.repairable).items()
         )
-        repair_rate = self._reconciler.copier.byte_rate.get_rate(now)
+        is_repair_delayed = any(other.counts_as_replica and not other.is_up for other in locations.receivers.values())
+        repair_rate = 0.0 if is_repair_delayed else self._reconciler.copier.byte_rate.get_rate(now)
         runs = self._describe_runs()
         is_rate_known = ingest_rate and storage.is_confirmed and not any(run.is_recovering for run in runs)
         archive = self._archive.describe_archive()
@@ -73,7 +74,8 @@ class Overview:
             registry_id=state.head.registry_id,
             coordinator=state.head.node_name or "",
             epoch=state.head.position.epoch,
-            registry_nodes=dict(self._store_status.members),
+            registry_nodes=self._observer.get_registry_members(),
+            relayed_client_count=self._store_status.relayed_client_count,
             silent_standbys=self._store_status.silent_standbys,
             unconfirmed_nodes=self._observer.list_unconfirmed_nodes(),
             etcd_size_bytes=self._store_status.size_bytes,

@@ -250,6 +250,31 @@ def destroy_receiver_during_sealing(beamline):
     beamline.advance_time(9)
 
 
+def cut_sender_off_from_receivers(beamline):
+    sender = beamline.start_healthy_run()
+    sender.wedge_rate = 0
+    sender.client.report_frames(sender.session_id, frame_extent=700)
+    beamline.advance_time(5)
+
+
+def cut_sender_off_from_registry(beamline):
+    beamline.start_healthy_run()
+    machine, sender = beamline.harness.active_node.core.machine, beamline.senders.pop()
+    for _ in range(8):
+        machine.sessions.active[sender.session_id].receiver_contact_time = machine.state.clock.service
+        beamline.advance_time(1)
+
+
+def fill_registry(beamline):
+    beamline.start_run()
+    beamline.advance_time(2)
+    beamline.finish_run()
+    quota = beamline.harness.active_node.core.store_status.quota
+    quota.quota_bytes = quota.written_bytes = 1 << 30
+    beamline.add_workers(1)
+    beamline.advance_time(6)
+
+
 def complete_run(beamline):
     beamline.start_healthy_run()
     beamline.finish_run()
@@ -276,6 +301,9 @@ SITUATIONS = [
     (fail_one_wedge, "warning", True, "Retrying: 1 failing wedge; wedge 7 .*ValueError: no peaks"),
     (preempt_every_worker, "warning", False, "No workers: .*start workers for processor 'processor'"),
     (kill_sender, "warning", False, "Sender lost: .*600 of 60,000 frames.*`wedgeline run finish run`"),
+    (cut_sender_off_from_receivers, "warning", True, "Stalled: the sender has frames, but none is being saved"),
+    (cut_sender_off_from_registry, "critical", True, "Sender cut off: .*network"),
+    (fill_registry, "critical", True, "Registry full: .*quota"),
     (stop_detector, "warning", False, "No frames: a sender is open"),
     (close_sender_early, "warning", False, "No frames: the sender closed"),
     (destroy_receiver_during_sealing, "critical", True, "Cannot finish: .*`wedgeline drain receiver-1 --dead`"),
@@ -289,10 +317,18 @@ def test_situation(beamline, create_situation, health, has_problems, pattern):
     assert re.match(pattern, run.summary), run.findings
     assert (run.health, cluster.health, bool(cluster.problems)) == (health, health, has_problems)
     text = " ".join(finding.summary for finding in cluster.findings)
-    assert ("delete" in text) == (indicators.describe_space(cluster).value == "now") == (create_situation is fill_disks)
+    assert ("delete" in text) == (create_situation in (fill_disks, fill_registry))
+    assert (indicators.describe_space(cluster).value == "now") == (create_situation is fill_disks)
     assert ("start workers" in text) == (create_situation is preempt_every_worker)
     assert not re.search(r"add \d|\b1 (wedge|frame|record|failure)s", text)
     assert bool(run.eta_seconds) == (health == "ok" and not run.is_drained)
+
+
+def test_clients_that_are_cut_off_from_the_active_coordinator_are_a_problem(beamline):
+    beamline.start_healthy_run()
+    beamline.harness.active_node.core.store_status.relayed_client_count = 4
+    (problem,) = beamline.admin.get_cluster_status().problems
+    assert problem.startswith("4 clients cannot reach the active coordinator coordinator-0")
 
 
 def list_title_changes(statuses):
