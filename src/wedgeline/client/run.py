@@ -35,7 +35,7 @@ from wedgeline.protocol.records import (
     pack_rows,
     unpack_rows,
 )
-from wedgeline.protocol.status import Gap, RunStatus
+from wedgeline.protocol.status import Gap, Health, RunStatus
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
 from wedgeline.sender.api import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
@@ -43,6 +43,7 @@ from wedgeline.sender.api import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 if TYPE_CHECKING:
     from wedgeline.formats.image_format import ImageFormat
 
+DIAGNOSIS_TIMEOUT = 2.0
 PAGE_SIZE = 50_000
 LOSS_POLL_INTERVAL = 0.5
 BULK_READ_PRIORITY = 2**63 - 1  # After every worker, whose priority is its token.
@@ -212,7 +213,26 @@ class Run:
         if frame_count is not None:
             validate_range("frame_count", frame_count, 0, limits.MAX_FRAME_COUNT)
         request = control.FinishRun(self.info.run_id, frame_count, reason, bool(stopped_early))
-        self._registry.call(request, control.Done, timeout)
+        start_time = time.monotonic()
+        try:
+            self._registry.call(request, control.Done, timeout)
+        except UnavailableError:
+            if (
+                timeout is not None
+                and time.monotonic() - start_time >= timeout
+                and (cause := self._find_finish_cause())
+            ):
+                raise UnavailableError(f"run {self.name} is not finished after {timeout:g} s: {cause}") from None
+            raise
+
+    def _find_finish_cause(self) -> str | None:
+        """Return what a finish waits for, or None if the registry does not answer."""
+        try:
+            findings = self.get_status(0, DIAGNOSIS_TIMEOUT).findings
+        except UnavailableError:
+            return None
+        problems = [finding.detail for finding in findings if finding.health == Health.CRITICAL]
+        return " | ".join(problems) or "the last frames of its sender are still being collected; repeat the call"
 
     def exclude_frames(
         self, frame_numbers: Iterable[int], reason: str, timeout: float | None = DEFAULT_TIMEOUT

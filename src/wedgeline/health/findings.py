@@ -39,7 +39,7 @@ def describe_storage_remedy(storage: StorageStatus) -> str:
     """Return how to get space for two copies. A deletion helps only while two failure domains are writable."""
     remedies = [f"restart {format_list(storage.down_receivers)}"] if storage.down_receivers else []
     if storage.writable_domain_count >= 2:
-        remedies.append("export and delete a run")
+        remedies.append("export and delete a run, or use `wedgeline archive DIR --release`")
     return ", or ".join([*remedies, "add a receiver"])
 
 

@@ -13,6 +13,7 @@ from wedgeline.health.run_rules import is_ingesting
 from wedgeline.protocol.limits import MAX_COUNTER_COUNT
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import (
+    ArchiveStatus,
     ClusterStatus,
     FailingWedge,
     Finding,
@@ -226,6 +227,17 @@ def _describe_registry_node(cluster: ClusterStatus, name: str) -> Indicator:
     return Indicator(name, "etcd down", detail, Level.CRITICAL)
 
 
+def _describe_archive(cluster: ClusterStatus, archive: ArchiveStatus) -> Indicator:
+    detail = (
+        f"{format_count(archive.slot_count, 'slot')}, {format_count(archive.backlog_frame_count, 'frame')} to write"
+    )
+    if any(finding.title == "Archive stopped" for finding in cluster.findings):
+        return Indicator("archive", "stopped", detail, Level.WARNING)
+    return (
+        Indicator("archive", "up", detail, Level.GOOD) if archive.slot_count else Indicator("archive", "idle", detail)
+    )
+
+
 def list_node_indicators(cluster: ClusterStatus) -> list[Indicator]:
     """Return the nodes that need attention first, so that they are visible without scrolling."""
     receivers = sorted(cluster.receivers, key=lambda receiver: (len(receiver.name), receiver.name))
@@ -234,6 +246,8 @@ def list_node_indicators(cluster: ClusterStatus) -> list[Indicator]:
     nodes = [
         Indicator(node.label, "reconnecting") if node.label in cluster.unconfirmed_nodes else node for node in nodes
     ]
+    if cluster.archive:
+        nodes.append(_describe_archive(cluster, cluster.archive))
     return sorted(nodes, key=lambda node: node.level not in (Level.WARNING, Level.CRITICAL))
 
 
@@ -243,8 +257,13 @@ def describe_run_details(run: RunStatus) -> str:
         f"{format_count(run.saved_frame_count, 'frame')} saved ({format_size(run.saved_bytes)})",
         f"watermark {run.watermark:,}",
     ]
-    if run.excluded_frame_count:
-        details.append(f"{format_count(run.excluded_frame_count, 'frame')} excluded")
+    frame_counts = {
+        "excluded": run.excluded_frame_count,
+        "archived": run.archived_frame_count,
+        "released": run.released_frame_count,
+        "discarded": run.discarded_frame_count,
+    }
+    details += [f"{format_count(count, 'frame')} {state}" for state, count in frame_counts.items() if count]
     if run.finish_reason:
         details.append(f"finished: {run.finish_reason}")
     return ", ".join(details)

@@ -298,7 +298,6 @@ class Coordinator:
         if core.machine and core.is_active:
             state = core.machine.state
             metrics |= {
-                "health": SEVERITIES[core.machine.overview.describe_cluster().health],
                 "runs": len(state.runs),
                 "sender_sessions": len(core.machine.sessions.active),
                 "leases": len(core.machine.scheduler.leases),
@@ -309,6 +308,13 @@ class Coordinator:
                 "under_replicated_records": sum(map(len, state.locations.under_replicated.values())),
                 "lost_records": sum(map(len, state.locations.lost.values())),
             }
+            try:
+                status = core.machine.overview.describe_cluster()
+            except Exception:  # A defect in a health rule must not end each coordinator in turn.
+                logger.exception("the health cannot be assessed")
+                return metrics | {"health": max(SEVERITIES.values())}
+            metrics["health"] = SEVERITIES[status.health]
+            metrics["archive_backlog_frames"] = status.archive.backlog_frame_count if status.archive else 0
         return metrics
 
 
