@@ -1,9 +1,14 @@
 """Modelled 9 MB images through `send_image`, each next to its reference from the same run."""
 
 import contextlib
+import json
 import statistics
+import subprocess
 import tempfile
+import threading
 import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +16,7 @@ import numpy as np
 import wedgeline
 from benchmarks.harness import Stream, get_cpu_seconds, list_pids
 from benchmarks.throughput import DETECTOR_RATE, FRAME_SIZE
+from wedgeline.cluster.local import WEDGELINE_COMMAND
 from wedgeline.formats.compression import CHUNK_HEADER, get_address, load_codec
 from wedgeline.formats.stream_v2 import parse_image, parse_start
 from wedgeline.formats.wedge_file import write_wedge_file
@@ -34,14 +40,39 @@ def check_images(stream):
         assert np.array_equal(frame.to_array(), stream.detector.source.get_image(frame.number))
 
 
-def measure_photon_images(settings):
+@contextlib.contextmanager
+def view_preview(cluster, run_name):
+    """Request what an open page of `dashboard --preview` requests."""
+    command = [*WEDGELINE_COMMAND, "dashboard", "--preview", "--port", "0", "--cluster", cluster.config_path]
+    is_done = threading.Event()
+
+    def poll_preview(url):
+        image_ids = set()
+        while not is_done.wait(1):
+            with urllib.request.urlopen(f"{url}api/preview?run={run_name}") as response:
+                image_ids |= {image["image_id"] for image in json.load(response).values()}
+        return image_ids - {None}
+
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process, ThreadPoolExecutor(1) as executor:
+        try:
+            polling = executor.submit(poll_preview, process.stdout.readline().strip())
+            yield
+            is_done.set()
+            assert polling.result(), "the preview showed no image"
+        finally:
+            is_done.set()
+            process.kill()
+
+
+def measure_photon_images(settings, has_preview=False):
     """Photon counts, open loop at the detector's rate while workers decode each image; then the peak rate."""
     frame_count = int(0.7 * settings.byte_count / COMPRESSED_SIZE)
     with settings.start_cluster(worker_count=WORKER_COUNT) as (cluster, client):
         stream = Stream.create(client, frame_count, rate=DETECTOR_RATE, images="photons")
         pids = list_pids(cluster, "receiver")
         receiver_start, sender_start = get_cpu_seconds(pids), time.process_time()
-        summary = stream.send_frames(on_overflow="refuse")
+        with view_preview(cluster, stream.run.name) if has_preview else contextlib.nullcontext():
+            summary = stream.send_frames(on_overflow="refuse")
         figures = {
             "frames/s": summary.frames_per_second,
             "gaps": summary.failed_frame_count,

@@ -18,6 +18,7 @@ MEASUREMENTS = {
     "low-rate": throughput.measure_low_rate_latency,
     "fetch": throughput.measure_fetch,
     "photon-images": images.measure_photon_images,
+    "image-preview": lambda settings: images.measure_photon_images(settings, has_preview=True),
     "dense-images": images.measure_dense_images,
     "image-readers": images.measure_image_readers,
     "failover": disruptions.measure_failover,

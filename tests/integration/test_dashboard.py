@@ -31,6 +31,7 @@ from wedgeline.dashboard.monitor import POLL_INTERVAL, StatusMonitor
 from wedgeline.dashboard.server import DashboardServer
 from wedgeline.protocol.control import WedgeHistory
 from wedgeline.protocol.status import Finding, Health, WedgeEvent
+from wedgeline.synthetic.diffraction import DiffractionModel
 
 # Playwright itself disables background networking, component updates and sync.
 CHROMIUM_FLAGS = ["--disable-gpu", "--disable-quic"]
@@ -367,3 +368,25 @@ def test_page_survives_outages_and_says_that_it_is_stale(page, cluster):
     expect(banner).to_contain_text("the dashboard server does not answer")
     with start_dashboard(cluster, port=urlsplit(url).port):
         expect(banner).to_be_hidden()
+
+
+def test_preview_is_opt_in_and_follows_the_latest_image_and_hit(page, url, shared_cluster, client):
+    model, name = DiffractionModel((600, 1000)), f"preview-{time.time_ns()}"
+    run = client.create_run(name, name, 4, image_format=model.image_format)
+    with start_dashboard(shared_cluster, "--preview") as preview_url, run.open_sender() as sender:
+        assert send_request(url, f"/api/preview?run={name}")[0] == 404
+        assert send_request(urljoin(preview_url, urlsplit(url).path), f"/api/preview?run={name}")[0] == 403
+        page.goto(f"{preview_url}?run={name}")
+        expect(page.locator("#latest-caption")).to_have_text("No frame is saved yet")
+        for number in range(6):
+            sender.send_image(number, model.compute_blank(number))
+        claim_wedge(client, run).commit(b"", hit_frames=[0, 2])
+        for kind, number in (("latest", 5), ("hit", 2)):
+            expect(page.locator(f"#{kind}-caption")).to_contain_text(f"Frame {number}, values")
+            expect(page.locator(f"#{kind}-image img")).to_have_js_property("naturalWidth", 334)
+        sender.send_frame(6, b"opaque")
+        expect(page.locator("#latest-caption")).to_contain_text("Frame 6 cannot be shown")
+        expect(page.locator("#latest-image img")).to_be_hidden()
+        page.goto(f"{url}?run={name}")
+    expect(page.locator("#run-name")).to_have_text(name)
+    expect(page.locator("#preview")).to_be_hidden()

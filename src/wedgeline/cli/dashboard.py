@@ -16,6 +16,7 @@ def serve_dashboard(
     *,
     host: str = LOOPBACK_HOST,
     port: int = 8750,
+    preview: bool = False,
     timeout: Timeout = DEFAULT_TIMEOUT,
     cluster: ClusterFile = None,
 ) -> None:
@@ -27,6 +28,8 @@ def serve_dashboard(
         The address to listen on. Traffic is not encrypted.
     port
         The port to listen on; 0 picks a free one.
+    preview
+        Also show the latest image and the latest hit of each run. The URL then holds another secret.
     """
     validate_range("--port", port, 0, 65535)
     if not host:
@@ -35,9 +38,16 @@ def serve_dashboard(
     with Client(load_config(cluster)) as client:
         with contextlib.suppress(UnavailableError):  # The page shows an outage. A wrong credential ends the command.
             client.registry.get_membership(timeout)
+        previews = None
+        if preview:
+            from wedgeline.dashboard.preview import PreviewService  # Imports h5py, which takes 0.1 s.
+
+            previews = PreviewService(client, timeout)
         with (
             StatusMonitor(client, timeout) as monitor,
-            DashboardServer(monitor, host, port, derive_secret(client.registry.credential)) as server,
+            DashboardServer(
+                monitor, host, port, derive_secret(client.registry.credential, preview), previews
+            ) as server,
         ):
             print(server.url, flush=True)
             server.serve_forever()

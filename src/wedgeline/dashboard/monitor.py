@@ -35,6 +35,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     cluster: views.ClusterView | None
     run: views.RunView | None
     run_error: str | None  # Why `run` is None although a run was named.
+    has_preview: bool = False
 
 
 class PolledRun(msgspec.Struct, frozen=True):

@@ -11,7 +11,7 @@ import socketserver
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from importlib import resources
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -19,6 +19,9 @@ import msgspec
 from wedgeline.config import Credential, Role, format_address
 from wedgeline.dashboard.monitor import StatusMonitor
 from wedgeline.errors import ConfigurationError, InvalidRequestError, RunNotFoundError, WedgelineError
+
+if TYPE_CHECKING:
+    from wedgeline.dashboard.preview import PreviewService
 
 CONTENT_TYPES = {
     "html": "text/html; charset=utf-8",
@@ -56,9 +59,18 @@ class RunQuery(msgspec.Struct):
     offset: int = 0
 
 
-def derive_secret(credential: Credential) -> str:
-    """Return the secret in the URL. It outlives a restart, so an open page resumes, and does not reveal the key."""
-    return hmac.digest(credential.derive(Role.WORKER).key, b"dashboard", "sha256")[:16].hex()
+class PreviewQuery(msgspec.Struct):
+    run: str
+    id: str = ""
+
+
+def derive_secret(credential: Credential, has_preview: bool = False) -> str:
+    """Return the secret in the URL. It outlives a restart, so an open page resumes, and does not reveal the key.
+
+    A preview has a secret of its own, so that a URL that was shared without one never gives images.
+    """
+    label = b"dashboard with preview" if has_preview else b"dashboard"
+    return hmac.digest(credential.derive(Role.WORKER).key, label, "sha256")[:16].hex()
 
 
 class DashboardServer(socketserver.ThreadingTCPServer):
@@ -66,7 +78,10 @@ class DashboardServer(socketserver.ThreadingTCPServer):
     daemon_threads = True
     request_queue_size = 256
 
-    def __init__(self, monitor: StatusMonitor, host: str, port: int, secret: str) -> None:
+    def __init__(
+        self, monitor: StatusMonitor, host: str, port: int, secret: str, previews: "PreviewService | None" = None
+    ) -> None:
+        self.previews = previews
         self.monitor, self.path_prefix = monitor, f"/{secret}"
         self.files = {
             f"/{file.name}": (CONTENT_TYPES[suffix], file.read_bytes())
@@ -117,8 +132,10 @@ class _RequestHandler(BaseHTTPRequestHandler):
                 self._send_error(HTTPStatus.SERVICE_UNAVAILABLE, str(error))
 
     def _answer_query(self, path: str, parameters: dict[str, str]) -> None:
+        previews = self.server.previews
         if path == "/api/snapshot":
-            self._send_json(HTTPStatus.OK, self.server.monitor.get_snapshot(parameters.get("run")))
+            snapshot = self.server.monitor.get_snapshot(parameters.get("run"))
+            self._send_json(HTTPStatus.OK, msgspec.structs.replace(snapshot, has_preview=previews is not None))
         elif path == "/api/history":
             query = msgspec.convert(parameters, HistoryQuery, strict=False)
             self._send_json(HTTPStatus.OK, self.server.monitor.get_history(query.run, query.wedge))
@@ -129,6 +146,14 @@ class _RequestHandler(BaseHTTPRequestHandler):
             run_query = msgspec.convert(parameters, RunQuery, strict=False)
             page = self.server.monitor.get_run_page(run_query.text, run_query.order == "hit_rate", run_query.offset)
             self._send_json(HTTPStatus.OK, page)
+        elif path == "/api/preview" and previews is not None:
+            self._send_json(HTTPStatus.OK, previews.get_preview(msgspec.convert(parameters, PreviewQuery).run))
+        elif path == "/api/preview.png" and previews is not None:
+            preview_query = msgspec.convert(parameters, PreviewQuery)
+            if png := previews.get_png(preview_query.run, preview_query.id):
+                self._send_response(HTTPStatus.OK, "image/png", png)
+            else:
+                self._send_error(HTTPStatus.NOT_FOUND, "the image has been replaced")
         else:
             self._send_error(HTTPStatus.NOT_FOUND, "no such path")
 

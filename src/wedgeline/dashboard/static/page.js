@@ -5,6 +5,7 @@ import {
   addClickListener, createElement, createItem, createNote, createRow, createSpan, forceText, formatNumber, getElement,
   renderChildren, setEnabled, setText,
 } from "./dom.js";
+import { updatePreview } from "./preview.js";
 import { updateRunList } from "./run_list.js";
 import { createTiles } from "./tiles.js";
 import { STATES, WedgeMap, createSymbol } from "./wedge_map.js";
@@ -168,6 +169,7 @@ function renderSnapshot(snapshot) {
   renderRun(snapshot.run ?? EMPTY_RUN, snapshot.cluster.space);
   renderCluster(snapshot.cluster);
   updateRunList(run.name);
+  updatePreview(snapshot.has_preview ? run.name : "");
 }
 
 /** `staleReason` is null while the data is live. */
