@@ -149,6 +149,9 @@ def test_runs_larger_than_the_receivers_pass_through_killed_and_paused_archivers
     assert run.read_frame(10) == create_frame(10)
     report = json.loads(run_cli("verify", "run", "--json", cluster=cluster, expected_status=1).stdout)
     assert report["lost_frames"] == [[5, 9]]
+    arguments = ("export", "frames", "run", archive.with_name("export"), "--jobs", 1, "--allow-incomplete")
+    assert "frames 5-9 are missing" in run_cli(*arguments, cluster=cluster, expected_status=3).stdout
+    assert restore_frames(archive.with_name("export")) == [*range(5), *range(10, 60)]
 
 
 def test_unmounted_or_damaged_archive_loses_no_frame(client, archive, start_archiver):

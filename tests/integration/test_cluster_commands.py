@@ -79,6 +79,12 @@ def test_service_files_quote_the_directory(directory):
     (directory / "worker.key").unlink()
     result = subprocess.run([directory / "worker.sbatch", "--processor", "synthetic"], capture_output=True, text=True)
     assert f"cannot read credential file {directory}/worker.key" in result.stderr
+    (directory / "roles/archive/admin.key").unlink()
+    result = subprocess.run(
+        [directory / "roles/archive/archive.sbatch", directory / "files"], capture_output=True, text=True
+    )
+    assert f"cannot read credential file {directory}/roles/archive/admin.key" in result.stderr
+    assert 'cluster.toml" %f' in (directory / "systemd/wedgeline-archive@.service").read_text()
 
 
 def test_init_never_overwrites_credentials(directory):

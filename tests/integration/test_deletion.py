@@ -9,6 +9,7 @@ import pytest
 from tests.support import run_cli
 from wedgeline.errors import PreconditionError, RunNotFoundError
 from wedgeline.export.directory import export_attachments
+from wedgeline.export.losses import LostRecords
 from wedgeline.export.results import ResultExporter
 from wedgeline.export.wedges import WedgeExporter
 
@@ -64,6 +65,16 @@ def test_damaged_export_blocks_the_deletion_until_it_is_repeated(client, tmp_pat
         run.delete()
     with pytest.raises(RunNotFoundError):
         run.get_status()
+
+
+def test_lost_attachment_is_skipped_and_blocks_the_deletion(client, tmp_path, monkeypatch):
+    name = f"deletion-{uuid.uuid4().hex}"
+    run = client.create_run(name, name, attachments={"cell": b"P 1", "geometry": b"clen = 0.1"})
+    monkeypatch.setattr(LostRecords, "has_object", lambda _, pointer: pointer == run.info.attachments["cell"])
+    directory, lost_names = export_attachments(client, run, tmp_path)
+    assert (directory.read_attachments(run.info), lost_names) == ({"geometry": b"clen = 0.1"}, ["cell"])
+    with pytest.raises(PreconditionError, match=r"1 attachments \(cell;"):
+        run.delete()
 
 
 def test_refusal_lists_everything_that_has_no_export(client, shared_cluster):

@@ -155,6 +155,14 @@ def test_gaps_are_masked_and_listed_until_they_are_filled(client, export, tmp_pa
     assert run.get_status().is_exported
 
 
+def test_excluded_frames_are_listed_and_kept_if_they_are_saved(client, export, tmp_path):
+    run = create_run(client, range(9))
+    run.exclude_frames([8, 9], "bad shots")
+    with h5py.File(export(run)["master_file"]) as file:
+        assert file["/entry/frames/excluded"][()].tolist() == [(8, 9, b"bad shots")]
+    check_master(tmp_path, masked_frames=[9])
+
+
 def test_open_run_is_exported_again_after_it_has_finished(client, export, tmp_path):
     run = create_run(client, range(5), None)
     assert "not finished" in export(run, expected_status=1)

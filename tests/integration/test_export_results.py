@@ -65,6 +65,14 @@ def test_run_with_gaps_needs_allow_incomplete(create_run, export, tmp_path):
     assert (tmp_path / "out").read_bytes() == b"ad"
 
 
+def test_excluded_gap_is_listed_and_counts_as_complete(create_run, export):
+    run = create_run({0: b"a", 2: b"c"})
+    run.exclude_frames([1], "not delivered")
+    report = json.loads(export(run, "--json").stdout)
+    assert report["missing_wedges"] == []
+    assert [(gap["first_frame"], gap["reason"]) for gap in report["excluded_frames"]] == [(1, "not delivered")]
+
+
 def test_open_run_needs_allow_incomplete(create_run, export):
     run = create_run({0: b"a"}, is_finished=False)
     assert "not finished" in export(run, expected_status=1).stderr

@@ -1,7 +1,6 @@
 """`wedgeline export`."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from cyclopts import App
 
@@ -12,13 +11,11 @@ from wedgeline.cli.progress import show_progress
 from wedgeline.cli.terminal import escape_text
 from wedgeline.client.run import format_gaps
 from wedgeline.export.directory import export_attachments
+from wedgeline.export.frames import FrameExport, export_frames
 from wedgeline.export.intervals import format_intervals, list_unexcluded_gaps
 from wedgeline.export.results import ResultExporter, describe_missing
 from wedgeline.formats.result_file import ResultFormat, get_index_path
 from wedgeline.units import format_size
-
-if TYPE_CHECKING:
-    from wedgeline.export.frames import FrameExport
 
 USUAL_DESCRIPTOR_LIMIT = 1024
 SPARE_DESCRIPTOR_COUNT = 256  # For the reader's own files.
@@ -128,8 +125,6 @@ def write_frames(
     jobs
         The number of wedges in progress at once. The default is 8, or twice the number of cores if that is lower.
     """
-    from wedgeline.export.frames import export_frames  # Imports h5py, which takes 0.1 s.
-
     wedge_partition = parse_partition(partition)
     with wedgeline.connect(cluster, connect_timeout) as client, show_progress("wedges") as report_progress:
         export = export_frames(client, run, directory, follow, allow_incomplete, wedge_partition, jobs, report_progress)
@@ -140,7 +135,7 @@ def write_frames(
     return EXIT_GAPS if list_unexcluded_gaps(export.gaps, export.excluded_frames) or export.lost_attachments else 0
 
 
-def _print_frame_export(export: "FrameExport") -> None:
+def _print_frame_export(export: FrameExport) -> None:
     print(
         f"verified {export.verified_frame_count} frames in {export.verified_wedge_count} wedge files, of which "
         f"{export.written_wedge_count} were written ({format_size(export.written_bytes)}); see {export.master_file}"

@@ -1,12 +1,41 @@
 """Reads frames that have left the receivers from the archive's wedge files."""
 
 import os
-from collections.abc import Iterator
+import socket
+from collections.abc import Iterable, Iterator
+from pathlib import Path
 
-from wedgeline.client.export_audit import describe_unusable_file, get_layout
 from wedgeline.errors import UnavailableError
+from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, decode_bitmap
+
+
+class ArchiveReadError(UnavailableError):
+    """No file has the frames `frame_numbers`, so a retry is of no use."""
+
+    def __init__(self, message: str, frame_numbers: Iterable[int] = ()) -> None:
+        super().__init__(message)
+        self.frame_numbers = set(frame_numbers)
+
+
+def get_layout(location: control.FrameLocation) -> ExportLayout:
+    return ExportLayout(Path(os.fsdecode(location.directory.path)), location.run_name)
+
+
+def describe_unusable_file(path: Path, host: str) -> str:
+    if os.path.exists(path):
+        return (
+            f"{path} is incomplete, damaged or overwritten" if os.access(path, os.R_OK) else f"{path} may not be read"
+        )
+    origin = "" if host == socket.gethostname() else f" on this host (it was written on {host})"
+    return f"{path} does not exist{origin}"
+
+
+def restore_lost_rows(saved_rows: Iterable[Row], file_rows: Iterable[Row]) -> list[Row]:
+    """Where the registry has lost a checksum, which a size of 0 shows, rely on the one that the file has."""
+    by_number = {row[0]: row for row in file_rows}
+    return [row if row[1] else by_number.get(row[0], row) for row in saved_rows]
 
 
 def iter_archived_frames(archived: control.ArchivedFrames, rows: list[Row]) -> Iterator[tuple[int, bytes]]:
@@ -21,21 +50,38 @@ def iter_archived_frames(archived: control.ArchivedFrames, rows: list[Row]) -> I
             if read_count > first_count:
                 break
         else:
-            raise UnavailableError(_describe_failure(archived, rows[read_count][0]))
+            raise ArchiveReadError(
+                _describe_failure(archived, rows[read_count][0]), _find_unreadable_frames(archived, rows, read_count)
+            )
+
+
+def _iter_file_views(location: control.FrameLocation, rows: list[Row]) -> Iterator[tuple[Row, memoryview]]:
+    """Yield those of `rows` that are intact in the wedge file of the first."""
+    from wedgeline.formats.wedge_file import iter_intact_views  # Importing h5py would slow the start of every worker.
+
+    path = get_layout(location).get_wedge_path(rows[0][0] // location.wedge_size)
+    expected_rows = {row[0]: row for row in rows}
+    for row, view in iter_intact_views(path, expected_rows) if os.path.isfile(path) else ():
+        if restore_lost_rows([expected_rows[row[0]]], [row]) == [row]:
+            yield row, view
 
 
 def _iter_file_frames(location: control.FrameLocation, rows: list[Row], start: int) -> Iterator[tuple[int, bytes]]:
     """Yield the frames of `rows` from the index `start` on, for as long as one wedge file has them."""
-    from wedgeline.formats.wedge_file import iter_intact_views  # Importing h5py would slow the start of every worker.
-
-    wedge_index = rows[start][0] // location.wedge_size
-    path = get_layout(location).get_wedge_path(wedge_index)
     wedge_rows = rows[start : start + location.wedge_size]
-    views = iter_intact_views(path, {row[0] for row in wedge_rows}) if os.path.isfile(path) else ()
-    for expected_row, (row, view) in zip(wedge_rows, views, strict=False):
-        if row != expected_row:
+    for expected_row, (row, view) in zip(wedge_rows, _iter_file_views(location, wedge_rows), strict=False):
+        if row[0] != expected_row[0]:
             return
         yield row[0], bytes(view)
+
+
+def _find_unreadable_frames(archived: control.ArchivedFrames, rows: list[Row], start: int) -> set[int]:
+    """Return the frame at the index `start`, and the later ones that the same files lack too."""
+    first_frame = rows[start][0]
+    stop = min((first_frame // location.wedge_size + 1) * location.wedge_size for location in archived.locations)
+    wedge_rows = [row for row in rows[start : start + stop - first_frame] if row[0] < stop]
+    readable = {row[0] for location in archived.locations for row, _ in _iter_file_views(location, wedge_rows)}
+    return {first_frame} | ({row[0] for row in wedge_rows} - readable)
 
 
 def _describe_failure(archived: control.ArchivedFrames, number: int) -> str:

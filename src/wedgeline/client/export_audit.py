@@ -7,9 +7,10 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
+from wedgeline.client.archive_reader import describe_unusable_file, get_layout, restore_lost_rows
 from wedgeline.errors import ProtocolError, StorageError
-from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.result_file import ResultFile
+from wedgeline.formats.wedge_file import iter_intact_views
 from wedgeline.protocol import control
 from wedgeline.protocol.records import ObjectPointer, Row, decode_bitmap, find_wedges, unpack_rows
 from wedgeline.rpc.registry_client import RegistryClient
@@ -21,18 +22,12 @@ MAX_LISTED_PROBLEM_COUNT = 3
 FileMapper = Callable[[Callable[[Path], set[Row] | str], Iterable[Path]], Iterator[set[Row] | str]]
 
 
-def get_layout(location: control.FrameLocation) -> ExportLayout:
-    return ExportLayout(Path(os.fsdecode(location.directory.path)), location.run_name)
-
-
 def create_host_path(path: Path) -> control.HostPath:
     return control.HostPath(socket.gethostname(), os.fsencode(path))
 
 
 def read_intact_rows(path: Path) -> set[Row]:
     """Return the row of each frame that can be restored from a wedge file, read from the disk and not the cache."""
-    from wedgeline.formats.wedge_file import iter_intact_views  # Importing h5py would slow the start of every worker.
-
     with DiskReader(path) as reader:
         return {row for row, _ in limit_page_cache(iter_intact_views(reader), reader.fileno())}
 
@@ -44,15 +39,6 @@ def read_attachment(path: Path, pointer: ObjectPointer) -> bytes | None:
     evict_file(path)
     payload = path.read_bytes()
     return payload if ObjectPointer.create(pointer.collection_id, pointer.object_id, payload) == pointer else None
-
-
-def describe_unusable_file(path: Path, host: str) -> str:
-    if os.path.exists(path):
-        return (
-            f"{path} is incomplete, damaged or overwritten" if os.access(path, os.R_OK) else f"{path} may not be read"
-        )
-    origin = "" if host == socket.gethostname() else f" on this host (it was written on {host})"
-    return f"{path} does not exist{origin}"
 
 
 def _read_rows_or_error(path: Path) -> set[Row] | str:
@@ -100,7 +86,7 @@ class ExportAudit:
                         self._run.run_id, index * wedge_size, wedge_size, awaits_reports=False
                     )
                     table = self._registry.call(request, control.FrameTable, self._timeout).table
-                    verified_frames.update(row[0] for row in unpack_rows(table) if row in rows)
+                    verified_frames.update(row[0] for row in restore_lost_rows(unpack_rows(table), rows) if row in rows)
                 if not frames & BitMap(range(index * wedge_size, (index + 1) * wedge_size)) <= verified_frames:
                     self._add_problem(path, location.directory.host, rows if isinstance(rows, str) else None)
         return verified_frames

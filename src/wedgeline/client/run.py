@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.client.export_audit import ExportAudit, FileMapper
 from wedgeline.client.lease import Frame, decode_frame_numbers, iter_table_frames
 from wedgeline.client.validation import encode_frame_numbers
 from wedgeline.errors import (
@@ -41,6 +40,7 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, Reg
 from wedgeline.sender.api import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 
 if TYPE_CHECKING:
+    from wedgeline.client.export_audit import FileMapper
     from wedgeline.formats.image_format import ImageFormat
 
 DIAGNOSIS_TIMEOUT = 2.0
@@ -445,12 +445,14 @@ class Run:
         """Set the weight of this run in the share of grants, from 1 to 1000."""
         self._registry.call(control.SetPriority(self.info.run_id, priority), control.Done, timeout)
 
-    def delete(self, force: bool = False, timeout: float = DEFAULT_TIMEOUT, map_files: FileMapper = map) -> None:
+    def delete(self, force: bool = False, timeout: float = DEFAULT_TIMEOUT, map_files: "FileMapper" = map) -> None:
         """Delete the results and attachments, and the frames unless another run shares them.
 
         Without `force`, all of that is first read back from its recorded exports, and no sender may be open.
         `map_files` can be the `map` of a process pool, to read several wedge files at once.
         """
+        from wedgeline.client.export_audit import ExportAudit  # Imports h5py, which would slow the start of a worker.
+
         audit = ExportAudit(self._registry, self.info, timeout, map_files)
         try:
             request = control.DeleteRun(self.info.run_id, force, None if force else audit.verify_contents())

@@ -14,6 +14,7 @@ _ROLE_FILES = {
     "registry": (*_ADMIN_FILES, *_TLS_FILES, layout.BOOTSTRAP_MARKER),
     "receiver": _ADMIN_FILES,
     "sender": _ADMIN_FILES,
+    "archive": _ADMIN_FILES,
     "worker": (layout.WORKER_CONFIG_FILE, layout.WORKER_CREDENTIAL_FILE),
 }
 

@@ -11,8 +11,9 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
+from wedgeline.client.archive_reader import get_layout
 from wedgeline.client.client import Client
-from wedgeline.client.export_audit import create_host_path, get_layout
+from wedgeline.client.export_audit import create_host_path
 from wedgeline.client.run import Run
 from wedgeline.errors import RunNotFoundError, StaleTokenError, StorageError, UnavailableError, WedgelineError
 from wedgeline.export.directory import ExportDirectory
@@ -72,7 +73,7 @@ class _RunArchiver:
             job.token,
             create_host_path(self._directory.path),
             outcome.verified_frames.serialize(),
-            is_complete=frames <= outcome.verified_frames,
+            is_complete=not outcome.skipped_frames,
             has_written_wedge=outcome.written_bytes > 0,
         )
 

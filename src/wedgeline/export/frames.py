@@ -24,6 +24,7 @@ from wedgeline.protocol.status import Gap, RunStatus, WedgeState
 
 logger = logging.getLogger(__name__)
 
+UNREADABLE_REASON = "no receiver and no archive file returned a valid copy"
 MAX_PENDING_COUNT = 1024
 POLL_INTERVAL = 0.5
 MASTER_INTERVAL = 10.0  # While following, and at least ten times what the last write of the master file took.
@@ -68,6 +69,7 @@ class _WedgeQueue:
         self._master_writer = master_writer
         self._started_wedges, self._waiting_wedges = BitMap(), BitMap()
         self._frame_count: int | None = None
+        self.skipped_frames = BitMap()
         self._verified_frames, self._examined_frames = BitMap(), BitMap()  # Since the last record.
         self.verified_wedge_count = self.verified_frame_count = self.written_wedge_count = self.written_bytes = 0
 
@@ -109,6 +111,7 @@ class _WedgeQueue:
         if outcome.summary:
             self._master_writer.add_summary(wedge_index, outcome.summary)
         self._verified_frames |= outcome.verified_frames
+        self.skipped_frames |= outcome.skipped_frames
         self.verified_wedge_count += 1
         self.verified_frame_count += len(outcome.verified_frames)
         self.written_wedge_count += outcome.written_bytes > 0
@@ -156,7 +159,10 @@ def export_frames(
             queue.select_wedges(_list_nonempty_wedges(status), status)
         while queue.remaining_count:
             queue.run_for(POLL_INTERVAL)
-    master = master_writer.write_master(status, run.get_discarded_frames())
+    discarded_frames = BitMap(run.get_discarded_frames())
+    unlisted_frames = queue.skipped_frames - discarded_frames - get_gap_frames(status.lost_frames)
+    status.lost_frames += [Gap(first, last, UNREADABLE_REASON) for first, last in list_intervals(unlisted_frames)]
+    master = master_writer.write_master(status, discarded_frames)
     if not allow_incomplete:
         _require_complete(status)
     return FrameExport(

@@ -19,6 +19,7 @@ from pathlib import Path
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.client.archive_reader import ArchiveReadError, restore_lost_rows
 from wedgeline.client.client import Client
 from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.lease import Frame, iter_table_frames
@@ -42,6 +43,7 @@ class WedgeOutcome:
     verified_frames: BitMap
     written_bytes: int  # 0 if the file was up to date.
     summary: WedgeSummary | None  # None if no frame is verified.
+    skipped_frames: BitMap  # Saved and needed, but no read returns them.
 
 
 class WedgeExporter:
@@ -64,7 +66,7 @@ class WedgeExporter:
                     not absent_rows
                     or _get_numbers(absent_rows) <= LostRecords(self._client, self._run_info.run_id).frames
                 ):
-                    return _keep_file(path, kept_rows)
+                    return _keep_file(path, kept_rows, absent_rows)
         # Only a read that follows the fence shows what the rename would replace.
         return update_file(path, lambda staging: self._replace_file(path, frame_numbers, *compare_file(), staging))
 
@@ -80,7 +82,7 @@ class WedgeExporter:
         """Return the rows of the saved frames that `path` holds, and of the `needed_frames` that it lacks."""
         kept_rows = read_intact_rows(path) if path.exists() else set()
         # After the read, because another exporter can have written the file from a newer table.
-        saved_rows = unpack_rows(self._fetch_table(frame_numbers).table)
+        saved_rows = restore_lost_rows(unpack_rows(self._fetch_table(frame_numbers).table), kept_rows)
         if foreign_rows := kept_rows.difference(saved_rows):
             raise StorageError(
                 f"{path} holds frames {_format_rows(foreign_rows)} that are not those of run "
@@ -92,7 +94,7 @@ class WedgeExporter:
         self, path: Path, frame_numbers: range, kept_rows: set[Row], absent_rows: list[Row], staging: Staging
     ) -> WedgeOutcome:
         if not absent_rows:
-            return _keep_file(path, kept_rows)
+            return _keep_file(path, kept_rows, absent_rows)
         rows = set(kept_rows)
         frames = heapq.merge(iter_intact_frames(path) if kept_rows else (), self._fetch_frames(absent_rows, rows))
         temporary_path = staging.get_temporary_path(path)
@@ -103,7 +105,7 @@ class WedgeExporter:
             contents = write_wedge_file(temporary_path, self._run_info.name, frame_numbers, paced_frames, self._start)
             sync_file(descriptor)
         if rows == kept_rows:
-            return _keep_file(path, kept_rows)
+            return _keep_file(path, kept_rows, absent_rows)
         if unverified_rows := rows - read_intact_rows(temporary_path):
             raise StorageError(
                 f"frames {_format_rows(unverified_rows)} of {path} differ from what was written; "
@@ -113,33 +115,40 @@ class WedgeExporter:
             _preserve_damaged_file(path, frame_numbers, _get_numbers(rows))
         summary = create_summary(get_file_version(temporary_path), contents)
         staging.publish_file(path)
-        return WedgeOutcome(_get_numbers(rows), sum(row[1] for row in rows), summary)
+        return WedgeOutcome(
+            _get_numbers(rows), sum(row[1] for row in rows), summary, _get_numbers(set(absent_rows) - rows)
+        )
 
     def _fetch_frames(self, rows: list[Row], fetched_rows: set[Row]) -> Iterator[tuple[int, bytes]]:
         """Yield the frames among `rows` that are not lost, and add their rows to `fetched_rows`."""
         client, info = self._client, self._run_info
+        unreadable_frames = {row[0] for row in rows if not row[1]}  # A size of 0 means that the checksum is lost too.
 
         def read_frames(rows: list[Row], timeout: float) -> Iterator[Frame]:
             # A new table for each attempt, because the frames can have been released since the last.
             table = msgspec.structs.replace(
                 self._fetch_table(range(rows[0][0], rows[-1][0] + 1)), table=pack_rows(rows)
             )
-            return iter_table_frames(client.records, info, table, BULK_READ_PRIORITY, timeout)
+            try:
+                yield from iter_table_frames(client.records, info, table, BULK_READ_PRIORITY, timeout)
+            except ArchiveReadError as error:
+                unreadable_frames.update(error.frame_numbers)
+                raise
 
         for row, frame in iter_readable(
             client,
             info.run_id,
             rows,
             read_frames,
-            lambda lost_records, row: row[0] in lost_records.frames,
+            lambda lost_records, row: row[0] in lost_records.frames or row[0] in unreadable_frames,
         ):
             fetched_rows.add(row)
             yield frame.number, frame.payload
 
 
-def _keep_file(path: Path, rows: set[Row]) -> WedgeOutcome:
+def _keep_file(path: Path, rows: set[Row], absent_rows: list[Row]) -> WedgeOutcome:
     sync_directory(path.parent)  # An earlier export can have been killed between its rename and its sync.
-    return WedgeOutcome(_get_numbers(rows), 0, read_summary(path) if rows else None)
+    return WedgeOutcome(_get_numbers(rows), 0, read_summary(path) if rows else None, _get_numbers(absent_rows))
 
 
 def _preserve_damaged_file(path: Path, frame_numbers: range, new_frames: BitMap) -> None:

@@ -168,6 +168,7 @@ class State:
         frame_set.log.append_report(self.batches, {session_id: rows.tobytes()}, failures, numbers, new_bytes)
         self.change_times[frame_set.frame_set_id] = self.clock.service
         if len(rows):
+            self.changed_run_ids.update(frame_set.run_ids)
             frame_set.frame_rate.add_amount(self.clock.monotonic, len(rows))
             frame_set.byte_rate.add_amount(self.clock.monotonic, int(rows["size"].sum(dtype=int)))
             self.release_wedges(frame_set, int(rows["number"][0]), int(rows["number"][-1]))

@@ -9,6 +9,7 @@ from wedgeline.errors import PreconditionError, StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION
 from wedgeline.protocol.records import decode_bitmap
+from wedgeline.registry.exports.archiving import MAX_BACKOFF
 
 
 class ModelArchiver:
@@ -28,10 +29,10 @@ class ModelArchiver:
             self.run_job_count += 1
         return job if isinstance(job, control.WedgeJob) else None
 
-    def commit_job(self, job, frames=None):
+    def commit_job(self, job, frames=None, has_written_wedge=False):
         directory = control.HostPath("host", self._path + b"/%d" % job.run_id)
         data = job.frames if frames is None else BitMap(frames).serialize()
-        self.client.call(control.CommitArchiveJob(job.token, directory, data, is_complete=True))
+        self.client.call(control.CommitArchiveJob(job.token, directory, data, True, has_written_wedge))
 
     def complete_jobs(self):
         """Return the frames of each wedge job."""
@@ -198,8 +199,28 @@ def test_new_run_judges_discarded_frames_again_until_they_are_released(harness, 
     archiver = ModelArchiver(harness, keeps_only_hits=True)
     archiver.complete_jobs()
     admin.create_run("second", source=run)
+    assert get_counts(admin, run) == (1, 0, 0), "a hit of the new run stayed discarded"
     commit_hits(admin, [7])
-    assert archiver.complete_jobs() == [[3, 7]], "a hit of the new run stayed discarded"
+    assert archiver.complete_jobs() == [[3, 7]]
+
+
+@pytest.mark.parametrize("failing_count", [1, 2])
+def test_full_archive_stops_releases_and_one_failing_wedge_does_not(harness, admin, run, failing_count):
+    admin.save_frames(run, range(10 + 10 * failing_count))
+    admin.complete_wedges()
+    archiver = ModelArchiver(harness)
+    archiver.commit_job(archiver.claim_wedge(), has_written_wedge=True)
+    for attempt_index in range(10):
+        if attempt_index == failing_count:
+            fill_receivers(harness)
+        if (job := archiver.claim_wedge()) and job.wedge_index:
+            archiver.client.call(control.FailArchiveJob(job.token, "No space left on device"))
+        elif job:
+            archiver.commit_job(job)
+    assert get_counts(admin, run) == (10, 10 if failing_count == 1 else 0, 0)
+    harness.advance_time(MAX_BACKOFF)
+    archiver.complete_jobs()
+    assert get_counts(admin, run)[1] == 10 + 10 * failing_count
 
 
 def test_settings_change_only_while_no_archiver_runs(harness, admin, run):

@@ -8,6 +8,8 @@ Rules:
 - Leases are not persisted. After a takeover the job is granted again, and finds its file up to date.
 - Space is needed while any receiver is more than `RELEASE_THRESHOLD` full. A wedge job that is granted then to an
   archiver with `may_release` ends in a release, so a file that was archived earlier is verified again first.
+- Nothing is released while the archive takes no writes: `STOPPED_WEDGE_COUNT` new wedges have failed since the last
+  write. One wedge that always fails does not stop the releases, which would soon stop ingest.
 """
 
 import contextlib
@@ -35,6 +37,7 @@ from wedgeline.registry.state import State
 
 RELEASE_THRESHOLD = 0.5  # The other half takes the copies of a lost receiver, and the frames of an archive outage.
 LAG_THRESHOLD = 0.75  # Above this share of a receiver's space, releases are not keeping up.
+STOPPED_WEDGE_COUNT = 2
 PLANNING_INTERVAL = 0.1
 RUN_JOB_INTERVAL = 10.0  # While a run changes, and at least `RUN_JOB_PAUSE_FACTOR` times what its last job took.
 RUN_JOB_PAUSE_FACTOR = 10
@@ -60,6 +63,7 @@ class ArchiveLease:
     start_time: float
     frames: BitMap = field(default_factory=BitMap)  # Of the wedge, saved and not released at the grant.
     non_hits: BitMap = field(default_factory=BitMap)
+    has_new_frames: bool = False
     ends_in_release: bool = False
     run_version: list[int] | None = None  # For a run job. None once a wedge file has changed since the grant.
 
@@ -80,6 +84,7 @@ class ArchiveScheduler:
         self._outdated_run_ids: set[int] = set()
         self._run_job_times: dict[int, float] = {}  # The earliest start of the next one, by run id.
         self._failures: dict[JobKey, JobFailure] = {}
+        self._unwritten_keys: set[JobKey] = set()  # Jobs with new frames that first failed after the last write.
         self._next_planning_time = 0.0
         self._progress_time = state.clock.service
 
@@ -152,7 +157,7 @@ class ArchiveScheduler:
         self._update_plans(archive)
         needs_release = settings.may_release and self._compute_fullest_share() > RELEASE_THRESHOLD
         leased_keys = {lease.key for lease in self._list_leases()}
-        for key in self._iter_jobs(needs_release):
+        for key in self._iter_jobs(needs_release and not self._has_stopped()):
             if key in leased_keys or (key in self._failures and self._failures[key].retry_time > clock.service):
                 continue
             run, lease = self._state.runs[key.run_id], ArchiveLease(key, self._state.allocate_id(), clock.service)
@@ -165,9 +170,6 @@ class ArchiveScheduler:
                     job = self._prepare_wedge_job(archive, run, key.wedge_index, lease)
             except PartMissError:
                 break  # The results of this run are packed, and are being read.
-            except UnavailableError as error:
-                self._record_failure(key, str(error))
-                continue
             archiver.lease = lease
             return job
         if not leased_keys and not self._get_error():
@@ -222,9 +224,11 @@ class ArchiveScheduler:
         frame_set, copies = run.frame_set, self._state.copies.get_frame_copies(run.info.frame_set_id)
         numbers = run.get_wedge_numbers(wedge_index)
         lease.frames = (numbers & frame_set.saved) - copies.released.numbers
+        new_frames = lease.frames - copies.discarded.numbers - copies.find_archived_frames(archive.archive_id)
+        lease.has_new_frames = bool(new_frames)
         if archive.keeps_only_hits:
-            unjudged_frames = lease.frames - copies.discarded.numbers - copies.find_archived_frames(archive.archive_id)
-            lease.non_hits = self._retention.find_non_hits(frame_set, unjudged_frames)
+            with contextlib.suppress(UnavailableError):  # Without its results, the whole wedge is kept.
+                lease.non_hits = self._retention.find_non_hits(frame_set, new_frames)
         needed_frames = lease.frames - copies.discarded.numbers - lease.non_hits
         return control.WedgeJob(
             lease.token, run.run_id, wedge_index, len(numbers), bitmaps.serialize_bitmap(needed_frames)
@@ -258,6 +262,8 @@ class ArchiveScheduler:
     def fail_job(self, call: PendingCall, request: control.FailArchiveJob) -> control.Reply:
         archiver, lease = self._get_lease(call, request.token)
         archiver.lease = None
+        if lease.has_new_frames and lease.key not in self._failures:
+            self._unwritten_keys.add(lease.key)
         self._record_failure(lease.key, request.error)
         return control.Done()
 
@@ -267,6 +273,9 @@ class ArchiveScheduler:
         run, now = state.get_run(lease.key.run_id), state.clock.service
         assert state.copies.archive is not None  # It changes only while there is no archiver.
         archiver.lease = None
+        if request.has_written_wedge:
+            self._unwritten_keys.clear()
+            self._invalidate_run_files(run.frame_set.run_ids)
         wedge_index = lease.key.wedge_index
         numbers = BitMap() if wedge_index is None else run.get_wedge_numbers(wedge_index)
         self._recorder.record_frames(
@@ -282,20 +291,33 @@ class ArchiveScheduler:
                 state.batches.put_record(record)
         else:
             self._finish_wedge_job(run, lease, verified_frames)
-        if request.has_written_wedge:
-            self._invalidate_run_files(run.frame_set.run_ids)
         if request.is_complete:
             self._failures.pop(lease.key, None)
         else:
             self._record_failure(lease.key, None)
         self._progress_time = now
-        self._next_planning_time = 0.0
+        self._remove_from_plan(run, wedge_index)
         return control.Done()
+
+    def _remove_from_plan(self, run: Run, wedge_index: int | None) -> None:
+        """A plan costs time in proportion to the run, so it is made again at once only when it has run out."""
+        plan = self._plans.get(run.info.frame_set_id)
+        if wedge_index is None:
+            self._outdated_run_ids.discard(run.run_id)
+        elif plan and plan.run is run:
+            if plan.unarchived_wedges == BitMap([wedge_index]):
+                self._next_planning_time = 0.0
+            plan.unarchived_wedges.discard(wedge_index)
+            plan.releasable_wedges.discard(wedge_index)
+
+    def _has_stopped(self) -> bool:
+        self._unwritten_keys &= self._failures.keys()
+        return len(self._unwritten_keys) >= STOPPED_WEDGE_COUNT
 
     def _finish_wedge_job(self, run: Run, lease: ArchiveLease, verified_frames: BitMap) -> None:
         copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
         copies.discarded.update_numbers(self._state.batches, lease.non_hits - verified_frames, verified_frames)
-        if lease.ends_in_release:
+        if lease.ends_in_release and not self._has_stopped():
             self._retention.release_frames(run.frame_set, lease.frames, verified_frames)
 
     def _invalidate_run_files(self, run_ids: list[int]) -> None:

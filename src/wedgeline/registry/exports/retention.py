@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pyroaring import BitMap
 
 from wedgeline.protocol import control
-from wedgeline.protocol.records import decode_bitmap, iter_ranges
+from wedgeline.protocol.records import decode_bitmap, find_wedges, iter_ranges
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets.frame_set import FrameSet
 from wedgeline.registry.runs.run import Run
@@ -58,12 +58,12 @@ class Retention:
         backlog = (unarchived_frames & held_frames) - self._state.locations.find_lost_frames(frame_set.frame_set_id)
         if archive.keeps_only_hits:
             waiting_frames = self._find_unprocessed_frames(frame_set, includes_blocked=not frame_set.is_closed)
-            backlog -= _expand_wedges(owner, bitmaps.find_overlapping_blocks(waiting_frames, wedge_size))
-        unprocessed_wedges = bitmaps.find_overlapping_blocks(self._find_unprocessed_frames(frame_set), wedge_size)
+            backlog -= _expand_wedges(owner, find_wedges(waiting_frames, wedge_size))
+        unprocessed_wedges = find_wedges(self._find_unprocessed_frames(frame_set), wedge_size)
         return WedgePlan(
             owner,
-            bitmaps.find_overlapping_blocks(backlog, wedge_size),
-            bitmaps.find_overlapping_blocks(held_frames, wedge_size) - unprocessed_wedges,
+            find_wedges(backlog, wedge_size),
+            find_wedges(held_frames, wedge_size) - unprocessed_wedges,
             len(backlog),
             is_volatile,
         )
@@ -81,7 +81,7 @@ class Retention:
         """Return the `frames` that every run has judged to be no hit. May raise `PartMissError`."""
         for run in map(self._state.runs.__getitem__, frame_set.run_ids):
             non_hits = BitMap()
-            for wedge_index in bitmaps.find_overlapping_blocks(frames, run.info.wedge_size) & run.completed:
+            for wedge_index in find_wedges(frames, run.info.wedge_size) & run.completed:
                 wedge = run.get_wedge(wedge_index)
                 if wedge and wedge.result and wedge.result.hit_frames is not None:
                     pointer = wedge.result.pointer
