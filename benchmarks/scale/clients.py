@@ -8,21 +8,20 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from benchmarks.harness import Stream
-from benchmarks.scale.nodes import measure_resources
-from benchmarks.scale.protocol_clients import (
+from benchmarks.scale.lightweight_clients import (
     PROCESSOR,
-    ProtocolClient,
+    LightweightClient,
     Target,
     compute_wedge_result,
     get_p99_milliseconds,
     run_clients,
 )
+from benchmarks.scale.nodes import measure_resources
 from benchmarks.workers import Worker
 from wedgeline.synthetic.integration import IntegrationSettings
 
 SMALL_POOLS = {"buffer_pool": "64MiB", "result_reserve": "16MiB"}
 SPAWN_SECONDS = 4  # For the processes of the lightweight clients to start.
-WEDGE_SECONDS = 1.7
 
 
 def check_wedge_results(stream, expected_count):
@@ -34,17 +33,19 @@ def check_wedge_results(stream, expected_count):
         assert result.payload == compute_wedge_result(map(stream.detector.source.get_frame, numbers))
 
 
-def measure_workers(settings, worker_count=2000, receiver_count=6, is_connected_to_all=False):
-    """Half of the lightweight workers run from the start, and the others join within one second."""
+def measure_workers(settings, worker_count=2000, receiver_count=6, wedge_seconds=1.7):
+    """Half of the lightweight workers run from the start, and the others join at 1,000 a second."""
     with settings.start_cluster(receiver_count=receiver_count, receiver_settings=SMALL_POOLS) as (cluster, client):
-        stream = Stream.create(client, worker_count * 150, 1000, processor=PROCESSOR, wedge_size=10)
+        stream = Stream.create(client, worker_count * 200, 200, processor=PROCESSOR, wedge_size=10)
         stream.send_frames()
-        start_time = time.monotonic() + SPAWN_SECONDS + is_connected_to_all * worker_count * receiver_count / 4000
-        join_time, end_time = start_time + 5, start_time + 18
+        start_time = time.monotonic() + SPAWN_SECONDS
+        join_seconds = max(worker_count / 2000, 1)
+        join_time = start_time + join_seconds + 4
+        end_time = join_time + join_seconds + 12
         fractions = np.arange(worker_count // 2) / (worker_count // 2)
         calls = [
-            (ProtocolClient.run_worker, first_time, end_time, WEDGE_SECONDS, is_connected_to_all)
-            for first_time in [*(start_time + 3 * fractions), *(join_time + fractions)]
+            (LightweightClient.run_worker, first_time, end_time, wedge_seconds)
+            for first_time in [*(start_time + (join_seconds + 2) * fractions), *(join_time + join_seconds * fractions)]
         ]
         with run_clients(Target.create(client, stream.run), calls, end_time + 1) as samples:
             time.sleep(end_time - 10 - time.monotonic())
@@ -79,11 +80,11 @@ def measure_readers(settings, reader_count=200, seconds=30):
         start_time = time.monotonic() + SPAWN_SECONDS
         end_time = start_time + 1 + seconds
         mix = [
-            *[(ProtocolClient.poll_status, live.run.info.run_id, 0.25)] * 12,
-            *[(ProtocolClient.follow_results,)] * 3,
-            *[(ProtocolClient.poll_status, None, 1)] * 2,
-            *[(ProtocolClient.poll_status, old.run.info.run_id, 1)] * 2,
-            (ProtocolClient.read_slowly, old.run.info),
+            *[(LightweightClient.poll_status, live.run.info.run_id, 0.25)] * 12,
+            *[(LightweightClient.follow_results,)] * 3,
+            *[(LightweightClient.poll_status, None, 1)] * 2,
+            *[(LightweightClient.poll_status, old.run.info.run_id, 1)] * 2,
+            (LightweightClient.read_slowly, old.run.info),
         ]
         calls = [
             (method, start_time + index / reader_count, end_time, *arguments)

@@ -8,8 +8,8 @@ import numpy as np
 
 from benchmarks.harness import Stream, get_cpu_seconds, list_pids
 from benchmarks.scale.clients import SMALL_POOLS, check_wedge_results
+from benchmarks.scale.lightweight_clients import PROCESSOR, LightweightClient, Target, run_clients
 from benchmarks.scale.nodes import get_leader, measure_resources, measure_takeovers
-from benchmarks.scale.protocol_clients import PROCESSOR, ProtocolClient, Target, run_clients
 from wedgeline.synthetic.detector import Detector, Schedule
 
 FRAME_SIZE = 64
@@ -33,11 +33,11 @@ def measure_tenths(cluster, detector):
     return frame_counts / seconds, cpu_seconds / frame_counts * 1e6
 
 
-def measure_long_run(settings, frame_count=24_000_000):
-    """The sender is closed-loop, and 50 lightweight workers keep up with it. The run stays open, and so in etcd."""
+def measure_long_run(settings, frame_count=24_000_000, frame_size=FRAME_SIZE):
+    """The sender is closed-loop, and 50 lightweight workers keep up with it. The run stays open."""
     with settings.start_cluster(receiver_settings=SMALL_POOLS) as (cluster, client):
-        stream = Stream.create(client, frame_count, FRAME_SIZE, processor=PROCESSOR)
-        calls = [(ProtocolClient.run_worker, 0, float("inf"), 0)] * 50
+        stream = Stream.create(client, frame_count, frame_size, processor=PROCESSOR)
+        calls = [(LightweightClient.run_worker, 0, float("inf"), 0)] * 50
         with (
             stream.run.open_sender() as sender,
             run_clients(Target.create(client, stream.run), calls, process_count=2),

@@ -18,9 +18,9 @@ from msgspec.structs import replace
 import wedgeline
 from benchmarks.harness import Stream
 from benchmarks.scale.clients import check_wedge_results
+from benchmarks.scale.lightweight_clients import PROCESSOR, LightweightClient, Target, run_clients
 from benchmarks.scale.long_run import FRAME_SIZE, measure_milliseconds
 from benchmarks.scale.nodes import get_leader, measure_longest_pause, measure_resources, measure_takeovers
-from benchmarks.scale.protocol_clients import PROCESSOR, ProtocolClient, Target, run_clients
 from wedgeline.protocol import control, data
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import RecordSet, Series, pack_rows
@@ -51,6 +51,10 @@ def shift_record(record, offset):
         changes["required"] = [
             (RecordSet(shift_series(records.series, offset), records.bitmap), size) for records, size in record.required
         ]
+        changes["parts"] = [
+            replace(part, pointer=replace(part.pointer, collection_id=part.pointer.collection_id + offset))
+            for part in record.parts
+        ]
     return replace(record, **changes)
 
 
@@ -59,7 +63,7 @@ async def copy_run_keys(config, offsets):
     store, records = EtcdStore(config), []
     head = await store.read_head()
     for record_type in schema.LOAD_ORDER[schema.LOAD_ORDER.index(schema.FrameSetRecord) :]:
-        page = await store.read_page(ReadPage(record_type.format_key(), record_type.format_key(), 10, head.revision))
+        page = await store.read_page(ReadPage(record_type.format_key(), record_type.format_key(), 1000, head.revision))
         records += [schema.decode_stored(value, record_type) for value in page.values]
     for offset in offsets:
         writes = {copy.key: schema.encode_stored(copy) for copy in (shift_record(record, offset) for record in records)}
@@ -118,7 +122,7 @@ def start_receivers(argument_lists):
 
 def create_packed_run(client):
     stream = Stream.create(client, 1_320_000, FRAME_SIZE, processor=PROCESSOR)
-    with run_clients(Target.create(client, stream.run), [(ProtocolClient.run_worker, 0, float("inf"), 0)] * 50):
+    with run_clients(Target.create(client, stream.run), [(LightweightClient.run_worker, 0, float("inf"), 0)] * 50):
         stream.send_frames()
     while not stream.run.get_status().is_packed:
         time.sleep(0.2)

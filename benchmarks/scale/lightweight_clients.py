@@ -1,0 +1,180 @@
+"""Lightweight workers and readers: hundreds of coroutines in a process.
+
+Each has a `ControlDriver`, and so a connection to the coordinator, of its own. Those of a process share the threads and
+connections of one `RecordClient`. Each returns its samples as (kind, end time, seconds).
+"""
+
+import asyncio
+import contextlib
+import itertools
+import multiprocessing
+import random
+import resource
+import secrets
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from dataclasses import dataclass
+
+import numpy as np
+import uvloop
+
+from wedgeline.client.client import DEFAULT_LEASE_DURATION
+from wedgeline.client.lease import Lease
+from wedgeline.config import ClusterConfig
+from wedgeline.protocol import control, data
+from wedgeline.protocol.codec import encode_message
+from wedgeline.protocol.placement import Membership, Placement
+from wedgeline.protocol.records import compute_checksum
+from wedgeline.rpc.control_driver import ControlDriver
+from wedgeline.rpc.framing import open_stream
+from wedgeline.rpc.record_client import RecordClient
+from wedgeline.worker.attempt import RENEWALS_PER_LEASE_DURATION
+
+CLIENTS_PER_PROCESS = 625
+THREADS_PER_PROCESS = 32
+PROCESSOR = "checksum"
+CLAIM_TIMEOUT = 5
+RENEWAL_INTERVAL = DEFAULT_LEASE_DURATION / RENEWALS_PER_LEASE_DURATION
+SLOW_READ_BYTES_PER_SECOND = 1_000_000
+
+
+def compute_wedge_result(payloads):
+    return b"%d" % compute_checksum(b"".join(payloads))
+
+
+@dataclass
+class Target:
+    config: ClusterConfig
+    membership: Membership
+    run: control.RunInfo
+
+    @classmethod
+    def create(cls, client, run):
+        return cls(client.config, client.registry.get_membership(), run.info)
+
+
+class LightweightClient:
+    def __init__(self, target, credential, records):
+        self._target = target
+        self._run = target.run
+        self._credential = credential
+        self._records = records
+        self._registry = ControlDriver(target.config.registry_nodes, credential)
+        self._samples = []
+
+    def _record_sample(self, kind, start_time):
+        self._samples.append((kind, time.monotonic(), time.monotonic() - start_time))
+
+    def _compute_result(self, grant):
+        lease = Lease(None, self._records, self._run, grant)
+        return compute_wedge_result(frame.payload for frame in lease.iter_frames())
+
+    async def _renew_lease(self, grant):
+        while True:
+            await asyncio.sleep(RENEWAL_INTERVAL)
+            start_time = time.monotonic()
+            await self._registry.call(control.RenewLease(grant.run_id, grant.wedge_index, grant.token))
+            self._record_sample("renewal", start_time)
+
+    async def run_worker(self, end_time, wedge_seconds):
+        """Claim, read the frames, sleep, store two copies of the result and commit, until `end_time` or idle."""
+        kind, worker_id = "connect and claim", secrets.token_hex(8)
+        while (claim_time := time.monotonic()) < end_time:
+            terms = PROCESSOR, PROCESSOR, DEFAULT_LEASE_DURATION, CLAIM_TIMEOUT
+            grant = await self._registry.call(control.ClaimWedge(secrets.token_hex(16), worker_id, *terms))
+            if not isinstance(grant, control.Grant):
+                break
+            self._record_sample(kind, claim_time)
+            kind, read_time = "claim", time.monotonic()
+            renewals = asyncio.create_task(self._renew_lease(grant))
+            payload = await asyncio.to_thread(self._compute_result, grant)
+            self._record_sample("read", read_time)
+            await asyncio.sleep(wedge_seconds * random.uniform(0.5, 1.5))
+            commit_time = time.monotonic()
+            pointer = await asyncio.to_thread(
+                self._records.write_object, grant.run_id, grant.token, payload, self._run.primaries
+            )
+            await self._registry.call(control.CommitResult(grant.wedge_index, pointer, {"wedges": 1}))
+            self._record_sample("commit", commit_time)
+            renewals.cancel()
+
+    async def poll_status(self, end_time, run_id, interval):
+        """Poll the status of a run, or of the cluster if `run_id` is None. No watermark may fall."""
+        watermark = 0
+        while (call_time := time.monotonic()) < end_time:
+            request = control.GetClusterStatus() if run_id is None else control.GetRunStatus(run_id, 100)
+            status = (await self._registry.call(request)).status
+            self._record_sample("status", call_time)
+            if run_id is not None:
+                assert watermark <= status.watermark <= status.completed_wedge_count
+                watermark = status.watermark
+            await asyncio.sleep(interval * random.uniform(0.5, 1.5))
+
+    async def follow_results(self, end_time):
+        """Wait for each new result and read it."""
+        cursor = 0
+        while time.monotonic() < end_time:
+            page = await self._registry.call(control.ListResults(self._run.run_id, cursor, 1))
+            for result in page.results:
+                cursor += 1
+                assert result.cursor == cursor
+                await asyncio.to_thread(self._records.read_object, result.pointer, self._run.primaries)
+            if page.is_drained:
+                return
+
+    async def read_slowly(self, end_time, run):
+        """Request frame 0 of `run` over and over, and receive it as over a slow link."""
+        table = (await self._registry.call(control.GetFrameTable(run.run_id, 0, 1))).table
+        receiver = Placement(run.frame_set_id, run.primaries, self._target.membership).get_preference_list(0)[0]
+        reader, writer = await open_stream(receiver, self._credential)
+        writer.write(encode_message(data.ReadRecords(run.frame_set_id, None, table)) * 100)
+        with contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
+            while time.monotonic() < end_time:
+                await reader.readexactly(SLOW_READ_BYTES_PER_SECOND // 4)
+                await asyncio.sleep(0.25)
+        writer.transport.abort()
+
+    async def run_until(self, close_time, method, start_time, *arguments):
+        """Connect at `start_time`, run `method`, and stay connected until `close_time`."""
+        await asyncio.sleep(start_time - time.monotonic())
+        connection = asyncio.create_task(self._registry.run_forever())
+        await method(self, *arguments)
+        await asyncio.sleep(close_time - time.monotonic())
+        connection.cancel()
+        return self._samples
+
+
+def _run_process(target, close_time, calls):
+    async def run_calls():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS_PER_PROCESS))
+        return await asyncio.gather(
+            *(LightweightClient(target, credential, records).run_until(close_time, *call) for call in calls)
+        )
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    credential = target.config.load_credential()
+    with contextlib.closing(RecordClient(credential, lambda: target.membership)) as records:
+        return [sample for samples in uvloop.run(run_calls()) for sample in samples]
+
+
+@contextlib.contextmanager
+def run_clients(target, calls, close_time=0, process_count=None):
+    """Run one client for each (method, *arguments) of `calls`. The yielded dictionary gets their samples at the exit.
+
+    It maps each kind to an array of rows (end time, seconds).
+    """
+    process_count = process_count or -(-len(calls) // CLIENTS_PER_PROCESS)
+    samples = {}
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+        futures = [
+            executor.submit(_run_process, target, close_time, calls[index::process_count])
+            for index in range(process_count)
+        ]
+        yield samples
+        for kind, *row in itertools.chain.from_iterable(future.result() for future in futures):
+            samples.setdefault(kind, []).append(row)
+    samples.update({kind: np.array(rows) for kind, rows in samples.items()})
+
+
+def get_p99_milliseconds(rows):
+    return np.percentile(rows[:, 1], 99) * 1000
