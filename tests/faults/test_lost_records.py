@@ -1,0 +1,72 @@
+"""Damage stays local: whatever has a surviving copy is readable after other records have lost all of theirs."""
+
+import re
+import signal
+
+import pytest
+
+import wedgeline
+from tests.support import run_cli, wait_until
+from wedgeline.protocol.records import compute_checksum, pack_rows
+from wedgeline.registry.schema import FORMAT_VERSION
+
+
+def create_payload(number):
+    return b"<frame %d>" % number
+
+
+def corrupt_every_copy(cluster, pattern):
+    """Flip a bit in the first match of `pattern` in each file on the receivers' disks."""
+    copy_count = 0
+    for receiver in cluster.config.receivers:
+        for path in (
+            path for directory in receiver.data_directories for path in directory.rglob("*") if path.is_file()
+        ):
+            with path.open("r+b") as file:
+                if match := re.search(pattern, file.read(4 << 20), re.DOTALL):
+                    file.seek(match.start())
+                    file.write(bytes([match[0][0] ^ 1]))
+                    copy_count += 1
+    assert copy_count >= 2
+
+
+def test_lost_table_frame_and_result_block_nothing_else(create_cluster, tmp_path):
+    cluster = create_cluster(receiver_count=2, cluster_settings={"pack_delay": "200ms"})
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", "processor", wedge_size=2)
+        with run.open_sender() as sender:
+            sender.send_frames(0, map(create_payload, range(6)))
+        run.finish()
+        for _ in range(3):
+            lease = client.claim_wedge("processor", timeout=60, lease_duration=600)
+            lease.commit(b"<result %d>" % lease.wedge_index)
+        wait_until(lambda: run.get_status().is_packed)
+        # A part starts with the format version and the MessagePack header of its table. The first one holds frame 0.
+        row = pack_rows([(0, len(create_payload(0)), compute_checksum(create_payload(0)))])
+        corrupt_every_copy(cluster, re.escape(bytes([FORMAT_VERSION])) + b"\xc4." + re.escape(row))
+        corrupt_every_copy(cluster, create_payload(1))
+        corrupt_every_copy(cluster, b"<result 1>")
+        for node in cluster.get_nodes():
+            if node.role == "coordinator":  # Empties the cache of parts.
+                cluster.signal_node(node.name, signal.SIGKILL)
+                cluster.start_node(node.name)
+        run_cli("verify", "run", "--timeout", "60s", cluster=cluster, expected_status=1)
+        wait_until(lambda: (status := run.get_status()).lost_frame_count and status.lost_result_wedges == [1])
+
+        assert not run.get_status().is_complete
+        with pytest.raises(wedgeline.IncompleteRunError, match="results of wedges 1 "):
+            run.wait_until_complete(timeout=1)
+        frames, results = [], []
+        with pytest.raises(wedgeline.UnavailableError, match="frame 1 "):
+            frames.extend(frame.payload for frame in run.iter_frames(range(6)))
+        with pytest.raises(wedgeline.UnavailableError, match="results of wedges 1 "):
+            results.extend(result.payload for result in run.iter_results())
+        assert frames == [create_payload(number) for number in (0, 2, 3, 4, 5)]
+        assert results == [b"<result 0>", b"<result 2>"]
+        for kind in ("frames", "results"):
+            run_cli("export", kind, "run", tmp_path / kind, "--allow-incomplete", cluster=cluster, expected_status=3)
+        assert (tmp_path / "results").read_bytes() == b"<result 0><result 2>"
+
+        with run.open_sender() as sender:
+            sender.send_frames(0, map(create_payload, range(6)))
+        assert run.read_frame(1) == create_payload(1)
