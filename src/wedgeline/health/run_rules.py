@@ -262,7 +262,7 @@ def _describe_progress(run: RunStatus) -> tuple[str, str]:
         return "Recovering", f"rates are measured again after an outage of the registry; {saved}"
     if is_ingesting(run) and not run.processor:
         return "Storing", saved
-    if run.backlog_wedge_count and not run.completed_wedge_count:
+    if not run.completed_wedge_count and (run.backlog_wedge_count or is_ingesting(run)):
         return "Starting", f"no wedge is done yet; {backlog}"
     if is_ingesting(run):
         is_shrinking = run.backlog_trend == Trend.SHRINKING

@@ -331,6 +331,12 @@ def test_clients_that_are_cut_off_from_the_active_coordinator_are_a_problem(beam
     assert problem.startswith("4 clients cannot reach the active coordinator coordinator-0")
 
 
+def test_lost_results_are_listed_by_wedge_with_their_remedy(beamline):
+    lose_both_copies(beamline)
+    detail = beamline.admin.get_status(beamline.run).findings[1].detail
+    assert re.search(r"result of 6 wedges \(0, 1, 2, 3, 4, \.\.\.\).*`wedgeline run reprocess run NEW`", detail)
+
+
 def list_title_changes(statuses):
     titles = [status.findings[0].title for status in statuses]
     return [title for previous, title in zip([None, *titles], titles, strict=False) if title != previous]
