@@ -40,11 +40,13 @@ def check_call_ends(function):
 def test_interrupt_anywhere_in_send_frame_loses_no_other_frame(client, earlier_frame_count):
     run = client.create_run(f"interrupt-{earlier_frame_count}", processor="interrupt")
     sender = run.open_sender()
-    for event_index in itertools.count():
+    interruptions = []
+    for event_index in range(
+        60
+    ):  # The path of a frame depends on timing, so one call without an interrupt is not the end.
         number = event_index * 10 + earlier_frame_count
         futures = sender.send_frames(event_index * 10, [b"earlier"] * earlier_frame_count)
-        if not call_with_interrupt(event_index, sender.send_frame, number, b"interrupted"):
-            break
+        interruptions.append(call_with_interrupt(event_index, sender.send_frame, number, b"interrupted"))
         futures.append(sender.send_frame(number + 1, b"later"))
         check_call_ends(sender.flush)
         assert [future.exception(0) for future in futures] == [None] * len(futures)
@@ -52,7 +54,8 @@ def test_interrupt_anywhere_in_send_frame_loses_no_other_frame(client, earlier_f
         assert (status.buffered_bytes, status.buffered_frame_count) == (0, 0)
         assert run.read_frame(number) in (None, b"interrupted")
     sender.close()
-    assert event_index > 10
+    assert all(interruptions[:5])
+    assert not any(interruptions[-10:])
 
 
 @pytest.mark.parametrize("is_reported", [False, True])

@@ -255,3 +255,17 @@ def test_invalid_arguments_are_refused(client, create_run):
     with pytest.raises(wedgeline.InvalidRequestError):
         run.finish(frame_count=9)
     assert run.read_frame(9) == b"x"
+
+
+@pytest.mark.parametrize("as_list", [False, True])
+def test_consecutive_small_frames_stop_at_the_first_invalid_one(create_run, as_list):
+    run = create_run()
+    with run.open_sender(partition=wedgeline.Partition(0, 2, block_size=1500)) as sender:
+        for first_frame, payloads, message in (
+            (0, [b"%d" % number for number in range(2000)], "frame 1500 is outside"),
+            (3000, [b"3000", memoryview(b"3001"), b"", b"3003"], "size of a frame"),
+        ):
+            with pytest.raises(wedgeline.InvalidRequestError, match=message):
+                sender.send_frames(first_frame, payloads if as_list else iter(payloads))
+    frames = [(frame.number, frame.payload) for frame in run.iter_frames(range(4000))]
+    assert frames == [(number, b"%d" % number) for number in (*range(1500), 3000, 3001)]

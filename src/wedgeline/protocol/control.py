@@ -375,7 +375,6 @@ class SessionOpened(Message, frozen=True):
     session_id: int
     frame_count: int | None  # Set if the run is finished: frame numbers must be below it.
     saved_frames: bytes  # Roaring bitmap of the whole run. `GetFrameTable` has the checksums.
-    lost_frames: bytes  # Roaring bitmap. Sending one of these again, with the same bytes, restores it.
     stripe_size: StripeSize | None = None
 
 
@@ -406,6 +405,7 @@ class ReportFrames(Message, frozen=True):
 class ReportReceipt(Message, frozen=True):
     position: Position
     is_report_awaited: bool = False  # A call waits for the next report, so the sender should not delay it.
+    failed_frames: bytes | None = None  # Roaring bitmap: recent gaps of all partitions, if there are several.
 
 
 class GetFrameTable(Message, frozen=True):

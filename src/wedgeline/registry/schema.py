@@ -225,6 +225,7 @@ class SessionRecord(Record):
     partition: Partition
     state: SessionState = SessionState.OPEN
     disk_loss_domains: list[str] = []  # Failure domains that may have lost frames which it has not reported.
+    has_final_report: bool = False  # It is sealed only to adopt frames that had no acknowledgment.
 
 
 class RunRecord(Record):

@@ -103,17 +103,22 @@ class Sender:
         A mutable `payload` is copied, and a view from `allocate_frame` is released instead. With `copy=False` neither
         happens, and the payload must stay unchanged until the future is done.
         """
-        if type(payload) is bytes:
-            return self._intake.add_frame(self._validate_frame(frame_number, len(payload)), payload)
-        view = get_byte_view("payload", payload)  # A view of its own, because the caller may release `payload`.
-        number = self._validate_frame(frame_number, len(view))
-        if not copy or type(view.obj) is bytes:
-            return self._intake.add_frame(number, view)
-        if type(payload) is not memoryview or not is_pooled(view):
-            return self._intake.add_frame(number, self._driver.loop.pool.copy_payload(view))
-        future = self._intake.add_frame(number, view)
-        with contextlib.suppress(BufferError):  # The caller holds an array over it.
-            payload.release()
+        # A view of its own, because the caller may release `payload`.
+        frame: Payload = payload if type(payload) is bytes else get_byte_view("payload", payload)
+        is_mutable = copy and type(frame) is memoryview and type(frame.obj) is not bytes
+        if not is_mutable and type(frame_number) is int and (future := self._intake.extend_batch(frame_number, frame)):
+            return future
+        number = self._validate_frame(frame_number, len(frame))
+        is_allocated = is_mutable and type(payload) is memoryview and is_pooled(payload)
+        if is_mutable and not is_allocated:
+            frame = self._driver.loop.pool.copy_payload(memoryview(frame))
+        block_size = self._partition.block_size if self._partition.count > 1 else MAX_FRAME_COUNT
+        future = (is_mutable and self._intake.extend_batch(number, frame)) or self._intake.add_frame(
+            number, frame, min(number - number % block_size + block_size, MAX_FRAME_COUNT)
+        )
+        if is_allocated and type(payload) is memoryview:
+            with contextlib.suppress(BufferError):  # The caller holds an array over it.
+                payload.release()
         return future
 
     def send_frames(
@@ -174,10 +179,12 @@ class Sender:
 
     def flush(self) -> None:
         """Wait until each frame sent so far is acknowledged or has failed, and the registry knows it."""
+        self._driver.loop.check_caller("flush")
         self._wait_for_report(is_final=False)
 
     def close(self) -> None:
         """Flush and give up the partition. Raises `UnsavedFramesError` if frames failed and were not saved later."""
+        self._driver.loop.check_caller("close")
         if not self._intake.close():
             return
         try:

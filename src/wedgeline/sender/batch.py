@@ -1,6 +1,7 @@
 """Frames that travel together, and the share of the buffer that they occupy."""
 
 import functools
+import struct
 import threading
 from dataclasses import dataclass
 
@@ -17,6 +18,10 @@ class BufferUsage:
     byte_limit: int
     byte_count: int = 0
     frame_count: int = 0
+
+    @property
+    def free_frame_count(self) -> int:
+        return MAX_BUFFERED_FRAME_COUNT - self.frame_count
 
     def has_space(self, byte_count: int, frame_count: int) -> bool:
         """An empty buffer takes one frame of any size."""
@@ -47,8 +52,11 @@ class FrameBatch:
         """Compute each checksum once, so that every copy names the same one even if a zero-copy payload changes."""
         with self._table_lock:
             if self._table is None:
-                checksums = map(compute_checksum, self.payloads)
-                self._table = b"".join(map(ROW.pack, self.numbers, map(len, self.payloads), checksums))
+                fields = [0] * (3 * len(self.numbers))
+                fields[0::3] = self.numbers
+                fields[1::3] = map(len, self.payloads)
+                fields[2::3] = map(compute_checksum, self.payloads)
+                self._table = struct.pack(ROW.format + ROW.format[1:] * (len(self.numbers) - 1), *fields)
             return self._table
 
     def select_frames(self, indexes: list[int]) -> "FrameBatch":

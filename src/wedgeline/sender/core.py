@@ -26,7 +26,7 @@ from wedgeline import errors
 from wedgeline.protocol import control, data
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import Membership, Partition, Placement, ReceiverState, choose_stripe_size
-from wedgeline.protocol.records import Series, unpack_rows
+from wedgeline.protocol.records import Series, decode_bitmap, unpack_rows
 from wedgeline.sender import events
 from wedgeline.sender.batch import FrameBatch
 from wedgeline.sender.failover import FailoverPolicy, FailoverSettings
@@ -476,6 +476,9 @@ class SenderCore:
         elif isinstance(request, control.ReportFrames) and isinstance(reply, control.ReportReceipt):
             self.ledger.confirm_report(request, reply)
             self._is_report_awaited = reply.is_report_awaited
+            if reply.failed_frames and self._settings.is_shedding:
+                frames = decode_bitmap(reply.failed_frames) - self._pending_numbers - self.ledger.saved_frames
+                self.queue.record_missing_frames(frames)
             if request.is_final:
                 self._change_state(State.NO_SESSION)
             elif self._needs_stripe_size and request.stripe_size:

@@ -15,7 +15,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from wedgeline.errors import UnavailableError, WedgelineError
+from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
 from wedgeline.protocol import control, data
 from wedgeline.protocol.placement import Membership, Partition
 from wedgeline.rpc.registry_client import RegistryClient
@@ -79,12 +79,11 @@ class SenderDriver:
             self.core = SenderCore(settings, opened, membership, loop.now)
             self._update_intake()
             loop.call_soon(partial(loop.add_driver, self, membership, is_added := queue.SimpleQueue[None]()))
-        deadline = time.monotonic() + CONNECT_WAIT
-        with contextlib.suppress(queue.Empty):
-            is_added.get(timeout=CONNECT_WAIT)
-        # The first batches should not avoid a receiver merely because it connected last.
-        while loop.streams.connecting_streams and time.monotonic() < deadline:
-            time.sleep(0.002)
+        try:
+            self._wait_for_streams(is_added)
+        except KeyboardInterrupt:  # No caller could close this sender, so it would hold its partition for ever.
+            self.intake.post_event(events.FlushRequested(is_added, is_final=True))
+            raise
 
     def handle_event(self, event: events.Event) -> None:
         try:
@@ -119,6 +118,14 @@ class SenderDriver:
     def detach(self) -> None:
         self._is_detached = True
         self.drain_intake()
+
+    def _wait_for_streams(self, is_added: queue.SimpleQueue[None]) -> None:
+        """The first batches should not avoid a receiver merely because it connected last."""
+        deadline = time.monotonic() + CONNECT_WAIT
+        with contextlib.suppress(queue.Empty):
+            is_added.get(timeout=CONNECT_WAIT)
+        while self.loop.streams.connecting_streams and time.monotonic() < deadline:
+            time.sleep(0.002)
 
     def _wake(self) -> None:
         if self._is_detached:
@@ -175,8 +182,13 @@ class SenderLoop:
         self.sender_ids = itertools.count()
         self.pool = FramePool()
         self.streams = StreamSet(registry.credential, self.call_soon, self._route_event)
-        threading.Thread(target=self._run_thread, name="wedgeline-senders", daemon=True).start()
+        self._thread = threading.Thread(target=self._run_thread, name="wedgeline-senders", daemon=True)
+        self._thread.start()
         _loops[registry] = self
+
+    def check_caller(self, method_name: str) -> None:
+        if threading.current_thread() is self._thread:
+            raise InvalidRequestError(f"the callback of a future called {method_name}, which would wait for ever")
 
     def add_driver(self, driver: SenderDriver, membership: Membership, is_added: queue.SimpleQueue[None]) -> None:
         self._apply_membership(membership)

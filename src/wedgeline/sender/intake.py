@@ -43,11 +43,14 @@ class Intake:
         # Repeats of saved frames may wait for the registry, and must not take the space of new frames meanwhile.
         self.repeat_usage = BufferUsage(max(buffer_bytes, MIN_REPEAT_BUFFER_BYTES))
         self.is_closed = False
-        self.frame_extent = 0  # One more than the highest frame number so far.
+        self._frame_extent = 0
         self.failed_frames = BitMap()  # Those that never entered a batch.
         self._batches: list[tuple[FrameBatch, int, float]] = []  # With the stripe's end, and the creation time.
         self._filling: dict[int, FrameBatch] = {}  # Those among `_batches` that take more frames.
         self._filling_stripe_size = 0
+        # The frames that `extend_batch` may add to `_latest_batch` without any other check.
+        self._latest_batch: FrameBatch | None = None
+        self._next_number = self._number_limit = self._byte_allowance = 0
         self._events: list[events.Event] = []
         self._reservations: dict[Reservation, None] = {}
         self._broken_wedges = BitMap()
@@ -59,7 +62,27 @@ class Intake:
         self.is_report_backlog_full = False
         self.delay_description = ""
 
-    def add_frame(self, number: int, payload: Payload) -> FrameFuture:
+    def extend_batch(self, number: int, payload: Payload) -> FrameFuture | None:
+        """The short path of consecutive small frames, which need no validation. Return None for any other frame."""
+        size = len(payload)
+        with self._lock:
+            batch = self._latest_batch
+            if batch is None or not (
+                self._next_number == number < self._number_limit and 0 < size <= self._byte_allowance
+            ):
+                return None
+            future, usage = FrameFuture(batch.outcome, len(batch.numbers)), batch.usage
+            self._next_number = number + 1
+            self._byte_allowance -= size
+            usage.byte_count += size
+            usage.frame_count += 1
+            batch.size += size
+            batch.numbers += (number,)
+            batch.payloads.append(payload)
+            return future
+
+    def add_frame(self, number: int, payload: Payload, number_limit: int = 0) -> FrameFuture:
+        """The frames after `number` and below `number_limit` are valid too, so `extend_batch` may take them."""
         size = len(payload)
         usage = self.repeat_usage if number in self.saved_frames else self.usage
         while True:
@@ -67,6 +90,8 @@ class Intake:
                 if self._can_admit(usage, size, 1) or self._can_displace(usage, number, size):
                     batch, needs_driver = self._append_frames(usage, (number,), (payload,), size)
                     future = FrameFuture(batch.outcome, len(batch.numbers) - 1)
+                    if number + 1 < number_limit and self._filling_stripe_size > 1:
+                        self._allow_extension(batch, number + 1, number_limit)
                     break
             if refused_future := self._handle_overflow(usage, number, size):
                 return refused_future
@@ -83,6 +108,8 @@ class Intake:
 
     def add_stripe(self, numbers: range, payloads: Sequence[Payload], size: int) -> Iterable[FrameFuture] | None:
         """Add frames of one stripe, and return their futures lazily. Return None if they need `add_frame`."""
+        if self._is_blocking and size <= min(self.usage.byte_limit // 2, MAX_STRIPE_BYTES):
+            self._wait_for_space(self.usage, size, len(numbers))
         with self._lock:
             if (
                 size > MAX_STRIPE_BYTES
@@ -102,7 +129,8 @@ class Intake:
         while True:
             with self._lock:
                 if self._can_admit(usage, size, 1) or self._can_displace(usage, number, size):
-                    self.frame_extent = max(self.frame_extent, number + 1)
+                    self._frame_extent = max(self._frame_extent, number + 1)
+                    self._latest_batch = None
                     self._reservations[reservation] = None
                     usage.byte_count += size
                     usage.frame_count += 1
@@ -138,6 +166,7 @@ class Intake:
     def post_event(self, event: events.Event) -> None:
         """Give `event` to the core after every frame that was added before it."""
         with self._lock:
+            self._latest_batch = None
             self._filling.clear()
             self._events.append(event)
         self._wake_driver()
@@ -145,6 +174,7 @@ class Intake:
     def close(self) -> bool:
         """Make every later or blocked call raise. Return False if that was done before."""
         with self._lock:
+            self._latest_batch = None
             was_closed, self.is_closed = self.is_closed, True
             self.notify_space_waiters()
         return not was_closed
@@ -154,6 +184,12 @@ class Intake:
     @property
     def has_filling_batch(self) -> bool:
         return bool(self._batches)
+
+    @property
+    def frame_extent(self) -> int:
+        """One more than the highest frame number so far."""
+        with self._lock:
+            return max(self._frame_extent, self._next_number)
 
     def copy_core_state(self, core: SenderCore) -> None:
         if core.stripe_size:
@@ -178,6 +214,8 @@ class Intake:
                         remaining.append(entry)
                         continue
                     del self._filling[key]
+                if batch is self._latest_batch:
+                    self._latest_batch = None
                 if batch.numbers:  # An interrupt can leave one empty.
                     batches.append(batch)
             self._batches = remaining
@@ -212,10 +250,25 @@ class Intake:
             and self._can_admit(usage, size - self.sheddable_bytes, 1 - self.sheddable_frame_count)
         )
 
+    def _allow_extension(self, batch: FrameBatch, number: int, number_limit: int) -> None:
+        usage, stripe_size = self.usage, self._filling_stripe_size
+        last_number = (number - 1) // stripe_size * stripe_size + stripe_size - 1  # That frame must close the batch.
+        number_limit = min(number_limit, last_number, number + usage.free_frame_count)
+        if (
+            batch.usage is usage
+            and number < number_limit
+            and not self.saved_frames.range_cardinality(number, number_limit)
+        ):
+            self._byte_allowance = min(usage.byte_limit - usage.byte_count, MAX_STRIPE_BYTES - batch.size)
+            self._next_number = number
+            self._number_limit = number_limit
+            self._latest_batch = batch
+
     def _append_frames(
         self, usage: BufferUsage, numbers: Sequence[int], payloads: Sequence[Payload], size: int
     ) -> tuple[FrameBatch, bool]:
         """Return the batch that took the frames, and whether it is new or has filled."""
+        self._latest_batch = None
         frame_size = len(payloads[0])
         stripe_size = self.stripe_size = self.stripe_size or choose_stripe_size(frame_size)
         if frame_size * stripe_size < MIN_STRIPE_BYTES:
@@ -237,8 +290,7 @@ class Intake:
             self._batches.append((batch, key, time.monotonic()))
             self._filling[key] = batch
         frame_count = len(numbers)
-        if numbers[-1] >= self.frame_extent:
-            self.frame_extent = numbers[-1] + 1
+        self._frame_extent = max(self._frame_extent, self._next_number, numbers[-1] + 1)
         batch.numbers += numbers
         batch.payloads += payloads
         batch.size += size
@@ -249,26 +301,31 @@ class Intake:
             return batch, True
         return batch, is_new
 
+    def _wait_for_space(self, usage: BufferUsage, size: int, frame_count: int) -> None:
+        waiter: queue.SimpleQueue[None] = queue.SimpleQueue()
+        while True:
+            with self._lock:
+                if self._can_admit(usage, size, frame_count):
+                    return
+                self._space_waiters.append(waiter)
+            waiter.get()
+
     def _handle_overflow(self, usage: BufferUsage, number: int, size: int) -> FrameFuture | None:
         """Return the future of the refused frame, or None once the frame may fit."""
+        if self._is_blocking:
+            self._wait_for_space(usage, size, 1)
+            return None
         error = FrameRefusedError(f"{OVERFLOW_MESSAGE}: {self.delay_description}")
-        waiter: queue.SimpleQueue[None] = queue.SimpleQueue()
         sheddable_reservations = []
         with self._lock:
             if self._can_admit(usage, size, 1):
                 return None
-            if self._is_blocking:
-                self._space_waiters.append(waiter)
-            else:
-                if number // self._wedge_size not in self._broken_wedges:
-                    sheddable_reservations = [
-                        entry for entry in self._reservations if entry.number // self._wedge_size in self._broken_wedges
-                    ]
-                if not sheddable_reservations:
-                    self._record_failure(number, error)
-        if self._is_blocking:
-            waiter.get()
-            return None
+            if number // self._wedge_size not in self._broken_wedges:
+                sheddable_reservations = [
+                    entry for entry in self._reservations if entry.number // self._wedge_size in self._broken_wedges
+                ]
+            if not sheddable_reservations:
+                self._record_failure(number, error)
         for reservation in sheddable_reservations:
             self.fail_reservation(reservation, error)
         if sheddable_reservations:
@@ -280,7 +337,7 @@ class Intake:
 
     def _record_failure(self, number: int, error: WedgelineError) -> None:
         self.failed_frames.add(number)
-        self.frame_extent = max(self.frame_extent, number + 1)
+        self._frame_extent = max(self._frame_extent, number + 1)
         if number not in self.saved_frames:
             self._broken_wedges.add(number // self._wedge_size)
         last = self._events[-1] if self._events else None

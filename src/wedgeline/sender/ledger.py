@@ -12,6 +12,7 @@ from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import ROW, Row, decode_bitmap, pack_rows, unpack_rows
 
 MAX_FAILURE_REASON_COUNT = 16
+MAX_GAP_BITMAP_SIZE = 96 << 10  # For one reason in one report.
 PAGE_FRAME_COUNT = 4096
 MAX_PAGE_COUNT = 256  # 16 MiB of rows.
 
@@ -34,7 +35,7 @@ class FrameLedger:
         self._failed_repeats = BitMap()  # Saved before they failed, but perhaps lost since, or with other bytes.
         self._unreported_table = bytearray()
         self._unreported_gaps: defaultdict[str, BitMap] = defaultdict(BitMap)
-        self._in_flight_change_count: int | None = None  # None if the report in flight leaves rows out.
+        self._in_flight_change_count: int | None = None  # None if the report in flight leaves something out.
         self.start_session(opened)
 
     def start_session(self, opened: control.SessionOpened) -> None:
@@ -126,7 +127,16 @@ class FrameLedger:
     def create_report(self, session_id: int, stripe_size: int | None, is_final: bool) -> control.ReportFrames:
         table = bytes(self._unreported_table[: MAX_REPORT_ROW_COUNT * ROW.size])
         self._in_flight_change_count = self.change_count if len(table) == len(self._unreported_table) else None
-        gaps = [control.FailedFrames(numbers.serialize(), reason) for reason, numbers in self._unreported_gaps.items()]
+        gaps = []
+        for reason, numbers in self._unreported_gaps.items():
+            numbers.run_optimize()
+            count = len(numbers)
+            encoded = numbers.serialize()
+            while len(encoded) > MAX_GAP_BITMAP_SIZE:
+                self._in_flight_change_count = None
+                count //= 2
+                encoded = numbers[:count].serialize()
+            gaps.append(control.FailedFrames(encoded, reason))
         return control.ReportFrames(
             session_id,
             table,

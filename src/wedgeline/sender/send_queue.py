@@ -36,7 +36,7 @@ class SendQueue:
         self._classify_batch(batch)
 
     def record_missing_frames(self, numbers: AbstractBitMap) -> None:
-        if not numbers:
+        if not (numbers := numbers - self._missing_frames):
             return
         start, stop = bounds = self._get_wedge_bounds(numbers)
         was_broken = stop - start == self._wedge_size and self._missing_frames.range_cardinality(*bounds)

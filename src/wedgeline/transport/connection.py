@@ -88,7 +88,11 @@ class Connection:
         buffers = [encode_message(message), *payloads]
         index = 0
         while index < len(buffers):
-            sent_size = self.socket.sendmsg(buffers[index : index + _IOV_MAX], (), socket.MSG_NOSIGNAL)
+            chunk = buffers[index : index + _IOV_MAX]
+            sent_size = self.socket.sendmsg(chunk, (), socket.MSG_NOSIGNAL)
+            if sent_size == sum(map(len, chunk)):
+                index += _IOV_MAX
+                continue
             while index < len(buffers) and sent_size >= len(buffers[index]):
                 sent_size -= len(buffers[index])
                 index += 1

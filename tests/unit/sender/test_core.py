@@ -75,7 +75,7 @@ class Harness:
 
 
 def describe_session(session_id, saved_frames=(), frame_count=None):
-    return control.SessionOpened(session_id, frame_count, BitMap(saved_frames).serialize(), BitMap().serialize())
+    return control.SessionOpened(session_id, frame_count, BitMap(saved_frames).serialize())
 
 
 def create_table(payloads):
@@ -214,3 +214,35 @@ def test_reservations_of_a_broken_wedge_make_space_for_the_next():
     harness.confirm_batches()
     assert [entry.future.exception(0) is None for entry in reservations] == [True, False, False, False, True]
     assert (harness.intake.usage.byte_count, list(harness.core.ledger.get_unsaved_frames())) == (0, [10, 11, 12])
+
+
+def test_wedge_that_another_partition_has_broken_is_shed_first():
+    harness = Harness(5 * len(LARGE_FRAME), credit=1)
+    futures = [harness.send_frame(number) for number in (0, 10, 12, 20, 22)]
+    harness.advance_time(0.5)
+    harness.answer_call(control.ReportReceipt(Position(1, 1), failed_frames=BitMap([11]).serialize()))
+    futures += [harness.send_frame(number) for number in (24, 26)]
+    harness.confirm_batches()
+    assert [future.exception(0) is None for future in futures] == [True, False, False, True, True, True, True]
+
+
+def test_scattered_gaps_are_reported_in_bounded_parts():
+    harness, gaps, reported = Harness(), BitMap(range(0, 1 << 22, 2)), BitMap()
+    harness.handle_event(events.GapsReported(gaps, "vetoed"))
+    while harness.core.has_work:
+        harness.advance_time(0.1)
+        (failure,) = harness.answer_call(RECEIPT).failures
+        assert len(failure.frames) <= ledger.MAX_GAP_BITMAP_SIZE
+        reported |= BitMap.deserialize(failure.frames)
+    assert reported == gaps
+
+
+def test_short_path_stops_at_each_limit():
+    intake = Harness(buffer_bytes=10).intake
+    intake.add_frame(0, b"x", number_limit=3)
+    assert [intake.extend_batch(*frame) for frame in ((2, b"x"), (1, b""), (1, bytes(10)))] == [None] * 3
+    assert [intake.extend_batch(number, b"x") is None for number in (1, 2, 3)] == [False, False, True]
+    assert (intake.frame_extent, intake.usage.byte_count) == (3, 3)
+    intake.add_frame(3, b"x", number_limit=9)
+    intake.take_events(math.inf)
+    assert intake.extend_batch(4, b"x") is None

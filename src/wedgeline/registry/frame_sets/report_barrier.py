@@ -24,6 +24,7 @@ from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.schema import SessionRecord
 from wedgeline.registry.state import State
 
+RECENT_FRAME_COUNT = 1 << 16
 STATUS_REPORT_TIMEOUT = 1.5  # Seconds since the last whole report of a session, after which status does not wait.
 
 
@@ -35,7 +36,18 @@ def record_report(state: State, frame_set: FrameSet, request: control.ReportFram
         progress.position = max(progress.position, request.receipt_position)
         progress.report_time = state.clock.service
     state.parked.notify_topic(TopicKind.REPORT, frame_set.frame_set_id)
-    return control.ReportReceipt(state.batches.position, progress.position < frame_set.awaited_report_position)
+    is_report_awaited = progress.position < frame_set.awaited_report_position
+    failed_frames = _encode_recent_failures(frame_set, progress.frame_extent)
+    return control.ReportReceipt(state.batches.position, is_report_awaited, failed_frames)
+
+
+def _encode_recent_failures(frame_set: FrameSet, frame_extent: int) -> bytes | None:
+    """Overloaded senders of several partitions must give up the same wedges, or hardly any wedge stays whole."""
+    if len(frame_set.active_sessions) < 2 or not frame_set.failures:
+        return None
+    window = bitmaps.create_range(max(frame_extent - RECENT_FRAME_COUNT, 0), frame_extent + RECENT_FRAME_COUNT)
+    frames = bitmaps.compute_union(numbers & window for numbers in frame_set.failures.values()) - frame_set.saved
+    return bitmaps.serialize_bitmap(frames) if frames else None
 
 
 def request_reports(call: PendingCall, frame_set: FrameSet, sessions: Iterable[SessionRecord]) -> list[SessionRecord]:

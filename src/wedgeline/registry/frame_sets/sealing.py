@@ -115,12 +115,14 @@ class Sealer:
                 self._sessions.end_session(session, SessionState.SEALED)
 
     def _is_sealing_complete(self, session: ActiveSession) -> bool:
+        elapsed = self._state.clock.service - session.contact_time
+        if session.record.has_final_report and elapsed >= LAST_DOMAIN_TIMEOUT:
+            return True  # Every acknowledgment is reported, and the other frames can still be adopted later.
         if session.series in self._adoptable_frames or self._has_quarantined_frames(session):
             return False
         unanswered = self.list_unanswered_receivers(session)
         unanswered_domains = {receiver.info.failure_domain for receiver in unanswered}
         uncertain_domains = unanswered_domains | set(session.record.disk_loss_domains)
-        elapsed = self._state.clock.service - session.contact_time
         if session.series in self._restorable_frames and elapsed < LAST_DOMAIN_TIMEOUT:
             return False
         if session.series in self.single_copy_frames:

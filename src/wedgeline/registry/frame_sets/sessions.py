@@ -117,12 +117,10 @@ class Sessions:
         return self._describe_session(frame_set, record)
 
     def _describe_session(self, frame_set: FrameSet, record: SessionRecord) -> control.SessionOpened:
-        lost_frames = self._state.locations.find_lost_frames(frame_set.frame_set_id)
         return control.SessionOpened(
             record.session_id,
             frame_set.record.frame_count,
             bitmaps.serialize_bitmap(frame_set.saved),
-            bitmaps.serialize_bitmap(lost_frames),
             frame_set.record.stripe_size,
         )
 
@@ -141,9 +139,11 @@ class Sessions:
         session.contact_time = self._state.clock.service
         session.is_disconnected = False
         session.report_count += len(rows) < MAX_REPORT_ROW_COUNT
-        if request.is_final:
-            # Every acknowledgment is reported, so adoption need not hold the partition.
-            self.end_session(session, SessionState.SEALED if request.needs_adoption else SessionState.ENDED)
+        if request.is_final and request.needs_adoption:
+            record.has_final_report = True
+            self.start_sealing(session)
+        elif request.is_final:
+            self.end_session(session, SessionState.ENDED)
         elif (
             record.disk_loss_domains
             and session.report_count >= CATCH_UP_REPORT_COUNT
