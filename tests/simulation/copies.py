@@ -17,6 +17,7 @@ class CopyLedger:
         self._scheduler, self._history = scheduler, history
         self.hosts = {}
         self.double_losses = {}  # An ordered set of the contents that may have no copy left.
+        self.last_acknowledged = None  # The content of a frame.
         self._first_sync_times = {}  # By address.
         self._series = defaultdict(dict)  # Ordered sets, by collection id.
         self._verified_names = defaultdict(set)  # Of hosts, by content.
@@ -65,6 +66,7 @@ class CopyLedger:
 
     def check_acknowledgment(self, series, row):
         content, sync_time = identify_content(series, row), self._first_sync_times.get((series, row[0]))
+        self.last_acknowledged = content if series.holds_frames else self.last_acknowledged
         domains = self._find_domains(content)
         domains |= {domain for time, domain, _ in self._losses[content] if sync_time is not None and time >= sync_time}
         is_kept = len(domains) >= 2 or not self._history.is_needed(content)

@@ -345,15 +345,19 @@ class FaultInjector(Process):
         """A read error destroys nothing, so it may hit the last copy."""
         host, address = self._choose_record()
         if host:
-            disk = host.disk
-            addresses = self.random.choice([[address], list(disk.records)])
-            self.record_event("fault: read errors", (host.info.name, addresses))
-            disk.unreadable_addresses.update(addresses)
-            if self.scheduler.draw_chance(0.5):
-                self.world.scrub_disks()
-            yield self._draw_duration()
-            disk.unreadable_addresses.difference_update(addresses)
+            yield from self._fail_reads_of(
+                host, self.random.choice([[address], list(host.disk.records)]), self._draw_duration()
+            )
+
+    def _fail_reads_of(self, host, addresses, duration):
+        disk = host.disk
+        self.record_event("fault: read errors", (host.info.name, addresses))
+        disk.unreadable_addresses.update(addresses)
+        if self.scheduler.draw_chance(0.5):
             self.world.scrub_disks()
+        yield duration
+        disk.unreadable_addresses.difference_update(addresses)
+        self.world.scrub_disks()
 
     def _replace_disk(self, receiver, disk, event):
         duration = self._crash_process(receiver, "fault: receiver crashed")
@@ -380,12 +384,10 @@ class FaultInjector(Process):
 
     # Membership
 
-    def _choose_removable_receiver(self):
-        receiver = self._choose_process(Receiver)
-        if receiver is None or receiver.host.is_leaving or receiver.host.disk.registry_id is None:
-            return None
-        others = [host for host in self.world.hosts.values() if host is not receiver.host and not host.is_leaving]
-        return receiver if len({host.info.failure_domain for host in others}) >= 2 else None
+    def _is_removable(self, host):
+        others = [other for other in self.world.hosts.values() if other is not host and not other.is_leaving]
+        has_two_domains = len({other.info.failure_domain for other in others}) >= 2
+        return has_two_domains and not host.is_leaving and host.disk.registry_id is not None
 
     def _request_drain(self, name, is_dead):
         self._registry = self._registry or RegistryClient(self)
@@ -397,17 +399,21 @@ class FaultInjector(Process):
                 yield 0.5
 
     def _drain_receiver(self):
-        if receiver := self._choose_removable_receiver():
-            self.record_event("fault: receiver drained", receiver.name)
-            receiver.host.is_leaving = True
-            yield from self._request_drain(receiver.name, is_dead=False)
-            self.start_task(self._remove_retired_host(receiver.host))
+        if receiver := self._choose_process(Receiver):
+            yield from self._drain_host(receiver.host)
+
+    def _drain_host(self, host):
+        if self._is_removable(host):
+            self.record_event("fault: receiver drained", host.info.name)
+            host.is_leaving = True
+            yield from self._request_drain(host.info.name, is_dead=False)
+            self.start_task(self._remove_retired_host(host))
             if self.scheduler.draw_chance(0.4):
                 yield self.random.choice([0, 0.3, 1.0])
                 with contextlib.suppress(PreconditionError):  # It is already retired.
-                    yield from self._registry.call_until_answered(control.DrainReceiver(receiver.name, False, True))
-                    self.record_event("user: drain cancelled", receiver.name)
-                    receiver.host.is_drain_cancelled = True
+                    yield from self._registry.call_until_answered(control.DrainReceiver(host.info.name, False, True))
+                    self.record_event("user: drain cancelled", host.info.name)
+                    host.is_drain_cancelled = True
 
     def _remove_retired_host(self, host):
         """The operator takes the host away as soon as the registry says that it holds no needed copy."""
@@ -426,7 +432,7 @@ class FaultInjector(Process):
         self.scheduler.processes[host.info.name].crash()
 
     def _destroy_receiver(self):
-        if receiver := self._choose_removable_receiver():
+        if (receiver := self._choose_process(Receiver)) and self._is_removable(receiver.host):
             duration = self._crash_process(receiver, "fault: receiver crashed")
             if not self._destroy_copies(receiver.host, list(receiver.host.disk.records)):
                 yield duration

@@ -69,6 +69,7 @@ class ReceiverHost:
         self.info, self.disk = info, Disk(f"{info.name}-disk")
         self.is_full, self.sync_delay = False, 0.0
         self.is_leaving = False  # A drain was requested, or the host was destroyed.
+        self.problem = self.task_delay = None
         self.is_drain_cancelled = False
         self.is_removed = False  # The drain has ended, and the host never returns.
 
@@ -82,6 +83,7 @@ class Receiver(Process):
         self._heard_session_ids = []
         self._registry = RegistryClient(self, self._disk.registry_id, self._disk.seen_position)
         self._unsynced_writes, self._sync_time = [], 0.0
+        self.latest_task = None
         self._credits = {}  # By the endpoint of a sender's stream.
         self._peer_streams = {}  # (endpoint, callbacks by batch id), by name.
         self._tasks, self._sync_request = TaskTracker(self._inventory), Future()
@@ -273,7 +275,7 @@ class Receiver(Process):
             repaired_bytes=0,
             corrupt_record_count=self._corrupt_record_count,
             connection_count=0,
-            problem=None,
+            problem=self.host.problem,
         )
 
     def _describe_records(self, records):
@@ -290,11 +292,14 @@ class Receiver(Process):
         runners = {control.Copy: self._run_copy, control.Verify: self._run_verification, control.Drop: self._run_drop}
         for task in directive.tasks:
             if self._tasks.accept_task(task, self._applied_position.epoch):
+                self.latest_task = task
                 self.record_event(f"receiver: {type(task).__name__.lower()} accepted", task)
                 self.start_task(runners[type(task)](task))
 
     def _draw_disk_delay(self):
         """A stalled disk keeps a task pending across a takeover, a repair and a further trim."""
+        if self.host.task_delay:
+            return self.host.task_delay
         is_stalled = self.scheduler.draw_fault(DISK_STALL_PROBABILITY)
         return self.random.uniform(1, 8) if is_stalled else self.host.sync_delay + self.world.sync_latency
 

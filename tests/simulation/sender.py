@@ -131,8 +131,8 @@ class Sender(Process):
 
     def _record_outcome(self, row, error):
         if error is None:
-            self.record_event("sender: frame acknowledged", row)
             self.history.record_acknowledgment(self.run, row, self._core.session_id)
+            self.record_event("sender: frame acknowledged", row)
         elif isinstance(error, errors.FrameConflictError):
             self.record_event("sender: conflicting frame refused", row)
         elif isinstance(error, errors.FrameRefusedError):

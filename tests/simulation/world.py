@@ -3,9 +3,9 @@
 from tests.simulation import records
 from tests.simulation.archive import Archive
 from tests.simulation.coordinator import Coordinator
-from tests.simulation.faults import FaultInjector
 from tests.simulation.history import History, collect_numbers
 from tests.simulation.network import Network
+from tests.simulation.races import RaceInjector
 from tests.simulation.receiver import Receiver, ReceiverHost
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.sender import MAX_FRAME_COUNT
@@ -64,7 +64,7 @@ class World:
         reader.start_task(reader.poll_runs())
         self.users = [User(self, f"user-{index}") for index in range(choose([1, 1, 1, 2]))]
         self.archive = Archive(self)
-        FaultInjector(self)
+        RaceInjector(self)
         Auditor(self, "auditor")
 
     def run(self):

@@ -11,6 +11,7 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.client.lease import Frame, decode_frame_numbers, iter_table_frames
+from wedgeline.client.reservation import register_run
 from wedgeline.client.validation import encode_frame_numbers
 from wedgeline.errors import (
     IncompleteRunError,
@@ -98,16 +99,10 @@ def create_run(
         validate_name("attachment name", key)
         validate_range(f"the size of attachment {key}", len(view), 0, limits.MAX_OBJECT_SIZE)
     try:
-        reservation = registry.call(control.ReserveRun(name, len(views)), control.RunReservation, timeout)
-        run_id = reservation.run_id
-        pointers = {
-            key: records.write_object(run_id, object_id, view, reservation.primaries, timeout or DEFAULT_TIMEOUT)
-            for (key, view), object_id in zip(views.items(), reservation.object_ids, strict=True)
-        }
         request = control.CreateRun(
-            run_id, name, processor, wedge_size, metadata_json, pointers, expected_frame_count, source_run_id
+            0, name, processor, wedge_size, metadata_json, {}, expected_frame_count, source_run_id
         )
-        run = Run(registry, records, registry.call(request, control.RunInfo, timeout))
+        run = Run(registry, records, register_run(registry, records, request, views, timeout))
         if image_format is not None:
             run.image_format = image_format
         return run

@@ -1,0 +1,75 @@
+"""Real receivers return to their target, and repair and drains leave space for new frames."""
+
+import signal
+
+from tests.faults.test_receiver_faults import (
+    FRAME_SIZE,
+    QUICK_REPAIR,
+    check_complete_run,
+    create_complete_run,
+    send_frames,
+)
+from tests.support import run_cli, wait_until
+from wedgeline import connect
+from wedgeline.client.verification import verify_run
+from wedgeline.errors import RunNotFoundError
+
+
+def count_stored_frames(client, names=("receiver-0", "receiver-1", "receiver-2")):
+    receivers = [entry for entry in client.get_status().receivers if entry.name in names and entry.is_up]
+    return sum(entry.health.used_bytes // FRAME_SIZE for entry in receivers) if len(receivers) == len(names) else None
+
+
+def test_surplus_copies_superseded_frames_and_orphans_return_their_space(create_cluster):
+    cluster = create_cluster(cluster_settings=QUICK_REPAIR)
+    with connect(cluster.config_path) as client:
+        run = create_complete_run(client)
+        cluster.signal_node("receiver-0", signal.SIGSTOP)
+        wait_until(lambda: count_stored_frames(client, ("receiver-1", "receiver-2")) == 80)
+        cluster.signal_node("receiver-0", signal.SIGCONT)
+        send_frames(run, range(10))
+        reprocessed = run.reprocess("again", "again")
+        lease = client.claim_wedge("again")
+        lease.release()
+        client.records.write_object(reprocessed.info.run_id, lease.token, bytes(3 * FRAME_SIZE), run.info.primaries)
+        wait_until(lambda: count_stored_frames(client) == 80 and not client.get_status().uncounted_record_count)
+        assert verify_run(client, run).is_valid
+        check_complete_run(client)
+
+
+def test_neither_a_drain_nor_repair_takes_the_last_space(create_cluster):
+    cluster = create_cluster(receiver_settings={"capacity": "30MB", "result_reserve": "2MB"})
+    with connect(cluster.config_path) as client:
+        send_frames(client.create_run("run", None), range(54))
+        drain = run_cli("drain", "receiver-0", expected_status=1, cluster=cluster)
+        assert "for the copies on receiver-0" in drain.stderr
+        assert client.get_status().receivers[0].state == "active"
+        drain = run_cli("drain", "receiver-0", "--dead", expected_status=1, cluster=cluster)
+        assert "receiver-0 is retired, but the other receivers lack" in drain.stderr
+        assert any("repair lacks" in problem for problem in client.get_status().problems)
+        send_frames(client.create_run("next", None), range(2), timeout=30)
+
+
+def test_cancelled_drain_returns_the_receiver_to_service(cluster):
+    with connect(cluster.config_path) as client:
+        cluster.signal_node("receiver-0", signal.SIGSTOP)  # It cannot be retired while it does not answer.
+        run_cli("drain", "receiver-0", "--detach", cluster=cluster)
+        assert "receiver-0 is in service" in run_cli("drain", "receiver-0", "--cancel", cluster=cluster).stdout
+        cluster.signal_node("receiver-0", signal.SIGCONT)
+        cluster.signal_node("receiver-1", signal.SIGKILL)
+        create_complete_run(client, frame_count=10)
+        check_complete_run(client, frame_count=10)
+
+
+def test_run_is_reserved_again_when_its_reservation_has_expired(client, monkeypatch):
+    expired_ids, write_object = [], client.records.write_object
+
+    def refuse_first_reservation(run_id, *arguments):
+        if not expired_ids:
+            expired_ids.append(run_id)
+            raise RunNotFoundError("the run was deleted")
+        return write_object(run_id, *arguments)
+
+    monkeypatch.setattr(client.records, "write_object", refuse_first_reservation)
+    run = client.create_run("expired-reservation", None, attachments={"mask": b"mask"})
+    assert (run.info.run_id > expired_ids[0], run.attachments["mask"]) == (True, b"mask")
