@@ -12,7 +12,7 @@ from wedgeline.cli.common import DEFAULT_TIMEOUT, ClusterFile
 from wedgeline.client.export_audit import create_host_path
 from wedgeline.config import load_config
 from wedgeline.export.archiver import run_archiver
-from wedgeline.export.pool import resolve_process_count
+from wedgeline.export.pool import disable_blas_threads, resolve_process_count
 from wedgeline.observability import configure_logging
 from wedgeline.protocol import control
 
@@ -51,5 +51,6 @@ def archive_runs(
         return
     slot_count, name = resolve_process_count("--slots", slots), f"{socket.gethostname()}:{os.getpid()}"
     configure_logging(name)
+    disable_blas_threads()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     run_archiver(load_config(cluster), name, directory, slot_count, keep == "hits", release)

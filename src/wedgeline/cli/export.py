@@ -13,6 +13,7 @@ from wedgeline.client.run import format_gaps
 from wedgeline.export.directory import export_attachments
 from wedgeline.export.frames import FrameExport, export_frames
 from wedgeline.export.intervals import format_intervals, list_unexcluded_gaps
+from wedgeline.export.pool import disable_blas_threads
 from wedgeline.export.results import ResultExporter, describe_missing
 from wedgeline.formats.result_file import ResultFormat, get_index_path
 from wedgeline.units import format_size
@@ -125,6 +126,7 @@ def write_frames(
     jobs
         The number of wedges in progress at once. The default is 8, or twice the number of cores if that is lower.
     """
+    disable_blas_threads()
     wedge_partition = parse_partition(partition)
     with wedgeline.connect(cluster, connect_timeout) as client, show_progress("wedges") as report_progress:
         export = export_frames(client, run, directory, follow, allow_incomplete, wedge_partition, jobs, report_progress)

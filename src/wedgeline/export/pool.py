@@ -82,6 +82,11 @@ def resolve_process_count(parameter: str, count: int | None) -> int:
     return count
 
 
+def disable_blas_threads() -> None:
+    """Importing NumPy would start one spinning thread a core in each child, which costs 1.8 CPU seconds on 32 cores."""
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+
 @contextlib.contextmanager
 def block_interrupts() -> Iterator[None]:
     """A child that starts meanwhile inherits the signal mask, so Ctrl-C during its imports prints no traceback."""

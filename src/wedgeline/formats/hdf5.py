@@ -1,5 +1,6 @@
 """Imports h5py with working bitshuffle and LZ4 filters, and has the helpers that every HDF5 writer uses."""
 
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -27,7 +28,9 @@ def create_file(path: Path) -> Iterator[h5py.File]:
         with h5py.File(path, "w", rdcc_nbytes=0, locking=False) as file:
             yield file
     except (OSError, RuntimeError) as error:
-        raise StorageError(f"could not write {path}: {' '.join(str(error).split())}") from None
+        errno = getattr(error, "errno", None)  # HDF5's own message for it has several lines of internal values.
+        reason = os.strerror(errno) if errno else " ".join(str(error).split())
+        raise StorageError(f"could not write {path}: {reason}") from None
 
 
 def create_group(parent: h5py.Group, name: str, nexus_class: str) -> h5py.Group:

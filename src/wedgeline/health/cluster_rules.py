@@ -5,10 +5,12 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from wedgeline.health.findings import (
+    ARCHIVE_TITLE,
     StorageStatus,
     describe_storage_remedy,
     find_storage_outage,
     format_list,
+    iter_archive_findings,
     sort_findings,
 )
 from wedgeline.health.run_rules import select_current_run
@@ -17,8 +19,6 @@ from wedgeline.protocol.status import ClusterStatus, Finding, Health
 from wedgeline.units import format_count, format_duration, format_size
 
 LOW_SPACE_SECONDS = 600.0
-ARCHIVER_ABSENCE_TIMEOUT = 5.0  # Archivers need this long to start, or to find a new coordinator.
-ARCHIVE_STALL_TIMEOUT = 120.0
 
 
 def check_space(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
@@ -29,30 +29,8 @@ def check_space(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Find
         yield Finding(Health.WARNING, "Disks filling", detail, needs_action=True)
 
 
-def check_archive(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:
-    archive = cluster.archive
-    if archive is None:
-        return
-    if not archive.slot_count:
-        if archive.stalled_seconds < ARCHIVER_ABSENCE_TIMEOUT or not (
-            archive.backlog_frame_count or archive.releases_frames
-        ):
-            return
-        cause = "no archiver is running; start `wedgeline archive`, or end the archive with its option --forget"
-    elif archive.error:
-        cause = archive.error
-    elif archive.stalled_seconds >= ARCHIVE_STALL_TIMEOUT and archive.backlog_frame_count:
-        cause = f"no file was completed for {format_duration(archive.stalled_seconds)}; check its file system"
-    else:
-        return
-    space = f"have space for {format_size(cluster.free_frame_bytes)}"
-    if cluster.seconds_until_full is not None:
-        space = f"are full in {format_duration(cluster.seconds_until_full)}"
-    backlog = format_count(archive.backlog_frame_count, "frame")
-    detail = (
-        f"the archive {archive.directory} has stopped with a backlog of {backlog}, and the receivers {space}: {cause}"
-    )
-    yield Finding(Health.WARNING, "Archive stopped", detail, needs_action=True)
+def check_archive(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
+    return iter_archive_findings(storage, cluster.seconds_until_full)
 
 
 def check_registry(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:
@@ -123,7 +101,7 @@ def check_runs(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Findi
     for run in sorted(cluster.runs, key=lambda run: (run is not current_run, -run.creation_time)):
         for finding in run.findings:
             is_historical = run.is_drained and run is not current_run and not finding.is_problem
-            is_duplicate = outage is not None and finding.detail == outage.detail
+            is_duplicate = finding.title == ARCHIVE_TITLE or (outage is not None and finding.detail == outage.detail)
             if finding.health != Health.OK and not is_historical and not is_duplicate:
                 yield replace(finding, detail=f"run {run.name}: {finding.detail}", run_name=run.name)
 

@@ -8,6 +8,7 @@ from wedgeline.health.findings import (
     describe_storage_remedy,
     find_storage_outage,
     format_list,
+    iter_archive_findings,
     shorten_reason,
     sort_findings,
 )
@@ -238,6 +239,12 @@ def check_copies(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
         yield Finding(Health.WARNING, "One copy", f"the second copy of {format_count(count, 'record')} is missing")
 
 
+def check_archive(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
+    if not run.is_finished or run.archived_frame_count + run.discarded_frame_count < run.saved_frame_count:
+        byte_rate = run.ingest_bytes_per_second
+        yield from iter_archive_findings(storage, storage.free_frame_bytes / byte_rate if byte_rate else None)
+
+
 RULES = (
     check_storage,
     check_sealing,
@@ -249,6 +256,7 @@ RULES = (
     check_workers,
     check_backlog,
     check_copies,
+    check_archive,
 )
 
 

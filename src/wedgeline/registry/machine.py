@@ -73,10 +73,11 @@ class StateMachine:
         self._shared_outcomes: dict[control.Request, control.Reply] = {}
         self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
         self._observer = Observer(state, store_status, scheduler, sessions, self._sealer)
-        reporter = RunReporter(state, self._observer)
-        catalog, queries = Catalog(state), RunQueries(state, reporter)
+        catalog = Catalog(state)
         recorder = ExportRecorder(state)
         self._archive = archive = ArchiveScheduler(state, recorder, catalog, self.excluder)
+        reporter = RunReporter(state, self._observer, archive)
+        queries = RunQueries(state, reporter)
         deleter = Deleter(state, sessions, scheduler)
         self.overview = overview = Overview(
             state, store_status, reporter, sessions, self._observer, self.reconciler, archive

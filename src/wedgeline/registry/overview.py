@@ -1,5 +1,6 @@
 """The status of the whole cluster."""
 
+import dataclasses
 import heapq
 import math
 
@@ -57,7 +58,8 @@ class Overview:
         state, locations = self._state, self._state.locations
         locations.assess_dirty_series()
         now = state.clock.monotonic
-        storage = self._observer.describe_storage()
+        archive = self._archive.describe_archive()
+        storage = dataclasses.replace(self._observer.describe_storage(), archive=archive)
         frame_sets = {session.frame_set.frame_set_id: session.frame_set for session in self._sessions.active.values()}
         ingest_rate = sum(frame_set.byte_rate.get_rate(now) for frame_set in frame_sets.values())
         repair_bytes = sum(
@@ -68,7 +70,6 @@ class Overview:
         repair_rate = 0.0 if is_repair_delayed else self._reconciler.copier.byte_rate.get_rate(now)
         runs = self._describe_runs()
         is_rate_known = ingest_rate and storage.is_confirmed and not any(run.is_recovering for run in runs)
-        archive = self._archive.describe_archive()
         is_filling = storage.free_frame_bytes > 0 and not (archive and archive.is_freeing_space)
         status = ClusterStatus(
             registry_id=state.head.registry_id,

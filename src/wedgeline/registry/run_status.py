@@ -1,9 +1,11 @@
 """The status of one run: counts, rates and the time left."""
 
+import dataclasses
 import itertools
 
 from wedgeline.health.run_rules import assess_run
 from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, FailingWedge, RunStatus
+from wedgeline.registry.exports.archiving import ArchiveScheduler
 from wedgeline.registry.frame_sets.frame_set import GapClass, list_gaps
 from wedgeline.registry.observer import Observer, list_holder_ids
 from wedgeline.registry.replicas.policy import Inventory
@@ -16,7 +18,8 @@ LOST_REASON = "no reachable receiver holds a copy"
 
 
 class RunReporter:
-    def __init__(self, state: State, observer: Observer) -> None:
+    def __init__(self, state: State, observer: Observer, archive: ArchiveScheduler) -> None:
+        self._archive = archive
         self._state = state
         self._observer = observer
 
@@ -121,7 +124,9 @@ class RunReporter:
             uncounted_record_count=sum(len(locations.unsettled.get(series, ())) for series in series_list),
         )
         self._observer.add_observations(run, status)
-        assess_run(status, self._observer.describe_storage())
+        assess_run(
+            status, dataclasses.replace(self._observer.describe_storage(), archive=self._archive.describe_archive())
+        )
         return status
 
 

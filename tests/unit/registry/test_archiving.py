@@ -244,6 +244,7 @@ def test_status_warns_while_the_archive_fails_or_has_no_archiver(harness, admin,
     admin.report_frames(session_id, range(10))
     archiver.client.call(control.FailArchiveJob(archiver.claim_wedge().token, "No space left on device"))
     assert "the receivers are full in" in find_warning() and "No space left" in find_warning()
+    assert any("the receivers are full in" in finding.detail for finding in admin.get_status(run).findings)
     admin.report_frames(session_id, is_final=True)
     harness.advance_time(1)
     archiver.complete_jobs()
