@@ -48,6 +48,9 @@ The simulation checks each release when it becomes durable. Its first 300 seeds 
   That included a gap filled *after* the packing, whose row in the log was then skipped as a repeat: its checksum was lost.
   Summaries now store their own frames.
 
+8,000 further seeds showed a hit being discarded because its run was deleted while the wedge waited for a second run. The
+exported results still name that frame, so such wedges are now kept whole, unless the deletion was forced.
+
 A reader with a table from before a release would have waited 30 s and failed. It now asks again after one pass over the receivers.
 
 ## Known limits

@@ -93,7 +93,8 @@ class Archive(Process):
                 is_kept = number in archived or self._judgments.get((run_id, number)) is False
                 assert is_kept, f"release: frame {number} is in no file, and run {run_id} has not marked it as no hit"
             frame_set.released.add(number)
-            if number not in archived:
+            # The registry does not know of a file whose commit it has refused.
+            if all(self._judgments.get((run_id, number)) is False for run_id in run_ids):
                 frame_set.discarded.add(number)
             self.record_event(f"registry: frame {'released' if number in archived else 'discarded'}", number)
 

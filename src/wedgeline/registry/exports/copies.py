@@ -17,6 +17,7 @@ BLOCK_SIZE = 1 << 16  # One roaring container, of at most 8 KiB.
 NO_FRAMES = FrozenBitMap()
 RELEASED_BITMAP_ID = 0
 DISCARDED_BITMAP_ID = 1
+PROTECTED_BITMAP_ID = 2
 
 
 @dataclass
@@ -61,6 +62,11 @@ class FrameCopies:
     @property
     def discarded(self) -> StoredBitmap:
         return self.get_bitmap(DISCARDED_BITMAP_ID)
+
+    @property
+    def protected(self) -> StoredBitmap:
+        """Frames that are never discarded, because the exported results of a deleted run may name them as hits."""
+        return self.get_bitmap(PROTECTED_BITMAP_ID)
 
     def list_locations(self) -> list[FrameLocation]:
         """Newest first."""

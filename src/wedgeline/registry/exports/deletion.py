@@ -11,6 +11,7 @@ from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap, format_ranges, iter_ranges
 from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.exports.retention import Retention
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.parking import PendingCall, TopicKind
 from wedgeline.registry.runs.run import Run
@@ -93,6 +94,7 @@ class Deleter:
         frame_set = run.frame_set
         if not request.force:
             self._require_copies(run, request.verified or NO_CONTENTS)
+            Retention(state).protect_hits(run)
         self._scheduler.forget_run(run)
         state.remove_run(run)
         self._delete_collection(run.run_id, RUN_RECORD_TYPES)

@@ -79,6 +79,7 @@ class Retention:
 
     def find_non_hits(self, frame_set: FrameSet, frames: BitMap) -> BitMap:
         """Return the `frames` that every run has judged to be no hit. May raise `PartMissError`."""
+        frames = frames - self._state.copies.get_frame_copies(frame_set.frame_set_id).protected.numbers
         for run in map(self._state.runs.__getitem__, frame_set.run_ids):
             non_hits = BitMap()
             for wedge_index in find_wedges(frames, run.info.wedge_size) & run.completed:
@@ -89,6 +90,13 @@ class Retention:
                         non_hits |= run.get_wedge_frames(wedge_index) - decode_bitmap(wedge.result.hit_frames)
             frames = frames & non_hits
         return frames
+
+    def protect_hits(self, run: Run) -> None:
+        """Call before the deletion of `run`. Its wedges that still wait for other runs are then kept whole."""
+        archive, copies = self._state.copies.archive, self._state.copies.get_frame_copies(run.info.frame_set_id)
+        if archive and archive.keeps_only_hits and len(run.frame_set.run_ids) > 1:
+            frames = _expand_wedges(run, run.completed) - copies.discarded.numbers
+            copies.protected.update_numbers(self._state.batches, frames)
 
     def cancel_discards(self, frame_set: FrameSet) -> None:
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
