@@ -273,6 +273,9 @@ def delete_run(
     with Client(load_config(cluster)) as client:
         named_run = client.get_run(run, timeout)
         is_large = not force and named_run.get_status(0, timeout).saved_bytes > PARALLEL_VERIFICATION_SIZE
-        with ProcessPoolExecutor(VERIFICATION_PROCESS_COUNT, multiprocessing.get_context("spawn")) as executor:
+        executor = ProcessPoolExecutor(VERIFICATION_PROCESS_COUNT, multiprocessing.get_context("spawn"))
+        try:
             named_run.delete(force, timeout, executor.map if is_large else map)
+        finally:
+            executor.shutdown(cancel_futures=True)
     print(f"run {run} is deleted")
