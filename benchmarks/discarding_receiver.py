@@ -9,11 +9,12 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import cyclopts
+from pyroaring import BitMap
 
 from wedgeline.config import load_config
 from wedgeline.errors import StorageError
 from wedgeline.protocol.records import ROW
-from wedgeline.protocol.tables import get_numbers, view_table
+from wedgeline.protocol.tables import list_numbers
 from wedgeline.receiver.server import serve_receiver
 from wedgeline.storage import layout
 from wedgeline.storage.catalog import Catalog
@@ -39,7 +40,7 @@ class DiscardingStore(Store):
         if not series.holds_frames:
             super().append(series, table, buffer, on_done, **options)
             return
-        catalog, numbers = self._discarded, get_numbers(view_table(table))
+        catalog, numbers = self._discarded, BitMap(list_numbers(table))
         with self._append_lock:
             collection = catalog.claim_records(series, numbers, is_repeat=True)
             segment = self._open_segments.get(collection)

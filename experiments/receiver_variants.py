@@ -2,9 +2,9 @@
 
 python -m experiments.receiver_variants compare VARIANT... [--receivers 6] [--workers 0] [--seconds 3]
 
-A variant is SEND:CHUNK_KIB:STREAMS, and the default design is splice:512:4. SEND is copy, splice, splice-forwards
-(reads are copied), sendfile or sendfile-huge. CHUNK_KIB 0 checksums a whole frame.
-STREAMS is `forwarding.MIN_STREAM_COUNT`.
+A variant is SEND:CHUNK_KIB:STREAMS:WATERMARK_KIB, and the default design is splice:0:4:1024. SEND is copy, splice,
+splice-forwards (reads are copied), sendfile or sendfile-huge. CHUNK_KIB 0 checksums a whole frame. STREAMS is
+`forwarding.MIN_STREAM_COUNT`, and WATERMARK_KIB is `context.LOW_WATERMARK`, or 0 for none.
 """
 
 import ctypes
@@ -12,13 +12,16 @@ import mmap
 import os
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 import cyclopts
+import xxhash
 
 from benchmarks.discarding_receiver import run_receiver
 from benchmarks.harness import NO_INTEGRATION_COST, get_cpu_seconds, list_pids, start_cluster
 from benchmarks.throughput import FRAME_SIZE
+from wedgeline.protocol.records import ROW
 from wedgeline.receiver import context, forwarding, reads
 from wedgeline.transport import buffer_pool, splicer
 from wedgeline.transport.connection import Connection
@@ -54,10 +57,21 @@ def send_from_file(tcp_socket, payload):
     return len(payload)
 
 
+def receive_in_chunks(chunk_size, connection, table, buffer):
+    """Checksum each chunk of a single record while it is in the CPU's cache."""
+    (number, _, checksum), digest = ROW.unpack(table), xxhash.xxh3_64()
+    for start in range(0, len(buffer), chunk_size):
+        connection.receive_into(chunk := buffer[start : start + chunk_size])
+        digest.update(chunk)
+    return None if digest.intdigest() == checksum else number
+
+
 @app.command(name="serve")
 def serve_variant(variant: str, *, cluster: Path, name: str):
-    send_method, chunk_kibibytes, stream_count = variant.split(":")
-    context.CHUNK_SIZE = int(chunk_kibibytes) << 10 or 1 << 30
+    send_method, chunk_kibibytes, stream_count, watermark_kibibytes = variant.split(":")
+    if int(chunk_kibibytes):
+        context.receive_payloads = partial(receive_in_chunks, int(chunk_kibibytes) << 10)
+    context.LOW_WATERMARK = int(watermark_kibibytes) << 10 or 1 << 30
     forwarding.MIN_STREAM_COUNT = int(stream_count)
     if send_method == "copy":
         splicer.splice_payload = lambda *_: 0

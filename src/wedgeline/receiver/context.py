@@ -1,19 +1,26 @@
 """What the parts of one receiver share."""
 
-import bisect
 import itertools
+import operator
+import socket
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future
 
 import numpy as np
-import xxhash
 
 from wedgeline.config import Credential, ReceiverConfig
 from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE, validate_range
 from wedgeline.protocol.records import Series, compute_checksum
-from wedgeline.protocol.tables import Mask, RecordArray, get_numbers, view_table
+from wedgeline.protocol.tables import (
+    RecordArray,
+    get_numbers,
+    list_checksums,
+    list_numbers,
+    split_payloads,
+    view_table,
+)
 from wedgeline.receiver.admission import Admission
 from wedgeline.receiver.arbiter import TrafficArbiter
 from wedgeline.receiver.cache import RecentEntries
@@ -25,7 +32,7 @@ from wedgeline.transport.buffer_pool import Buffer, BufferPool
 from wedgeline.transport.connection import Connection
 
 MINIMUM_POOL_SIZE = 16 << 20
-CHUNK_SIZE = 512 << 10  # Fits the L2 cache. journal/receiver-copy-path.md compares other sizes.
+LOW_WATERMARK = 1 << 20  # Bytes that arrive for each wake-up. See journal/receiver-copy-path.md.
 
 
 class ReceiverContext:
@@ -66,24 +73,18 @@ def parse_table(table: bytes) -> tuple[RecordArray, int]:
     return rows, payload_size
 
 
-def _receive_payloads(connection: Connection, rows: RecordArray, buffer: memoryview) -> Mask:
-    """Fill `buffer`, and return whether each record matches its checksum. Each chunk is hashed while it is in cache."""
-    chunk_starts = range(0, len(buffer), CHUNK_SIZE)
-    if len(rows) == 1:
-        digest = xxhash.xxh3_64()
-        for start in chunk_starts:
-            connection.receive_into(chunk := buffer[start : start + CHUNK_SIZE])
-            digest.update(chunk)
-        return np.array([digest.intdigest() == int(rows["checksum"][0])])
-    ends = rows["size"].cumsum().tolist()
-    checksums = map(compute_checksum, map(buffer.__getitem__, map(slice, [0, *ends], ends)))  # Lazy.
-    computed: list[int] = []
-    for start in chunk_starts:
-        connection.receive_into(buffer[start : start + CHUNK_SIZE])
-        computed += itertools.islice(checksums, bisect.bisect(ends, start + CHUNK_SIZE) - len(computed))
-    computed += checksums  # A batch of empty records has no chunk.
-    is_valid: Mask = np.array(computed, np.uint64) == rows["checksum"]
-    return is_valid
+def receive_payloads(connection: Connection, table: bytes, buffer: memoryview) -> int | None:
+    """Fill `buffer`, and return the number of the first record that does not match its checksum."""
+    tail = buffer
+    if len(buffer) >= 2 * LOW_WATERMARK:
+        # The tail is excluded because the thread would not wake for fewer bytes than the watermark.
+        connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, LOW_WATERMARK)
+        connection.receive_into(buffer[:-LOW_WATERMARK])
+        connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+        tail = buffer[-LOW_WATERMARK:]
+    connection.receive_into(tail)
+    mismatches = map(operator.ne, map(compute_checksum, split_payloads(table, buffer)), list_checksums(table))
+    return next(itertools.compress(list_numbers(table), mismatches), None)
 
 
 class IncomingEntry:
@@ -99,16 +100,16 @@ class IncomingEntry:
         start = layout.get_payload_offset(len(self.rows))
         self.payload = self.buffer.view[start : start + size]
         try:
-            self._is_valid = _receive_payloads(connection, self.rows, self.payload)
+            self._corrupt_number = receive_payloads(connection, table, self.payload)
         except BaseException:
             self.buffer.release()
             raise
 
     def check_checksums(self) -> WedgelineError | None:
-        if self._is_valid.all():
+        if self._corrupt_number is None:
             return None
         return InvalidRequestError(
-            f"record {self.rows['number'][np.argmin(self._is_valid)]} does not match its checksum: it was damaged in "
+            f"record {self._corrupt_number} does not match its checksum: it was damaged in "
             "transit, or a payload that was sent with copy=False has changed"
         )
 

@@ -12,6 +12,7 @@ from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE, MAX_FRAME_COUNT
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.records import pack_rows
+from wedgeline.protocol.tables import list_numbers
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
 from wedgeline.receiver.disk_space import MINIMUM_FREE_BYTES, SpaceRequirement
 from wedgeline.receiver.forwarding import Forwarder
@@ -131,7 +132,7 @@ class Ingest:
             raise ProtocolError(f"origin {batch.series.origin} is not a sender session")
         pool = context.copy_pool if stream.is_copy else context.ingest_pool
         entry = IncomingEntry(stream.connection, pool, batch.series, batch.table)
-        if (highest_number := entry.rows["number"].max()) >= MAX_FRAME_COUNT:
+        if (highest_number := max(list_numbers(batch.table))) >= MAX_FRAME_COUNT:
             entry.buffer.release()
             raise ProtocolError(f"frame number {highest_number} is not below {MAX_FRAME_COUNT}")
         if batch.forward_to is not None:  # Before verification, which the peer repeats anyway.

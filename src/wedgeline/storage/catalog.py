@@ -22,13 +22,12 @@ from pyroaring import BitMap
 
 from wedgeline.errors import StorageError
 from wedgeline.protocol.records import Series
-from wedgeline.protocol.tables import IndexArray, Mask, RecordArray, get_numbers, get_offsets, view_table
+from wedgeline.protocol.tables import IndexArray, Mask, RecordArray, get_numbers, list_numbers, view_table
 from wedgeline.storage import layout
 from wedgeline.storage.directory import DataDirectory
 from wedgeline.storage.index import (
     LOCATION_DTYPE,
     SeriesIndex,
-    create_locations,
     get_page_numbers,
     join_locations,
     pack_table,
@@ -63,7 +62,8 @@ class Catalog:
         self.corrupt_record_count = 0
         self._on_change = on_change
         self._change_lock = threading.RLock()
-        self._lock = threading.Condition(threading.Lock())  # Notified when a claim ends.
+        self._lock = threading.Lock()
+        self._claim_ended = threading.Condition(self._lock)
         self._collections: dict[int, Collection] = {}
         self._segments: dict[int, Segment] = {}
         self._segment_ids = itertools.count()
@@ -192,7 +192,8 @@ class Catalog:
                 return False
             missing = numbers - index.select_stored(numbers)
             added = locations.take(np.unique(locations["number"], return_index=True)[1])
-            self._add_records(segment, page.origin, added.compress(np.isin(added["number"], missing.to_array())))
+            index.add_records(missing, added.compress(np.isin(added["number"], missing.to_array())))
+            _add_page_keys(segment, page.origin, missing)
             index.numbers -= missing
             index.quarantined |= missing
             self._suspect_series.add(Series(segment.collection_id, page.origin))
@@ -204,7 +205,7 @@ class Catalog:
         """Claim `numbers` for a write. Unless `is_repeat`, return None if any of them is stored or claimed."""
         with self._lock:
             if is_repeat:
-                self._lock.wait_for(lambda: not self._get_index(series).claimed.intersect(numbers))
+                self._claim_ended.wait_for(lambda: not self._get_index(series).claimed.intersect(numbers))
             collection = self._get_or_create_collection(series.collection_id)
             index = collection.get_or_create_index(series.origin)
             if not is_repeat and any(map(numbers.intersect, (index.numbers, index.quarantined, index.claimed))):
@@ -219,7 +220,7 @@ class Catalog:
                 self._expire_repeats()
                 self._repeats.append((time.monotonic() + REPEAT_PROTECTION_SECONDS, series, numbers))
             self._prune_collection(collection, series.origin)
-            self._lock.notify_all()
+            self._claim_ended.notify_all()
 
     def add_segment(self, collection: Collection, segment: Segment) -> None:
         with self._lock:
@@ -244,16 +245,18 @@ class Catalog:
 
         Raises StorageError if the segment is gone.
         """
-        parts = defaultdict(list)
-        for extent in extents:
-            rows = view_table(extent.table)
-            offsets = get_offsets(rows) + extent.payload_offset
-            parts[extent.origin].append(create_locations(rows, segment.segment_id, offsets))
+        added: dict[int, BitMap] = defaultdict(BitMap)
         with self._change_lock:
             with self._lock:
                 require_writable(collection, segment.directory)
                 segment.resize(segment.file_size + size)
-                added = {origin: self._add_records(segment, origin, join_locations(parts[origin])) for origin in parts}
+                for extent in extents:
+                    index, numbers = collection.indexes[extent.origin], BitMap(list_numbers(extent.table))
+                    if replaced := index.select_stored(numbers):
+                        self._note_drops(index.remove_records(replaced))
+                    index.add_extent(numbers, segment.segment_id, extent)
+                    _add_page_keys(segment, extent.origin, numbers)
+                    added[extent.origin] |= numbers
                 segment.add_entries(extents)
             for origin, numbers in added.items():
                 self._report_change(Series(collection.collection_id, origin), numbers, True)
@@ -333,15 +336,6 @@ class Catalog:
         indexes = self._collections[collection_id].indexes if collection_id in self._collections else {}
         return [index for origin, index in indexes.items() if Series(collection_id, origin).holds_frames]
 
-    def _add_records(self, segment: Segment, origin: int, locations: RecordArray) -> BitMap:
-        index = self._collections[segment.collection_id].get_or_create_index(origin)
-        numbers = get_numbers(locations)
-        if replaced := index.select_stored(numbers):
-            self._note_drops(index.remove_records(replaced))
-        index.add_records(numbers, locations)
-        segment.page_keys.update([(origin, page_number) for page_number in get_page_numbers(numbers)])
-        return numbers
-
     def _move_records(self, segment: Segment, series: Series, locations: RecordArray, is_quarantined: bool) -> BitMap:
         with self._lock:
             index = self._get_index(series)
@@ -381,6 +375,10 @@ class Catalog:
                 self._on_change(series, numbers, is_added)
         except Exception:  # The change has happened, and the calling thread must still complete its appends.
             logger.exception("on_change raised")
+
+
+def _add_page_keys(segment: Segment, origin: int, numbers: BitMap) -> None:
+    segment.page_keys.update([(origin, page_number) for page_number in get_page_numbers(numbers)])
 
 
 def _is_current(index: SeriesIndex, locations: RecordArray) -> Mask:

@@ -5,6 +5,7 @@ An empty page is deleted.
 """
 
 import itertools
+from array import array
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 
@@ -13,8 +14,8 @@ import numpy.typing as npt
 from pyroaring import BitMap
 
 from wedgeline.protocol.records import ROW, ROW_FIELDS
-from wedgeline.protocol.tables import IndexArray, RecordArray, get_numbers, get_offsets
-from wedgeline.storage.layout import SegmentIndex
+from wedgeline.protocol.tables import IndexArray, RecordArray, get_numbers, get_offsets, list_numbers, list_sizes
+from wedgeline.storage.layout import Extent, SegmentIndex
 
 # A table row, the record's segment, and the offset of its payload in the segment file.
 LOCATION_DTYPE = np.dtype([*ROW_FIELDS, ("segment_id", "<u4"), ("offset", "<u4")])
@@ -30,6 +31,16 @@ def create_locations(rows: RecordArray, segment_id: int, offsets: IndexArray) ->
     locations["segment_id"] = segment_id
     locations["offset"] = offsets
     return locations
+
+
+def pack_locations(segment_id: int, extent: Extent) -> bytes:
+    """Return the bytes of the extent's locations, without a NumPy call."""
+    rows, count = array("I", extent.table), len(extent.table) // ROW.size
+    words = array("I", [segment_id]) * (6 * count)
+    for column in range(4):
+        words[column::6] = rows[column::4]
+    words[5::6] = array("I", list(itertools.accumulate(list_sizes(extent.table)[:-1], initial=extent.payload_offset)))
+    return words.tobytes()
 
 
 def join_locations(parts: Iterable[RecordArray]) -> RecordArray:
@@ -101,6 +112,18 @@ class SeriesIndex:
     def get_segment_locations(self, segment_id: int, page_number: int) -> RecordArray:
         locations = np.frombuffer(self._pages.get(page_number, b""), LOCATION_DTYPE)
         return locations.compress(locations["segment_id"] == segment_id)
+
+    def add_extent(self, numbers: BitMap, segment_id: int, extent: Extent) -> None:
+        """Insert the records of `extent`, which are `numbers`. None of them may be stored."""
+        packed, first, last = pack_locations(segment_id, extent), numbers.min(), numbers.max()
+        page = self._pages.setdefault(first >> _PAGE_BITS, bytearray())
+        position = _find_position(page, first)
+        fits_between_neighbors = first >> _PAGE_BITS == last >> _PAGE_BITS and position == _find_position(page, last)
+        if fits_between_neighbors and numbers.to_array() == list_numbers(extent.table):
+            page[position * _LOCATION_SIZE : position * _LOCATION_SIZE] = packed
+            self.numbers |= numbers
+        else:
+            self.add_records(numbers, np.frombuffer(packed, LOCATION_DTYPE))
 
     def add_records(self, numbers: BitMap, locations: RecordArray) -> None:
         """Insert the `locations` of `numbers`, none of which may be stored."""

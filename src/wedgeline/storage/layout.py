@@ -15,7 +15,7 @@ import numpy.typing as npt
 from wedgeline.errors import ConfigurationError
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
 from wedgeline.protocol.records import ROW, ROW_FIELDS, Payload, Series, compute_checksum
-from wedgeline.protocol.tables import RecordArray, view_table
+from wedgeline.protocol.tables import RecordArray, list_sizes
 
 FORMAT_VERSION = 1
 ALIGNMENT = 4096
@@ -82,7 +82,7 @@ def get_entry_size(record_count: int, payload_size: int) -> int:
 
 
 def get_payload_size(table: bytes) -> int:
-    return int(view_table(table)["size"].sum())
+    return sum(list_sizes(table))
 
 
 def get_header_ranges(index: SegmentIndex) -> npt.NDArray[np.uint32]:

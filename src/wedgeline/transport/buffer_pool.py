@@ -47,7 +47,8 @@ class BufferPool:
 
     def __init__(self, size: int) -> None:
         self.size = max(size // PAGE_SIZE, 1) * PAGE_SIZE
-        self.lock = threading.Condition()
+        self.lock = threading.RLock()
+        self._changed = threading.Condition(self.lock)
         self.reclaim: Callable[[], bool] = lambda: False
         self._arena = memoryview(_map_memory(self.size))
         self._free_ranges = [(0, self.size)]  # Sorted (start, end).
@@ -77,10 +78,10 @@ class BufferPool:
             try:
                 while self._waiters[0] is not ticket or (offset := self._take_range(size)) is None:
                     if self._waiters[0] is not ticket or not self.reclaim():
-                        self.lock.wait()
+                        self._changed.wait()
             finally:
                 self._waiters.remove(ticket)
-                self.lock.notify_all()
+                self._notify_waiters()
             return Buffer(self, offset, self._arena[offset : offset + size])
 
     def release_buffer(self, buffer: Buffer) -> None:
@@ -92,11 +93,15 @@ class BufferPool:
                 else:
                     self._free_range(buffer.offset, buffer.offset + len(buffer.view))
                 del buffer.view
-            self.lock.notify_all()  # Also at a higher count: the buffer may have become reclaimable.
+            self._notify_waiters()  # Also at a higher count: the buffer may have become reclaimable.
+
+    def _notify_waiters(self) -> None:
+        if self._waiters or self._oversize_waiter_count:
+            self._changed.notify_all()
 
     def _allocate_oversize(self, size: int) -> Buffer:
         self._oversize_waiter_count += 1
-        self.lock.wait_for(lambda: not self._has_oversize_buffer)
+        self._changed.wait_for(lambda: not self._has_oversize_buffer)
         self._oversize_waiter_count -= 1
         buffer = Buffer(self, None, memoryview(_map_memory(size)))
         self._has_oversize_buffer = True

@@ -29,12 +29,18 @@ def test_unaligned_payload_arrives_whole(sockets):
         assert receiving.result(60) == payload
 
 
-def test_nothing_is_sent_without_a_large_pipe(sockets):
+def test_nothing_is_sent_without_a_large_pipe(sockets, monkeypatch):
+    monkeypatch.setattr("wedgeline.transport.splicer._idle_pipes", [])
     with mock.patch.object(fcntl, "fcntl", side_effect=PermissionError):
         assert splice_payload(sockets[0], memoryview(bytearray(10))) == 0
 
 
-def test_closed_socket_raises(sockets):
+def test_closed_socket_raises_and_its_bytes_reach_no_other(sockets):
     sockets[0].shutdown(socket.SHUT_RDWR)
     with pytest.raises(BrokenPipeError):
         splice_payload(sockets[0], memoryview(bytearray(10)))
+    outbound, inbound = socket.socketpair()
+    payload = memoryview(bytearray(b"next"))
+    with outbound, inbound:
+        assert splice_payload(outbound, payload) == 4
+        assert inbound.recv(100) == payload
