@@ -4,7 +4,7 @@ Each seed enables a random subset of the fault kinds, so that some seeds repeat 
 
 The fault model: a copy may be destroyed unless it is the last one of a record that has lost a copy before. That allows
 any one disk, and a further one as soon as repair has copied what both held. A drain must never cost a copy.
-Some seeds also allow double losses, of frames that the registry has saved and of results. An operator sends a frame
+Some seeds also allow double losses, of saved frames and results, or of packed frame tables. An operator sends a frame
 again only when no copy of it is left, so the product must find any copy that survives.
 """
 
@@ -299,7 +299,7 @@ class FaultInjector(Process):
             if copies.is_second_verified_loss(host, address)
             or (address in self._damaged_addresses and not any(other.disk.has_valid_copy(address) for other in others))
         ]
-        if not all(self._allows_double_loss and self.history.is_registered(content) for content in double_losses):
+        if not all(map(self._may_lose_content, double_losses)):
             return False
         if double_losses:
             self.record_event("fault: double loss", double_losses)
@@ -310,11 +310,19 @@ class FaultInjector(Process):
         copies.record_loss(host, addresses)
         return True
 
+    def _may_lose_content(self, content):
+        collection_id, origin, _ = content
+        if origin is not None and any(run.frame_set_id == collection_id for run in self.history.list_live_runs()):
+            # A packed frame table is rebuilt from the frames, so they must all be on the receivers.
+            return not self._allows_double_loss and not self.world.archive.is_used
+        return self._allows_double_loss and self.history.is_registered(content)
+
     def _resend_lost_frames(self):
         while True:
             yield self.random.uniform(0.1, 2)
             for run in self.history.list_live_runs():
-                rows = [content[2] for content in self.history.copies.list_lost_contents(run.frame_set_id)]
+                contents = self.history.copies.list_lost_contents(run.frame_set_id)
+                rows = [row for _, origin, row in contents if origin is None]
                 senders = [sender for sender in self.world.senders if sender.run.frame_set_id == run.frame_set_id]
                 if rows and not any(sender.is_alive for sender in senders):
                     self.record_event("user: lost frames sent again", rows)

@@ -21,6 +21,7 @@ class RaceInjector(FaultInjector):
             (0.15, "sender: frame acknowledged", 0.2, self._drain_unreported_frame),
             (0.7, "sender: frame acknowledged", 1.0, self._lose_one_address),
             (0.15, "sender: closed", 0.7, self._repeat_frames),
+            (0.1, "registry: packed", 0.5, self._lose_frame_table),
         ]
         self._races = [race for share, *race in races if self.scheduler.draw_chance(share)]
         self._race_count = 0
@@ -83,6 +84,15 @@ class RaceInjector(FaultInjector):
             return []
         corruption = partial(self._corrupt_copies, list(self.world.hosts.values()), self.random.choice(addresses))
         return [corruption, partial(self._kill_process, sender)][: self.random.randint(1, 2)]
+
+    def _lose_frame_table(self, _):
+        hosts = list(self.world.hosts.values())
+        addresses = [
+            address
+            for address in self.random.choice(hosts).disk.records
+            if not address[0].holds_frames and address[0].collection_id in self.history.frame_sets
+        ]
+        return addresses and [partial(self._corrupt_copies, hosts, self.random.choice(addresses))]
 
     def _list_acknowledged_copies(self):
         content = self.history.copies.last_acknowledged

@@ -29,7 +29,7 @@ def drop_objects_that_are_merely_absent(monkeypatch):
 
 def drain_only_required_records(monkeypatch):
     monkeypatch.setattr(Drainer, "find_unclaimed_records", lambda *_: {})
-    monkeypatch.setattr(Drainer, "_holds_needed_copy", lambda self, receiver, _: self.count_remaining_records(receiver))
+    monkeypatch.setattr(Drainer, "_holds_needed_copy", Drainer.count_remaining_records)
 
 
 def seal_without_quarantined_frames(monkeypatch):

@@ -240,7 +240,7 @@ class Packer:
     def _replace_lost_parts(self) -> None:
         """Recover the rows of each frame part that is lost for good, and then stop requiring it."""
         state = self._state
-        if state.clock.service < self._loss_scan_time or not state.locations.is_loss_final:
+        if state.clock.service < self._loss_scan_time or not state.locations.may_abandon_parts:
             return
         self._loss_scan_time = state.clock.service + LOSS_SCAN_INTERVAL
         damaged_ids = {series.collection_id for series in state.locations.lost if not series.holds_frames}

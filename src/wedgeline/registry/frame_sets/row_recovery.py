@@ -34,7 +34,7 @@ class RowRecovery:
 
     def validate_final_loss(self, numbers: BitMap) -> None:
         """No reachable receiver holds `numbers`. Their rows are given up only if no other receiver can return."""
-        if not self._locations.is_loss_final:
+        if not self._locations.may_abandon_parts:
             raise UnavailableError(
                 f"no reachable receiver holds frames {format_ranges(iter_ranges(numbers))} or their packed records; "
                 "restart the receivers that are down, or use `wedgeline drain NAME --dead` for one that is gone"

@@ -11,6 +11,7 @@ A saved frame that is lost at its address is *restored* from any other session t
 sender repeated it and stopped before its report, or one that the repeat had superseded. One copy is enough for that.
 """
 
+import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError
@@ -84,7 +85,7 @@ class Sealer:
     def _has_quarantined_frames(self, session: ActiveSession) -> bool:
         """Whether a frame that may have been acknowledged has no readable copy, but one that is still being retried."""
         for receiver in self._list_readable_receivers():
-            if self._state.clock.service < receiver.quarantine_deadline:
+            if receiver.is_retrying_reads:
                 frames = receiver.quarantined.get(session.series, BitMap()) - session.frame_set.saved
                 if frames != find_copies(session.series, frames, self._list_readable_receivers())[0]:
                     return True
@@ -165,9 +166,13 @@ class Sealer:
             return
         frame_set, rows = self._state.frame_sets[series.collection_id], select_rows(rows, numbers)
         try:
-            is_equal = frame_set.get_rows(numbers) == rows
+            saved_rows = frame_set.get_rows(numbers)
         except (PartMissError, UnavailableError):
             return  # The saved rows are in a packed part. The receiver is asked again.
+        # If the saved row is lost too, only a later session may have had an acknowledgment for the bytes that it holds.
+        addresses = self._state.locations.iter_current_addresses(series, numbers)
+        repeats = bitmaps.compute_union(frames for current, frames in addresses if current.origin < series.origin)
+        is_equal = (saved_rows == rows) | ((saved_rows["size"] == 0) & np.isin(rows["number"], repeats.to_array()))
         bitmaps.add_numbers(self._conflicting_frames, series, bitmaps.convert_to_bitmap(rows["number"][~is_equal]))
         if is_equal.any():
             self._state.save_frames(frame_set, series.origin, rows[is_equal], [])

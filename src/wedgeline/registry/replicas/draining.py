@@ -64,17 +64,17 @@ class Drainer:
             numbers = numbers - find_copies(current_series, superseded, targets)[1]
         return numbers
 
-    def is_drained(self, receiver: Receiver, now: float) -> bool:
+    def is_drained(self, receiver: Receiver) -> bool:
         if receiver.disk_ids is None:
             return True
         refuses_writes = receiver.is_up and receiver.applied_position > receiver.drain_position
-        return refuses_writes and not self._holds_needed_copy(receiver, now)
+        return refuses_writes and not self._holds_needed_copy(receiver)
 
-    def _holds_needed_copy(self, receiver: Receiver, now: float) -> bool:
+    def _holds_needed_copy(self, receiver: Receiver) -> bool:
         """A quarantined copy may become readable again, so it counts too. An unclaimed one does not count for ever."""
         targets, required = self._locations.list_writable_receivers(), self._locations.required
         quarantined = receiver.quarantined
-        if now >= receiver.quarantine_deadline:
+        if not receiver.is_retrying_reads:
             quarantined = {series: numbers & required.get(series, BitMap()) for series, numbers in quarantined.items()}
         return bool(self.count_remaining_records(receiver)) or any(
             self._select_needed(series, numbers, targets)

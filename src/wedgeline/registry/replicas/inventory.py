@@ -40,7 +40,7 @@ class Receiver:
     inventory: Inventory = field(default_factory=dict)
     dropping: Inventory = field(default_factory=dict)  # Out of `inventory`, from a `Drop` until the next message.
     quarantined: Inventory = field(default_factory=dict)  # Copies that it cannot read. They are not in `inventory`.
-    quarantine_deadline: float = 0.0  # The service time until which an unclaimed one of them is waited for.
+    quarantine_deadline: float | None = None  # The service time until which they are expected to become readable.
     has_inventory: bool = False  # A stream has been completed in this epoch.
     collection_ids: set[int] = field(default_factory=set)  # Of `inventory`.
     stream_key: str = ""
@@ -66,6 +66,10 @@ class Receiver:
     @property
     def is_awaited(self) -> bool:
         return self.liveness is Liveness.AWAITED
+
+    @property
+    def is_retrying_reads(self) -> bool:
+        return self.is_up and bool(self.quarantined) and self.quarantine_deadline is not None
 
     @property
     def has_failed_disk(self) -> bool:
@@ -266,6 +270,11 @@ class Locations(ReplicaPolicy):
         return all(
             receiver.is_up or receiver.is_retired or receiver.disk_ids is None for receiver in self.receivers.values()
         )
+
+    @property
+    def may_abandon_parts(self) -> bool:
+        """Whether a lost packed part may be given up. A read error that may still pass is not reason enough."""
+        return self.is_loss_final and not any(receiver.is_retrying_reads for receiver in self.receivers.values())
 
     def is_object_lost(self, pointer: ObjectPointer) -> bool:
         if pointer.series not in self.lost:

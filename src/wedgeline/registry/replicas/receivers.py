@@ -21,7 +21,7 @@ from wedgeline.registry.state import State
 
 RECEIVER_SILENCE_TIMEOUT = 2.0
 RECONNECT_TIMEOUT = 3.0  # For finding the active coordinator after a takeover or an outage.
-QUARANTINE_TIMEOUT = 30.0  # How long sealing and draining wait for an unclaimed record to become readable again.
+QUARANTINE_TIMEOUT = 30.0  # How long a quarantined copy is expected to become readable again.
 MAX_RECEIVER_COUNT = 512
 MAX_DISK_COUNT = 64
 
@@ -193,6 +193,8 @@ class Receivers:
 
     def expire_receivers(self) -> None:
         for receiver in self._locations.receivers.values():
+            if (receiver.quarantine_deadline or 0) <= self._state.clock.service:
+                receiver.quarantine_deadline = None
             if receiver.deadline > self._state.clock.service:
                 continue
             if receiver.is_up or receiver.is_awaited:
@@ -230,7 +232,7 @@ class Receivers:
 
     def retire_drained_receivers(self) -> None:
         for receiver in self._locations.list_draining_receivers():
-            if self._reconciler.drainer.is_drained(receiver, self._state.clock.service):
+            if self._reconciler.drainer.is_drained(receiver):
                 self._set_state(receiver, ReceiverState.RETIRED)
 
     def _set_state(self, receiver: Receiver, receiver_state: ReceiverState) -> None:

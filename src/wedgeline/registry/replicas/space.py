@@ -9,6 +9,7 @@ from wedgeline.registry.state import State
 
 HEADROOM_SHARE = 0.1  # Of a receiver's size. It stays free for the next run, also while no sender is open.
 MAX_HEADROOM = 100_000_000_000
+RELEASE_HEADROOM_SHARE = 0.25  # The most that ingest needs while an archive releases frames, since their space returns.
 INGEST_HORIZON = 20.0  # Seconds of ingest that are assumed to remain in a run without an expected frame count.
 
 
@@ -29,11 +30,13 @@ class SpaceBudget:
                 byte_count += INGEST_HORIZON * frame_set.byte_rate.get_rate(state.clock.monotonic)
         return int(COPY_COUNT * byte_count / max(receiver_count, 1))
 
-    @staticmethod
-    def compute_spare_bytes(receiver: Receiver, ingest_bytes: int) -> int:
+    def compute_spare_bytes(self, receiver: Receiver, ingest_bytes: int) -> int:
         if (health := receiver.health) is None:
             return 0
-        headroom = min(int(HEADROOM_SHARE * (health.used_bytes + health.free_bytes)), MAX_HEADROOM)
+        size, archive = health.used_bytes + health.free_bytes, self._state.copies.archive
+        if archive and archive.releases_frames:
+            ingest_bytes = min(ingest_bytes, int(RELEASE_HEADROOM_SHARE * size))
+        headroom = min(int(HEADROOM_SHARE * size), MAX_HEADROOM)
         return max(health.free_bytes - max(headroom, ingest_bytes), 0)
 
     def compute_shortfall(self, records: Inventory, targets: list[Receiver]) -> int:

@@ -113,7 +113,7 @@ class RunQueries:
         part_index, locations = run.find_cursor_part(request.after), self._state.locations
         if (
             part_index is not None
-            and locations.is_loss_final
+            and locations.may_abandon_parts
             and locations.is_object_lost(run.parts.entries[part_index].part.pointer)
         ):
             return control.ResultList([], lost_count=run.parts.entry_offsets[part_index + 1] - request.after)
