@@ -63,3 +63,23 @@ issued, which can pair them wrongly if two runs were created at the same instant
   stored when unclaimed records are listed.
 - A drain never ends while the receiver holds the last copy of a record in quarantine. That is intended, because a read error may
   pass, so the command now says so and names `--dead`.
+- During a read error on every copy of a packed part, accepted results were listed as lost and checksums were given up (4 of
+  about 3,500 seeds). Neither happens now while a receiver has recently quarantined a copy.
+- Sealing waits for a quarantined last copy. With a limit of 30 s, a corrupt one outlasted the timeout of a live sender that needed a
+  new session. The limit is 10 s, and simulated read errors now last at most 6 s instead of 16.
+
+Four of ten new mutations survived 600 seeds of random faults: counting a copy whose drop is pending, a drain that moves only
+required records, sealing without quarantined frames, and no restoration. `tests/simulation/races.py` aims faults at the record in
+question, and each is now caught.
+
+## Memory
+
+`Locations` alone, six receivers, one run of 24 M frames reported 12,000 at a time, one measurement each:
+
+| Frames | Bitmaps at the end | Processor time for each report, early and late |
+|---|---|---|
+| Placed singly, released 600,000 frames behind | 0.5 MB | 0.71 and 0.87 ms |
+| Placed singly, none released | 18 MB, or 0.75 bytes for each stored frame | 0.46 and 0.48 ms |
+| In stripes of 256, none released | 0.4 MB | 0.13 and 0.13 ms |
+
+Inventories therefore grow with what the disks hold, and not with history. That of a retired receiver is freed once it is down.

@@ -283,3 +283,16 @@ def test_superseded_copy_restores_a_frame_whose_repeat_is_lost(harness, admin, r
     harness.restart_coordinator()
     harness.advance_time(REPAIR_DELAY + 2)
     assert (count_damage(admin, run), harness.list_holders(series, 3)) == ((0, 0), [0, 1])
+
+
+@pytest.mark.parametrize(("error_seconds", "saved_frame_count"), [(5, 1), (15, 0)])
+def test_sealing_waits_a_bounded_time_for_a_quarantined_frame(harness, admin, run, error_seconds, saved_frame_count):
+    sender = harness.create_client()
+    series = Series(run.frame_set_id, sender.open_session(run))
+    harness.receivers[0].quarantined[series] = BitMap([0])
+    sender.disconnect()
+    finish = admin.send(control.FinishRun(run.run_id, None))
+    harness.advance_time(error_seconds)
+    harness.store_frames(run, series.origin, [0], holders=[0])
+    harness.wait_until(lambda: finish.reply)
+    assert admin.get_status(run).saved_frame_count == saved_frame_count

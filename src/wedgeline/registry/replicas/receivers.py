@@ -21,7 +21,8 @@ from wedgeline.registry.state import State
 
 RECEIVER_SILENCE_TIMEOUT = 2.0
 RECONNECT_TIMEOUT = 3.0  # For finding the active coordinator after a takeover or an outage.
-QUARANTINE_TIMEOUT = 30.0  # How long a quarantined copy is expected to become readable again.
+# How long a quarantined copy is expected to become readable again. A sender may wait for this, with a full buffer.
+QUARANTINE_TIMEOUT = 10.0
 MAX_RECEIVER_COUNT = 512
 MAX_DISK_COUNT = 64
 
@@ -171,6 +172,7 @@ class Receivers:
         if not receiver.is_up:
             receiver.liveness = Liveness.UP
             receiver.up_time = self._state.clock.service
+            receiver.quarantine_deadline = receiver.up_time + QUARANTINE_TIMEOUT
             self._locations.mark_receiver_dirty(receiver)
             self._sessions.adoption_series.update(dict.fromkeys(receiver.inventory))
         receiver.deadline = self._state.clock.service + RECEIVER_SILENCE_TIMEOUT
