@@ -13,8 +13,8 @@ from pyroaring import BitMap
 
 from wedgeline.config import load_config
 from wedgeline.errors import StorageError
+from wedgeline.protocol.columns import list_numbers
 from wedgeline.protocol.records import ROW
-from wedgeline.protocol.tables import list_numbers
 from wedgeline.receiver.server import serve_receiver
 from wedgeline.storage import layout
 from wedgeline.storage.catalog import Catalog

@@ -98,6 +98,7 @@ class Host:
         arguments = [self._role, "serve", "--name", self._name]
         if self._role == "workers":
             arguments = ["worker", "--processor", "synthetic", "--slots", str(self._model.slots_per_host)]
+            arguments += ["--prefetch", self._model.prefetch] if self._model.prefetch else []
         command = [sys.executable, "-m", module, *arguments, "--cluster", str(self._config_path)]
         with self._log_path.open("ab") as log:
             self._process = subprocess.Popen(add_parent_death_signal(command), stdout=log, stderr=log)

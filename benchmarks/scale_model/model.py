@@ -36,6 +36,8 @@ class Model:
     """Default: a quarter more than the stream needs."""
     buffer_pool: str | None = None
     """The receivers' setting of that name."""
+    prefetch: str | None = None
+    """The workers' option of that name."""
     receiver_module: str = "wedgeline"
     """The module that runs `receiver serve`. Those in `experiments` run other designs."""
 

@@ -87,7 +87,7 @@ class RegistryNodeConfig(NodeConfig, frozen=True, kw_only=True):
 class ReceiverConfig(NodeConfig, frozen=True, kw_only=True):
     data_directories: Annotated[list[Path], msgspec.Meta(min_length=1)]
     failure_domain: str | None = None  # Default: `host`.
-    buffer_pool: ByteCount = ByteCount(2 << 30)
+    buffer_pool: ByteCount | None = None  # Default: a share of the host's memory.
     result_reserve: ByteCount = ByteCount(1 << 30)  # Free space in each directory that frames may not use.
     capacity: ByteCount | None = None  # Limit on the bytes stored in each directory. Default: the file system's.
     scrub_rate: ByteCount = ByteCount(50_000_000)  # Bytes per second; 0 disables the background scrub.

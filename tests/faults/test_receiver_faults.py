@@ -140,7 +140,7 @@ def test_corrupt_copy_is_found_and_replaced(create_cluster, finder):
         if finder == "verify":
             report = json.loads(run_cli("verify", "run", "--json", cluster=cluster, expected_status=1).stdout)
             assert (report["corrupt_copy_count"], report["under_replicated_frames"]) == (1, [[number, number]])
-        wait_until(lambda: any(receiver.health.repaired_bytes for receiver in client.get_status().receivers))
+        wait_until(lambda: any(entry.health.repaired_bytes >= FRAME_SIZE for entry in client.get_status().receivers))
         assert "two valid copies" in run_cli("verify", "run", cluster=cluster).stdout
 
 

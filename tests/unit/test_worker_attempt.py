@@ -59,7 +59,7 @@ def test_commit_ends_if_the_lease_is_lost_while_the_result_cannot_be_stored(star
 
 
 def test_processor_that_catches_a_read_error_gets_no_partial_result_committed(monkeypatch):
-    def read_one_frame(*arguments):
+    def read_one_frame(*arguments, **options):
         yield Frame(0, b"a")
         raise TIMEOUT_ERROR
 

@@ -32,7 +32,7 @@ def verify_run(
         return 0 if report.is_valid else EXIT_FAILURE
     print(f"Read {format_size(report.read_bytes)}: {report.frame_count:,} frames and {report.object_count:,} objects.")
     for label, value in (
-        ("Corrupt copies, now dropped", report.corrupt_copy_count),
+        ("Corrupt copies, now quarantined", report.corrupt_copy_count),
         ("Released frames, read from the archive", report.released_frame_count),
         ("Archive", report.archive_problems),
         ("Frames with one valid copy", format_intervals(report.under_replicated_frames)),

@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 
 from cyclopts import Parameter
 
-from wedgeline.cli.common import DEFAULT_TIMEOUT, LOOPBACK_HOST, ClusterFile, Duration, MetricsHost, MetricsPort
+from wedgeline.cli.common import DEFAULT_TIMEOUT, LOOPBACK_HOST, SIZE, ClusterFile, Duration, MetricsHost, MetricsPort
 from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.client.client import DEFAULT_LEASE_DURATION, connect
 from wedgeline.errors import InvalidRequestError, WedgelineError
@@ -35,6 +35,7 @@ def run_worker(
     command: str | None = None,
     output_format: Annotated[Literal["crystfel"] | None, Parameter(name="--format")] = None,
     scratch: Annotated[Path, Parameter(env_var="TMPDIR")] = Path("/tmp"),
+    prefetch: Annotated[int | None, SIZE] = None,
     try_target: Annotated[str | None, Parameter(name="--try")] = None,
     exit_when_idle: bool = False,
     idle_timeout: Duration = DEFAULT_IDLE_TIMEOUT,
@@ -62,6 +63,8 @@ def run_worker(
         Check the output of --command, and make it name the exported files.
     scratch
         The directory for the input and output files of --command.
+    prefetch
+        The most frame bytes that a slot fetches ahead of its processor. Default: up to 1GiB, as memory allows.
     try_target
         RUN:WEDGE. Process that wedge, write the result to stdout and commit nothing.
     exit_when_idle
@@ -87,6 +90,7 @@ def run_worker(
         attempt_timeout=attempt_timeout,
         shutdown_timeout=shutdown_timeout,
         idle_timeout=idle_timeout if exit_when_idle else None,
+        prefetch_bytes=prefetch,
     )
     if try_target is not None:
         _print_trial(settings, cluster, try_target)

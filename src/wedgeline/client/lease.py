@@ -14,8 +14,8 @@ from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundErro
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
 from wedgeline.protocol.payloads import get_byte_view
-from wedgeline.protocol.records import ROW, ObjectPointer, Payload, Row, decode_bitmap, unpack_rows
-from wedgeline.rpc.record_client import RETRY_DELAY, RecordClient
+from wedgeline.protocol.records import ROW, ObjectPointer, Payload, Row, decode_bitmap, pack_rows, unpack_rows
+from wedgeline.rpc.record_client import PREFETCH_BYTES, RETRY_DELAY, RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 
 if TYPE_CHECKING:
@@ -50,20 +50,21 @@ def iter_table_frames(
     priority: int,
     timeout: float,
     check_missing: Callable[[list[Row]], None] | None = None,
+    prefetch_bytes: int = PREFETCH_BYTES,
 ) -> Iterator[Frame]:
     """Yield the frames of `source.table`, released ones included. Receivers serve a lower `priority` first."""
-    archived, rows = source.archived, unpack_rows(source.table)
-    groups: Iterable[tuple[bool, Iterable[Row]]] = [(False, rows)]
+    archived = source.archived
+    parts: Iterable[tuple[bool, bytes]] = [(False, source.table)]
     if archived:
         archived_frames = decode_bitmap(archived.frames)
-        groups = itertools.groupby(rows, lambda row: row[0] in archived_frames)
-    for is_archived, group in groups:
+        groups = itertools.groupby(unpack_rows(source.table), lambda row: row[0] in archived_frames)
+        parts = ((is_archived, pack_rows(rows)) for is_archived, rows in groups)
+    for is_archived, table in parts:
         if archived and is_archived:
-            frames = iter_archived_frames(archived, list(group))
+            frames = iter_archived_frames(archived, unpack_rows(table))
         else:
-            frames = records.iter_records(
-                run.frame_set_id, None, group, run.primaries, priority, timeout, check_missing=check_missing
-            )
+            options = priority, timeout, check_missing, prefetch_bytes
+            frames = records.iter_records(run.frame_set_id, None, table, source.stripe_size, run.primaries, *options)
         yield from itertools.starmap(Frame, frames)
 
 

@@ -12,7 +12,7 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_PARTITION_COUNT, vali
 STRIPE_SIZES = ((8 << 10, 1024), (32 << 10, 256), (128 << 10, 64), (512 << 10, 16))
 MAX_STRIPE_SIZE = 1024
 MAX_STRIPE_BYTES = 16 << 20  # A longer stripe is written and read in several parts.
-MAX_OBJECT_STRIPE_SIZE = 64
+OBJECT_STRIPE_SIZE = 64  # Many workers write objects at once. Longer stripes would send all of them to two receivers.
 
 
 class ReceiverState(enum.StrEnum):
@@ -66,12 +66,6 @@ def choose_stripe_size(frame_size: int) -> int:
 def get_stripe(number: int, size: int) -> tuple[int, int]:
     """Return (stripe_size, stripe_index). The records of one stripe share their receivers, and travel as one batch."""
     stripe_size = choose_stripe_size(size)
-    return stripe_size, number // stripe_size
-
-
-def get_object_stripe(number: int, size: int) -> tuple[int, int]:
-    """Objects are written singly, by many workers at once. Long stripes would send all of them to two receivers."""
-    stripe_size = min(get_stripe(number, size)[0], MAX_OBJECT_STRIPE_SIZE)
     return stripe_size, number // stripe_size
 
 

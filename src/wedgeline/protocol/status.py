@@ -174,6 +174,7 @@ class ReceiverHealth(msgspec.Struct, frozen=True, kw_only=True):
     corrupt_record_count: int
     connection_count: int
     problem: str | None  # Why it refuses frames, or which directory has failed.
+    disk_read_bytes: int = 0  # Read from disk to serve `read_bytes`.
     accepts_frames: bool = True
     is_full: bool = False  # It has a writable directory, but no space for the frames that it was offered last.
     quarantined_record_count: int = 0  # Copies that are out of the inventory until a read verifies them.

@@ -1,13 +1,8 @@
-"""Record tables by column, so that Python works for each batch and not for each record.
+"""Record tables as NumPy arrays, so that Python works for each batch and not for each record."""
 
-The write path uses the functions that take `bytes`. After a large frame has passed through the CPU's caches, a NumPy
-call on one row costs many times as much, and some release the GIL. See journal/receiver-copy-path.md.
-"""
-
-import itertools
 from array import array
 from collections.abc import Iterator
-from typing import TypeVar, cast
+from typing import cast
 
 import numpy as np
 import numpy.typing as npt
@@ -20,25 +15,6 @@ ROW_DTYPE = np.dtype(ROW_FIELDS)
 RecordArray = npt.NDArray[np.void]
 IndexArray = npt.NDArray[np.int64]
 Mask = npt.NDArray[np.bool_]
-_Buffer = TypeVar("_Buffer", bytes, memoryview)
-
-
-def list_numbers(table: bytes) -> "array[int]":
-    return array("I", table)[0::4]
-
-
-def list_sizes(table: bytes) -> "array[int]":
-    return array("I", table)[1::4]
-
-
-def list_checksums(table: bytes) -> "array[int]":
-    return array("Q", table)[1::2]
-
-
-def split_payloads(table: bytes, buffer: _Buffer) -> Iterator[_Buffer]:
-    """Yield the payloads of `table`, which are concatenated in `buffer`."""
-    ends: list[int] = list(itertools.accumulate(list_sizes(table)))
-    return cast("Iterator[_Buffer]", map(buffer.__getitem__, map(slice, [0, *ends], ends)))
 
 
 def view_table(table: bytes) -> RecordArray:

@@ -1,13 +1,15 @@
 """Recently written entries, kept in the ingest pool until it needs the space."""
 
 import bisect
+import threading
 from collections import deque
 from typing import NamedTuple
 
 from wedgeline.storage.store import EntryLocation
 from wedgeline.transport.buffer_pool import Buffer, BufferPool
 
-MAX_ENTRY_COUNT = 16_384
+MIN_ENTRY_LIMIT = 16_384
+POOL_BYTES_PER_ENTRY = 256 << 10  # A larger pool may cache more entries. Each costs about 500 bytes outside it.
 MAX_PINNED_SHARE = 0.25  # Of the pool. Beyond it, reads go to the disk, so stalled readers cannot stop ingest.
 
 
@@ -27,7 +29,8 @@ class RecentEntries:
         self._segment_ids: deque[int] = deque()  # One for each entry, oldest first.
         self._entries: dict[int, list[tuple[int, Buffer]]] = {}  # Segment id to (offset, buffer), by offset.
         self._pinned_bytes = 0
-        pool.reclaim = self._evict_oldest
+        self.has_filled_pool = threading.Event()
+        pool.reclaim = self._reclaim_buffer
 
     def add_entry(self, location: EntryLocation, buffer: Buffer) -> None:
         """The entries of one segment must be added in file order."""
@@ -36,7 +39,7 @@ class RecentEntries:
         with self._pool.lock:
             self._segment_ids.append(location.segment_id)
             self._entries.setdefault(location.segment_id, []).append((location.offset, buffer.retain()))
-            if len(self._segment_ids) > MAX_ENTRY_COUNT:
+            if len(self._segment_ids) > max(MIN_ENTRY_LIMIT, self._pool.size // POOL_BYTES_PER_ENTRY):
                 self._evict_oldest()
 
     def pin_spans(self, spans: list[Span], pinned: set[Buffer]) -> list[memoryview | None]:
@@ -65,6 +68,10 @@ class RecentEntries:
             self._pinned_bytes += len(buffer.view)
             pinned.add(buffer.retain())
         return buffer.view[start : start + span.size]
+
+    def _reclaim_buffer(self) -> bool:
+        self.has_filled_pool.set()
+        return self._evict_oldest()
 
     def _evict_oldest(self) -> bool:
         if not self._segment_ids:

@@ -9,18 +9,12 @@ from concurrent.futures import Future
 
 import numpy as np
 
-from wedgeline.config import Credential, ReceiverConfig
+from wedgeline.config import ClusterConfig, ReceiverConfig
 from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
+from wedgeline.protocol.columns import list_checksums, list_numbers, split_payloads
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE, validate_range
 from wedgeline.protocol.records import Series, compute_checksum
-from wedgeline.protocol.tables import (
-    RecordArray,
-    get_numbers,
-    list_checksums,
-    list_numbers,
-    split_payloads,
-    view_table,
-)
+from wedgeline.protocol.tables import RecordArray, get_numbers, view_table
 from wedgeline.receiver.admission import Admission
 from wedgeline.receiver.arbiter import TrafficArbiter
 from wedgeline.receiver.cache import RecentEntries
@@ -30,15 +24,29 @@ from wedgeline.storage import layout
 from wedgeline.storage.store import EntryLocation, Store
 from wedgeline.transport.buffer_pool import Buffer, BufferPool
 from wedgeline.transport.connection import Connection
+from wedgeline.transport.memory import read_memory_limit
 
 MINIMUM_POOL_SIZE = 16 << 20
+INITIAL_POOL_SIZE = 2 << 30
+HOST_MEMORY_SHARE = 0.25  # For the pools of all receivers of a host.
 LOW_WATERMARK = 1 << 20  # Bytes that arrive for each wake-up. See journal/receiver-copy-path.md.
 
 
-class ReceiverContext:
-    def __init__(self, config: ReceiverConfig, credential: Credential, create_store: Callable[..., Store]) -> None:
+def compute_pool_sizes(cluster: ClusterConfig, config: ReceiverConfig, memory_limit: int) -> tuple[int, int]:
+    """Return the initial and the final size of a receiver's pools together."""
+    if config.buffer_pool is not None:
         validate_range(f"buffer_pool of {config.name}", config.buffer_pool, MINIMUM_POOL_SIZE, 1 << 44)
-        self.config, self.name, self.credential = config, config.name, credential
+        return config.buffer_pool, config.buffer_pool
+    receiver_count = sum(receiver.host == config.host for receiver in cluster.receivers)
+    size_limit = max(int(memory_limit * HOST_MEMORY_SHARE / receiver_count), MINIMUM_POOL_SIZE)
+    return min(INITIAL_POOL_SIZE, size_limit), size_limit
+
+
+class ReceiverContext:
+    def __init__(self, cluster: ClusterConfig, name: str, create_store: Callable[..., Store]) -> None:
+        config = cluster.get_receiver(name)
+        pool_size, pool_size_limit = compute_pool_sizes(cluster, config, read_memory_limit())
+        self.config, self.name, self.credential = config, name, cluster.load_credential()
         self.admission = Admission(config.name)
         self.senders = SenderActivity()
         self.arbiter = TrafficArbiter(self.senders)
@@ -51,17 +59,20 @@ class ReceiverContext:
         )
         # The pools are separate because their buffers are released by different events. A copy waits for the local
         # sync alone; with one pool, two primaries that forward to each other could fill it and deadlock.
-        unit = min(config.buffer_pool // 16, 128 << 20)
+        unit = min(pool_size // 16, 128 << 20)
         self.copy_pool = BufferPool(3 * unit)
         self.read_pool = BufferPool(2 * unit)
         self.object_pool = BufferPool(unit)
-        self.ingest_pool = BufferPool(config.buffer_pool - 6 * unit)
+        self.ingest_pool = BufferPool(pool_size - 6 * unit, pool_size_limit - 6 * unit)
         self.cache = RecentEntries(self.ingest_pool)
         self.totals: Counter[str] = Counter()
 
     def populate_pools(self) -> None:
+        """Blocks until the cache has filled the initial pool, so that an idle receiver takes no more memory."""
         for pool in (self.copy_pool, self.ingest_pool, self.read_pool, self.object_pool):
             pool.populate()
+        self.cache.has_filled_pool.wait()
+        self.ingest_pool.grow()
 
 
 def parse_table(table: bytes) -> tuple[RecordArray, int]:

@@ -9,10 +9,10 @@ from functools import partial
 from wedgeline.errors import DiskFullError, ProtocolError, WedgelineError
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
+from wedgeline.protocol.columns import list_numbers
 from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE, MAX_FRAME_COUNT
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.records import pack_rows
-from wedgeline.protocol.tables import list_numbers
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
 from wedgeline.receiver.disk_space import MINIMUM_FREE_BYTES, SpaceRequirement
 from wedgeline.receiver.forwarding import Forwarder

@@ -49,7 +49,7 @@ class Receiver:
     def __init__(self, cluster: ClusterConfig, name: str, create_store: Callable[..., Store]) -> None:
         config, credential = cluster.get_receiver(name), cluster.load_credential()
         self._listener = Listener(name, config.bind_host, config.port, credential, self._serve_connection)
-        self._context = ReceiverContext(config, credential, create_store)
+        self._context = ReceiverContext(cluster, name, create_store)
         self._ingest = Ingest(self._context)
         self._link = RegistryLink(cluster, self._context, self._get_health)
         self._sender_streams = RequestQueue("stream", MAX_STREAM_COUNT)
@@ -142,6 +142,7 @@ class Receiver:
             free_bytes=space.free_bytes,
             written_bytes=context.totals["written_bytes"],
             read_bytes=context.totals["read_bytes"],
+            disk_read_bytes=context.totals["disk_read_bytes"],
             repaired_bytes=context.totals["repaired_bytes"],
             corrupt_record_count=context.store.corrupt_record_count,
             connection_count=self._listener.connection_count,

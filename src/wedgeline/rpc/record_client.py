@@ -1,28 +1,31 @@
 """Reads records from receivers, and writes single objects to two of them."""
 
 import itertools
+import operator
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from functools import partial
 from typing import TypeVar
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.config import Credential
-from wedgeline.errors import AuthenticationError, InvalidRequestError, RunNotFoundError, UnavailableError
+from wedgeline.errors import AuthenticationError, InvalidRequestError, ProtocolError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import data
+from wedgeline.protocol.columns import list_checksums, list_numbers, list_sizes, split_payloads
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_range
 from wedgeline.protocol.placement import (
+    OBJECT_STRIPE_SIZE,
     Membership,
     Placement,
     ReceiverInfo,
     ReceiverState,
-    get_object_stripe,
-    get_stripe,
 )
 from wedgeline.protocol.records import (
+    ROW,
     ObjectPointer,
     Payload,
     Row,
@@ -33,6 +36,7 @@ from wedgeline.protocol.records import (
     unpack_rows,
 )
 from wedgeline.rpc.connection_pool import ConnectionPool, QueueTimeoutError, receive_reply
+from wedgeline.rpc.read_blocks import Block, split_into_blocks
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
 
@@ -62,42 +66,45 @@ class RecordClient:
         self,
         collection_id: int,
         origin: int | None,
-        rows: Iterable[Row],
+        table: bytes,
+        stripe_size: int | None,
         primaries: Sequence[str],
         priority: int = 0,
         timeout: float = DEFAULT_TIMEOUT,
         check_missing: Callable[[list[Row]], None] | None = None,
+        prefetch_bytes: int = PREFETCH_BYTES,
     ) -> Iterator[tuple[int, bytes]]:
-        """Yield (number, payload) for each row in order, verified, with bounded prefetch.
+        """Yield (number, payload) for each row of `table` in order, verified.
 
+        Up to `prefetch_bytes`, or one block if that is larger, are fetched ahead of the caller at the receivers' pace.
         `check_missing` gets the rows that a pass over the receivers did not find, on any thread. It may raise to stop.
         """
         placement = Placement(collection_id, primaries, self._get_membership())
-        find_stripe = get_stripe if origin is None else get_object_stripe
-        window: deque[tuple[int, Future[list[tuple[int, bytes]]]]] = deque()
+        request = data.ReadRecords(collection_id, origin, b"", priority)
+        executor = ThreadPoolExecutor(PREFETCH_REQUEST_COUNT, "wedgeline-prefetch")
+        window: deque[tuple[int, Future[Iterator[tuple[int, bytes]]]]] = deque()
+        window_bytes = 0
         try:
-            for (_, stripe_index), group in itertools.groupby(rows, lambda row: find_stripe(row[0], row[1])):
-                stripe_rows = list(group)
-                size = sum(row[1] for row in stripe_rows)
-                while window and (
-                    len(window) >= PREFETCH_REQUEST_COUNT or sum(entry[0] for entry in window) + size > PREFETCH_BYTES
-                ):
+            for block in split_into_blocks(table, stripe_size):
+                while window and window_bytes + block.size > prefetch_bytes:
+                    window_bytes -= window[0][0]
                     yield from window.popleft()[1].result()
-                receivers = placement.get_preference_list(stripe_index)
-                arguments = (collection_id, origin, stripe_rows, receivers, priority, timeout, check_missing)
-                window.append((size, self._submit_task(self._fetch_stripe, *arguments)))
+                fetching = executor.submit(self._fetch_block, request, block, placement, timeout, check_missing)
+                window.append((block.size, fetching))
+                window_bytes += block.size
             while window:
                 yield from window.popleft()[1].result()
         finally:
-            for _, future in window:
-                future.cancel()
+            executor.shutdown(wait=False, cancel_futures=True)
 
     def iter_objects(
         self, pointers: Iterable[ObjectPointer], primaries: Sequence[str], timeout: float = DEFAULT_TIMEOUT
     ) -> Iterator[bytes]:
         for series, group in itertools.groupby(pointers, lambda pointer: pointer.series):
-            rows = (pointer.row for pointer in group)
-            for _, payload in self.iter_records(series.collection_id, series.origin, rows, primaries, timeout=timeout):
+            table = pack_rows(pointer.row for pointer in group)
+            for _, payload in self.iter_records(
+                series.collection_id, series.origin, table, OBJECT_STRIPE_SIZE, primaries, timeout=timeout
+            ):
                 yield payload
 
     def read_object(self, pointer: ObjectPointer, primaries: Sequence[str], timeout: float = DEFAULT_TIMEOUT) -> bytes:
@@ -145,54 +152,79 @@ class RecordClient:
         threshold = time.monotonic() - AVOIDANCE_SECONDS
         return sorted(receivers, key=lambda receiver: self._failure_times.get(receiver.name, threshold) > threshold)
 
-    def _fetch_stripe(
+    def _plan_attempts(self, block: Block, placement: Placement) -> list[tuple[ReceiverInfo, bytes | None]]:
+        """Return the receivers to ask in turn, each for a table or, with None, for all that is still missing."""
+        preference_lists = {
+            stripe_index: self._sort_by_health(placement.get_preference_list(stripe_index))
+            for stripe_index in dict.fromkeys(block.stripe_indexes)
+        }
+        tables: dict[ReceiverInfo, bytes] = defaultdict(bytes)
+        if len(preference_lists) > 1:
+            start = 0
+            for stripe_index, group in itertools.groupby(block.stripe_indexes):
+                end = start + len(list(group)) * ROW.size
+                for receiver in preference_lists[stripe_index][:1]:
+                    tables[receiver] += block.table[start:end]
+                start = end
+        return [*tables.items(), *((receiver, None) for receiver in preference_lists[block.stripe_indexes[0]])]
+
+    def _fetch_block(
         self,
-        collection_id: int,
-        origin: int | None,
-        rows: list[Row],
-        receivers: Sequence[ReceiverInfo],
-        priority: int,
+        request: data.ReadRecords,
+        block: Block,
+        placement: Placement,
         timeout: float,
         check_missing: Callable[[list[Row]], None] | None,
-    ) -> list[tuple[int, bytes]]:
+    ) -> Iterator[tuple[int, bytes]]:
+        """Fetch every record now. The result raises UnavailableError at the first one that no receiver returned."""
         deadline = time.monotonic() + timeout
         latest_deadline = deadline + (QUEUED_TIMEOUT_FACTOR - 1) * timeout
+        numbers = list_numbers(block.table)
+        missing_table = block.table
         payloads: dict[int, bytes] = {}
         problems: dict[str, str] = {}
-        missing_rows, scale = rows, 1
+        attempts = self._plan_attempts(block, placement)
+        scale = 1
         while True:
-            for receiver in self._sort_by_health(receivers):
-                request = data.ReadRecords(collection_id, origin, pack_rows(missing_rows), priority)
+            failed_names = set()
+            for receiver, table in attempts:
+                if receiver.name in failed_names:
+                    continue
                 # Half of the remaining time, so that the other copy gets an attempt too.
                 attempt_timeout = max((deadline - time.monotonic()) / 2, RETRY_DELAY)
+                request = replace(request, table=table or missing_table)
                 exchange = partial(_read_records, request, min(QUEUE_TIMEOUT * scale, attempt_timeout))
                 silence_timeout = min(SILENCE_TIMEOUT * scale, attempt_timeout)
                 try:
                     payloads |= self.connections.run_exchange(receiver, silence_timeout, exchange)
                     problems.pop(receiver.name, None)
                 except CONNECTION_ERRORS as error:
+                    failed_names.add(receiver.name)
                     self._failure_times[receiver.name] = time.monotonic()
                     problems[receiver.name] = describe_error(error)
                     if isinstance(error, QueueTimeoutError):
                         deadline = min(time.monotonic() + timeout, latest_deadline)
-                missing_rows = [row for row in missing_rows if row[0] not in payloads]
-                if not missing_rows:
-                    return [(row[0], payloads[row[0]]) for row in rows]
+                if all(map(payloads.__contains__, numbers)):
+                    return zip(numbers, map(payloads.__getitem__, numbers), strict=True)
+                missing_table = pack_rows(row for row in unpack_rows(missing_table) if row[0] not in payloads)
                 if time.monotonic() > deadline:
                     break
             if check_missing:
-                check_missing(missing_rows)
+                check_missing(unpack_rows(missing_table))
             if time.monotonic() + RETRY_DELAY * scale > deadline or self.connections.is_closed:
-                numbers = format_ranges(iter_ranges(BitMap(row[0] for row in missing_rows)))
-                raise UnavailableError(
-                    f"no receiver returned a valid copy of {'frame' if origin is None else 'object'} {numbers} "
+                ranges = format_ranges(iter_ranges(BitMap(list_numbers(missing_table))))
+                failure = UnavailableError(
+                    f"no receiver returned a valid copy of {'frame' if request.origin is None else 'object'} {ranges} "
                     f"within {timeout:g} s ({_format_problems(problems)})"
                 )
+                available = itertools.takewhile(payloads.__contains__, numbers)
+                return _yield_then_raise([(number, payloads[number]) for number in available], failure)
             time.sleep(RETRY_DELAY * scale)
             scale = min(scale * 2, 8)
             # Since the read began, a receiver may have changed its address, or joined and received a repaired copy.
-            current = Placement(collection_id, (), self._get_membership()).get_preference_list(0)
-            receivers = list({receiver.name: receiver for receiver in (*receivers, *current)}.values())
+            current = Placement(request.collection_id, (), self._get_membership()).get_preference_list(0)
+            receivers = {receiver.name: receiver for receiver in (*(attempt[0] for attempt in attempts), *current)}
+            attempts = [(receiver, None) for receiver in self._sort_by_health(receivers.values())]
 
     def _write_two_copies(
         self,
@@ -209,7 +241,7 @@ class RecordClient:
         again only once another domain has it: its copy may have been lost in the meantime, so it must confirm anew.
         """
         placement = Placement(pointer.collection_id, primaries, self._get_membership())
-        preferred = placement.get_preference_list(get_object_stripe(*pointer.row[:2])[1])
+        preferred = placement.get_preference_list(pointer.row[0] // OBJECT_STRIPE_SIZE)
         candidates = self._sort_by_health(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
         exchange = partial(_write_object, pointer, payload)
         hedge_delay = OBJECT_HEDGE_DELAY + pointer.size / 100e6
@@ -250,18 +282,21 @@ def _format_problems(problems: dict[str, str]) -> str:
     return "; ".join(f"{name}: {text}" for name, text in sorted(problems.items())) or "every receiver answered"
 
 
+def _yield_then_raise(values: Iterable[_Value], error: Exception) -> Iterator[_Value]:
+    yield from values
+    raise error
+
+
 def _read_records(request: data.ReadRecords, queue_timeout: float, connection: Connection) -> dict[int, bytes]:
+    """Return the payloads that arrived intact, by number."""
     connection.send_message(request)
-    rows = unpack_rows(receive_reply(connection, data.Records, queue_timeout).table)
-    body = connection.receive_bytes(sum(row[1] for row in rows))
-    requested_rows = set(unpack_rows(request.table))
-    payloads, offset = {}, 0
-    for number, size, _ in rows:
-        payload = body[offset : offset + size]  # Does not copy a body that is a single record.
-        offset += size
-        if (number, size, compute_checksum(payload)) in requested_rows:
-            payloads[number] = payload
-    return payloads
+    table = receive_reply(connection, data.Records, queue_timeout).table
+    if table != request.table and not set(unpack_rows(table)) <= set(unpack_rows(request.table)):
+        raise ProtocolError("the reply lists records that were not requested")
+    body = connection.receive_bytes(sum(list_sizes(table)))
+    payloads = list(split_payloads(table, body))  # Does not copy a body that is a single record.
+    is_valid = map(operator.eq, map(compute_checksum, payloads), list_checksums(table))
+    return dict(itertools.compress(zip(list_numbers(table), payloads, strict=True), is_valid))
 
 
 def _write_object(pointer: ObjectPointer, payload: Payload, connection: Connection) -> None:

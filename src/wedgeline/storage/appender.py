@@ -14,9 +14,10 @@ import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.errors import DiskFullError, StorageError
+from wedgeline.protocol.columns import list_numbers
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
 from wedgeline.protocol.records import ROW, Series
-from wedgeline.protocol.tables import get_numbers, get_offsets, view_table
+from wedgeline.protocol.tables import get_offsets, view_table
 from wedgeline.storage import files, layout
 from wedgeline.storage.catalog import Catalog, Collection
 from wedgeline.storage.directory import DataDirectory, describe_problems
@@ -141,7 +142,7 @@ def _validate_write(write: Write) -> BitMap:
             f"entry size is {entry_size} bytes, expected at most the buffer's {len(write.buffer)} "
             f"and the limit of {layout.MAX_ENTRY_SIZE}"
         )
-    numbers = get_numbers(view_table(write.table))
+    numbers = BitMap(list_numbers(write.table))
     if len(numbers) != record_count:
         raise StorageError(f"table has {len(numbers)} distinct record numbers, expected {record_count}")
     return numbers

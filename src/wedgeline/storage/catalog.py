@@ -21,8 +21,9 @@ import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.errors import StorageError
+from wedgeline.protocol.columns import list_numbers
 from wedgeline.protocol.records import Series
-from wedgeline.protocol.tables import IndexArray, Mask, RecordArray, get_numbers, list_numbers, view_table
+from wedgeline.protocol.tables import IndexArray, Mask, RecordArray, get_numbers, view_table
 from wedgeline.storage import layout
 from wedgeline.storage.directory import DataDirectory
 from wedgeline.storage.index import (

@@ -13,8 +13,9 @@ import numpy as np
 import numpy.typing as npt
 from pyroaring import BitMap
 
+from wedgeline.protocol.columns import list_numbers, list_sizes
 from wedgeline.protocol.records import ROW, ROW_FIELDS
-from wedgeline.protocol.tables import IndexArray, RecordArray, get_numbers, get_offsets, list_numbers, list_sizes
+from wedgeline.protocol.tables import IndexArray, RecordArray, get_numbers, get_offsets
 from wedgeline.storage.layout import Extent, SegmentIndex
 
 # A table row, the record's segment, and the offset of its payload in the segment file.

@@ -13,9 +13,10 @@ import numpy as np
 import numpy.typing as npt
 
 from wedgeline.errors import ConfigurationError
+from wedgeline.protocol.columns import list_sizes
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
 from wedgeline.protocol.records import ROW, ROW_FIELDS, Payload, Series, compute_checksum
-from wedgeline.protocol.tables import RecordArray, list_sizes
+from wedgeline.protocol.tables import RecordArray
 
 FORMAT_VERSION = 1
 ALIGNMENT = 4096

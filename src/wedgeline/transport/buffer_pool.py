@@ -1,4 +1,4 @@
-"""A fixed arena of page-aligned buffers, which `O_DIRECT` requires and which never page-fault on the data path."""
+"""An arena of page-aligned buffers, which `O_DIRECT` requires and which never page-fault on the data path."""
 
 import bisect
 import contextlib
@@ -18,6 +18,12 @@ def _map_memory(size: int) -> mmap.mmap:
     with contextlib.suppress(OSError):  # A kernel without transparent huge pages refuses the advice.
         memory.madvise(mmap.MADV_HUGEPAGE)
     return memory
+
+
+def _populate(memory: memoryview) -> None:
+    """Fault `memory` in, without the GIL. A kernel before 5.14 ignores the advice."""
+    address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+    ctypes.CDLL(None).madvise(ctypes.c_void_p(address), ctypes.c_size_t(len(memory)), _MADV_POPULATE_WRITE)
 
 
 class Buffer:
@@ -41,16 +47,17 @@ class Buffer:
 class BufferPool:
     """First fit, with waiters served in order.
 
-    A buffer larger than half the arena is a temporary mapping, of which there is one at a time.
+    The pool uses the first `size` bytes of an arena of `size_limit`, and `grow` raises `size` to that.
+    A buffer larger than half of `size` is a temporary mapping, of which there is one at a time.
     `reclaim` is called under `lock` when nothing fits. It releases one buffer, or returns False.
     """
 
-    def __init__(self, size: int) -> None:
+    def __init__(self, size: int, size_limit: int = 0) -> None:
         self.size = max(size // PAGE_SIZE, 1) * PAGE_SIZE
         self.lock = threading.RLock()
         self._changed = threading.Condition(self.lock)
         self.reclaim: Callable[[], bool] = lambda: False
-        self._arena = memoryview(_map_memory(self.size))
+        self._arena = memoryview(_map_memory(max(self.size, size_limit // PAGE_SIZE * PAGE_SIZE)))
         self._free_ranges = [(0, self.size)]  # Sorted (start, end).
         self._waiters: deque[object] = deque()
         self._has_oversize_buffer = False
@@ -61,12 +68,18 @@ class BufferPool:
         return bool(self._waiters or self._oversize_waiter_count)
 
     def populate(self) -> None:
-        """Fault the arena in, without the GIL. Safe while the pool is in use. A kernel before 5.14 ignores it."""
-        address = ctypes.addressof(ctypes.c_char.from_buffer(self._arena))
-        madvise = ctypes.CDLL(None).madvise
+        """Fault the pool in. Safe while it is in use."""
         for offset in range(0, self.size, _POPULATE_STEP):
-            length = min(_POPULATE_STEP, self.size - offset)
-            madvise(ctypes.c_void_p(address + offset), ctypes.c_size_t(length), _MADV_POPULATE_WRITE)
+            _populate(self._arena[offset : min(offset + _POPULATE_STEP, self.size)])
+
+    def grow(self) -> None:
+        """Add the rest of the arena, each part once it is faulted in. Safe while the pool is in use."""
+        while step := self._arena[self.size : self.size + _POPULATE_STEP]:
+            _populate(step)
+            with self.lock:
+                self._free_range(self.size, self.size + len(step))
+                self.size += len(step)
+                self._notify_waiters()
 
     def allocate(self, size: int) -> Buffer:
         """Block until `size` bytes are free. A thread must not hold another buffer of this pool while it waits."""

@@ -20,7 +20,7 @@ from wedgeline.config import Credential
 from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
 from wedgeline.protocol.payloads import get_byte_view
-from wedgeline.rpc.record_client import RecordClient
+from wedgeline.rpc.record_client import PREFETCH_BYTES, RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
@@ -74,8 +74,9 @@ def _limit_text(text: str, length_limit: int) -> str:
 
 
 class JobRunner:
-    def __init__(self, processor: Processor, credential: Credential) -> None:
+    def __init__(self, processor: Processor, credential: Credential, prefetch_bytes: int = PREFETCH_BYTES) -> None:
         self._processor = processor
+        self._prefetch_bytes = prefetch_bytes
         self._job: messages.Job
         self._records = RecordClient(credential, lambda: self._job.membership)
         # Two runs, because a live run usually overlaps with the backlog of the previous one.
@@ -87,7 +88,14 @@ class JobRunner:
 
         def iter_frames() -> Iterator[Frame]:
             try:
-                yield from iter_table_frames(self._records, job.run, job.grant, job.grant.token, DEFAULT_TIMEOUT)
+                yield from iter_table_frames(
+                    self._records,
+                    job.run,
+                    job.grant,
+                    job.grant.token,
+                    DEFAULT_TIMEOUT,
+                    prefetch_bytes=self._prefetch_bytes,
+                )
             except WedgelineError as error:
                 read_errors.append(error)
                 raise
@@ -119,7 +127,7 @@ def serve_jobs(connection: Connection) -> None:
     except BaseException as error:
         connection.send_message(describe_failure(error))
         return
-    runner = JobRunner(processor, setup.credential)
+    runner = JobRunner(processor, setup.credential, setup.prefetch_bytes)
     connection.send_message(messages.Ready(fingerprint))
     while True:
         _answer_job(connection, runner, monitor, connection.receive_message(messages.job_decoder))

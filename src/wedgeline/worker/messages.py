@@ -30,6 +30,7 @@ class Setup(msgspec.Struct, frozen=True):
     processor: ProcessorSettings
     credential: Credential
     scratch_directory: bytes | None
+    prefetch_bytes: int
 
 
 class Job(msgspec.Struct, frozen=True):

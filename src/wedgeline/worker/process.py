@@ -16,7 +16,6 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
-from pathlib import Path
 
 from pyroaring import BitMap
 
@@ -27,6 +26,7 @@ from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
 from wedgeline.worker.child import run_child
 from wedgeline.worker.scratch import create_scratch_directory
+from wedgeline.worker.settings import WorkerSettings
 
 TRANSFER_TIMEOUT = 30.0  # For a child that stops in the middle of a message.
 POLL_INTERVAL = 0.05  # How long a kill may follow the decision to abandon a wedge.
@@ -72,19 +72,24 @@ def _spawn_child(socket_descriptor: int, pipe_descriptor: int) -> int:
 class ChildProcess:
     """Starts at construction. Only one thread at a time may use it. It is not usable after `close`."""
 
-    def __init__(self, processor: messages.ProcessorSettings, credential: Credential, scratch_parent: Path) -> None:
-        self._processor = processor
+    def __init__(self, settings: WorkerSettings, credential: Credential) -> None:
+        self._processor = processor = settings.processor
         self._exit_status: int | None = None
         with contextlib.ExitStack() as resources:
             scratch_directory = None
             if isinstance(processor, messages.CommandProcessor):
-                scratch_directory = os.fsencode(resources.enter_context(create_scratch_directory(scratch_parent)))
+                scratch_directory = os.fsencode(
+                    resources.enter_context(create_scratch_directory(settings.scratch_directory))
+                )
             parent_socket, child_socket = socket.socketpair()
             self._connection = Connection(resources.enter_context(parent_socket))
             with child_socket:
                 self._start_process(child_socket, resources)
             self._connection.set_timeouts(TRANSFER_TIMEOUT, TRANSFER_TIMEOUT)
-            self.send_message(messages.Setup(processor, credential.derive(Role.WORKER), scratch_directory))
+            credential = credential.derive(Role.WORKER)
+            self.send_message(
+                messages.Setup(processor, credential, scratch_directory, settings.compute_prefetch_bytes())
+            )
             self._resources = resources.pop_all()
 
     def _start_process(self, child_socket: socket.socket, resources: contextlib.ExitStack) -> None:

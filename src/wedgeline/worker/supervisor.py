@@ -37,7 +37,7 @@ def supervise_worker(
     """Return after a stop signal or for lack of work. Must be called on the main thread."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))  # No lease is held yet.
     config = load_config(cluster_file)
-    start_child = partial(ChildProcess, settings.processor, config.load_credential(), settings.scratch_directory)
+    start_child = partial(ChildProcess, settings, config.load_credential())
     with contextlib.ExitStack() as stack:
         children = [stack.enter_context(contextlib.closing(start_child())) for _ in range(settings.slot_count)]
         configure_logging(settings.name)  # After the forks: a processor configures its own logging.

@@ -20,7 +20,7 @@ def try_wedge(client: Client, settings: WorkerSettings, run_name: str, wedge_ind
     run = client.get_run(run_name)
     grant = _create_grant(client, run, wedge_index)
     credential = client.registry.credential
-    with contextlib.closing(ChildProcess(settings.processor, credential, settings.scratch_directory)) as child:
+    with contextlib.closing(ChildProcess(settings, credential)) as child:
         child.wait_for_reply(lambda: False)
         child.receive_fingerprint()
         child.send_message(messages.Job(run.info, grant, client.registry.get_membership()))

@@ -1,12 +1,16 @@
 """Reads against receivers that are modeled by a replacement of `run_exchange`."""
 
+import random
 import time
 
 import pytest
 
+from tests.support import wait_until
 from wedgeline.config import Credential, Role
 from wedgeline.errors import UnavailableError
-from wedgeline.protocol.placement import Membership, ReceiverInfo
+from wedgeline.protocol import data
+from wedgeline.protocol.placement import Membership, Placement, ReceiverInfo
+from wedgeline.protocol.records import compute_checksum, pack_rows, unpack_rows
 from wedgeline.rpc import record_client
 
 ROWS = [(0, 5, 0)]
@@ -21,7 +25,7 @@ def read_records(get_membership, run_exchange, primaries=(), timeout=5):
     client = record_client.RecordClient(Credential(Role.ADMIN, bytes(32)), get_membership)
     client.connections.run_exchange = run_exchange
     try:
-        return list(client.iter_records(1, None, ROWS, primaries, timeout=timeout))
+        return list(client.iter_records(1, None, pack_rows(ROWS), 1, primaries, timeout=timeout))
     finally:
         client.close()
 
@@ -54,3 +58,93 @@ def test_read_from_silent_receivers_ends_at_its_timeout():
     with pytest.raises(UnavailableError, match="timed out"):
         read_records(lambda: create_membership(1, 12, 1), run_exchange, timeout=0.5)
     assert sum(timeouts) < 1
+
+
+class ModelReceivers:
+    """Six receivers. Each frame is on the first two of the preference list of `get_stripe_index(number)`."""
+
+    def __init__(self, payloads, get_stripe_index):
+        membership = create_membership(1, 6, 1)
+        placement = Placement(1, (), membership)
+        self.payloads = payloads
+        self.holders = [placement.get_preference_list(get_stripe_index(number))[:2] for number in range(len(payloads))]
+        self.replies = []
+        self.client = record_client.RecordClient(Credential(Role.ADMIN, bytes(32)), lambda: membership)
+        self.client.connections.run_exchange = lambda receiver, _, exchange: exchange(ModelConnection(self, receiver))
+
+    def iter_records(self, stripe_size, **options):
+        table = pack_rows(
+            (number, len(payload), compute_checksum(payload)) for number, payload in enumerate(self.payloads)
+        )
+        return self.client.iter_records(1, None, table, stripe_size, (), **options)
+
+
+class ModelConnection:
+    def __init__(self, model, receiver):
+        self._model, self._receiver = model, receiver
+
+    def send_message(self, request):
+        self._rows = [row for row in unpack_rows(request.table) if self._receiver in self._model.holders[row[0]]]
+        self._model.replies.append((self._receiver, self._rows))
+
+    def receive_message(self, *_):
+        return data.Records(pack_rows(self._rows))
+
+    def receive_bytes(self, _):
+        return b"".join(self._model.payloads[row[0]] for row in self._rows)
+
+
+def test_frames_placed_by_their_sizes_are_read_in_few_requests_from_their_primaries():
+    generator = random.Random(0)
+    payloads = [generator.randbytes(generator.randint(8000, 8400)) for _ in range(5000)]
+    model = ModelReceivers(payloads, lambda number: number // (1024 if len(payloads[number]) < 8192 else 256))
+    assert list(model.iter_records(None)) == list(enumerate(payloads))
+    assert len(model.replies) < 70
+    assert all(model.holders[row[0]][0] == receiver for receiver, rows in model.replies for row in rows)
+
+
+def test_frames_that_are_not_where_their_stripe_says_are_read_in_few_requests():
+    payloads = [b"%d\0" % number if number % 7 else b"" for number in range(10_000)]
+    model = ModelReceivers(payloads, lambda number: number // 1024)
+    assert list(model.iter_records(1)) == list(enumerate(payloads))
+    assert len(model.replies) <= 3 * 12 and max(len(rows) for _, rows in model.replies) <= 4096
+
+
+def test_long_stripe_of_large_frames_is_read_in_bounded_parts():
+    model = ModelReceivers([bytes(5 << 20)] * 20, lambda _: 0)
+    assert sum(1 for _ in model.iter_records(1024)) == 20
+    assert max(len(rows) for _, rows in model.replies) == 3
+
+
+def test_frames_before_a_lost_one_are_returned():
+    model = ModelReceivers([b"a", b"b", b"c"], lambda _: 0)
+    model.holders[1] = []
+    records = model.iter_records(1024, timeout=0.01)
+    assert next(records) == (0, b"a")
+    with pytest.raises(UnavailableError, match="frame 1 within"):
+        next(records)
+
+
+@pytest.mark.parametrize(("prefetch_bytes", "expected_count"), [(0, 1), (30 << 20, 10), (1 << 30, 30)])
+def test_prefetch_fills_its_limit_while_the_caller_holds_the_first_frame(prefetch_bytes, expected_count):
+    model = ModelReceivers([bytes(3 << 20)] * 30, lambda number: number)
+    records = model.iter_records(1, prefetch_bytes=prefetch_bytes)
+    for number, _ in records:
+        wait_until(lambda: len(model.replies) >= expected_count)
+        assert len(model.replies) <= expected_count + number
+
+
+def test_retry_of_a_write_sends_the_stored_copy_again_only_to_confirm_it(monkeypatch):
+    monkeypatch.setattr(record_client, "MAX_WRITE_RETRY_DELAY", 0)
+    names = []
+
+    def run_exchange(receiver, *_):
+        names.append(receiver.name)
+        if receiver.name == "receiver-1" and names.count("receiver-1") < 6:
+            raise ConnectionRefusedError
+
+    client = record_client.RecordClient(Credential(Role.ADMIN, bytes(32)), lambda: create_membership(1, 2, 1))
+    client.connections.run_exchange = run_exchange
+    client.write_object(1, 1, b"result", ())
+    client.close()
+    assert (names.count("receiver-0"), names[-1]) == (2, "receiver-0")

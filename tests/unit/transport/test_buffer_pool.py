@@ -56,3 +56,18 @@ def test_cache_yields_to_ingest_and_readers_pin_at_most_a_quarter():
 def test_pool_works_on_a_kernel_without_huge_pages(monkeypatch):
     monkeypatch.setattr(mmap, "MADV_HUGEPAGE", 9999)  # Such a kernel treats the advice as unknown.
     assert len(BufferPool(4 * PAGE_SIZE).allocate(1).view) == PAGE_SIZE
+
+
+def test_grown_pool_caches_more_and_keeps_its_entries():
+    pool = BufferPool(4 * PAGE_SIZE, size_limit=8 * PAGE_SIZE + 1)
+    cache = RecentEntries(pool)
+    for index in range(9):
+        if cache.has_filled_pool.is_set():
+            pool.grow()
+        assert pool.size == (4 if index <= 4 else 8) * PAGE_SIZE
+        buffer = pool.allocate(PAGE_SIZE)
+        buffer.view[0] = index
+        cache.add_entry(EntryLocation("disk", 1, index * PAGE_SIZE), buffer)
+        buffer.release()
+    views = cache.pin_spans([Span(1, index * PAGE_SIZE, 1) for index in (0, 1, 8)], set())
+    assert [view and view[0] for view in views] == [None, 1, 8]

@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 from wedgeline.protocol.control import Verify
-from wedgeline.protocol.placement import Placement, get_object_stripe, get_stripe
+from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE, Placement, get_stripe
 from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -120,7 +120,7 @@ class Trimmer:
         state, collection_id = self._state, series.collection_id
         frame_set = state.frame_sets.get(collection_id) or state.runs[collection_id].frame_set
         placement = Placement(collection_id, frame_set.record.primaries, state.membership)
-        stripe_size = get_object_stripe(0, record_size)[0]
+        stripe_size = OBJECT_STRIPE_SIZE
         if series.holds_frames:
             stripe_size = frame_set.record.stripe_size or get_stripe(0, record_size)[0]
         while numbers:
