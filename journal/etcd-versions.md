@@ -24,6 +24,10 @@ removed, etcd raises the cluster version to that of the others, and the old vers
 therefore asks the running members. Without one it reads the cluster version from the WALs and snapshots, which also
 covers data from before this check. A version file of our own would not have.
 
+That check had a bug, which showed as one guard test that never reached three voters and passed 24 repeats. A new cluster
+records version 3.0 until its leader has reached every member, and the guard refused 3.4 on such a log as a skipped version.
+Starting two members of three gives that log every time. 3.0 now counts as no version.
+
 ## Where the default comes from
 
 | Source | Outcome |

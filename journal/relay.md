@@ -17,6 +17,19 @@ Workers lost their leases the same way. The simulation could not show it, becaus
 The client asks for a relay, because only it knows that the direct route is silent. It returns to the direct route when
 that answers, so the count of relayed clients in status describes the present.
 
+## Time to resume
+
+A proxy on loopback held the bytes between two workers and the active coordinator. Three trials of each, at load average 50:
+
+| Fault | Commit | Parked claim |
+|---|---|---|
+| Requests held | 0.83 to 0.84 s | 0.83 to 0.86 s |
+| Replies held | 0.84 to 0.86 s | 1.33 to 1.42 s |
+| Both held | 0.83 to 0.85 s | 1.40 to 1.45 s |
+| Connections closed and refused | 0.12 to 0.22 s | 0.12 to 0.17 s |
+
+No lease was lost. The lease of a worker that then closed behind the relay was revoked after 0.53 to 0.58 s.
+
 ## Details that the first sketch got wrong
 
 - **The old connection hid a dead client.** Behind a silent partition it stays open at the coordinator for 10 s. It could

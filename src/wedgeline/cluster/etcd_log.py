@@ -24,6 +24,7 @@ _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = 
 _CONFIGURATION_ENTRY = 1
 _ADD_VOTER, _REMOVE_MEMBER, _UPDATE_MEMBER, _ADD_LEARNER = range(4)
 _WORD_SIZE = 8
+_UNDECIDED_VERSION = (3, 0, 0)  # What a new cluster records until its leader has reached every member.
 # The start of an entry that sets the cluster version. Up to etcd 3.5 it is a `Request` with the fields id, method, path
 # and value. From 3.6 on it is an `InternalRaftRequest` with a header (field 100) and the version (field 1300).
 _VERSION_ENTRY = re.compile(
@@ -182,6 +183,8 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
                 configurations.clear()
             configurations.append(_get_voters(members))
     cluster_version = versions.get(max((index for index in versions if index <= commit_index), default=0), ())
+    if cluster_version == _UNDECIDED_VERSION:
+        cluster_version = ()
     return LogSummary(member_id, last_position, [voters for voters in configurations if voters], cluster_version)
 
 

@@ -29,6 +29,13 @@ _FAST_ELECTION_FLAGS = ["--heartbeat-interval=5", "--election-timeout=25"]
 
 async def run_etcd_trial(binary: EtcdBinary, config: ClusterConfig, node: RegistryNodeConfig) -> None:
     """Raise `ConfigurationError` unless `binary` serves a client and writes a log that the guard can read."""
+    try:
+        await _launch_trial_member(binary, config, node)
+    except ConfigurationError:  # Another program may have taken a private port before etcd bound it.
+        await _launch_trial_member(binary, config, node)
+
+
+async def _launch_trial_member(binary: EtcdBinary, config: ClusterConfig, node: RegistryNodeConfig) -> None:
     trial_node = create_private_node(node, "trial")
     command = build_etcd_command(binary, config, trial_node, {get_peer_url(trial_node): node.name}, is_new=True)
     try:

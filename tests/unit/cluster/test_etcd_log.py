@@ -131,6 +131,8 @@ def test_update_changes_the_peer_url_of_a_voter(log):
 
 
 def test_cluster_version_is_the_last_committed_one(log):
+    log.append_entries(1, data=b"\x08\x80\x01\x12\x03PUT\x1a\x0a/0/version\x22\x053.0.0\x28\x00")
+    assert read_log_summary(log.directory).cluster_version == ()
     log.append_entries(1, data=b"\x08\x81\x01\x12\x03PUT\x1a\x0a/0/version\x22\x053.5.0\x28\x00")
     log.append_entries(1, is_committed=False, data=b"\xa2\x06\x03\x08\x81\x01\xa2\x51\x07\x0a\x053.6.0")
     assert read_log_summary(log.directory).cluster_version == (3, 5, 0)
