@@ -15,6 +15,7 @@ from wedgeline.synthetic.frames import FrameSettings, FrameSource
 from wedgeline.synthetic.integration import IntegrationSettings
 
 START_DELAY = 2.0  # For the other hosts to find the run.
+POOL_POPULATION_SECONDS = 8.0  # A receiver that has just started faults its pools in, which slows a VM.
 
 
 def format_run_name(trial_index):
@@ -72,6 +73,7 @@ def _summarize_samples(model, samples):
 def run_trial(client, model, trial_index):
     """Return the figures of the trial, and its samples."""
     _wait_for_empty_receivers(client, model)
+    time.sleep(POOL_POPULATION_SECONDS if trial_index == 0 or model.fault == "kill" else 0)
     frames = FrameSettings(frame_size=model.frame_size, seed=trial_index)
     detector = Detector(FrameSource(frames), range(model.frame_count), Schedule(model.frame_rate))
     integration = IntegrationSettings(frame_seconds=0, hit_seconds=0, sleep_seconds=model.wedge_seconds / WEDGE_SIZE)

@@ -14,7 +14,8 @@ INGEST_IDLE_DELAY = 0.5  # After this many seconds without a frame, no rate is l
 INGEST_RATE_WINDOW = 1.0
 CONTROL_INTERVAL = 0.025
 KEEPALIVE_INTERVAL = 0.3
-BURST_SECONDS = 0.1  # A class may save this much of its unused rate.
+BURST_SECONDS = 0.02  # A class may save this much of its unused rate.
+OPERATION_SECONDS = 0.1
 MAX_START_INTERVAL = 3.0  # Each class may start one operation in this many seconds, whatever its limit.
 
 
@@ -37,6 +38,10 @@ class TrafficArbiter:
 
     def is_ingest_active(self) -> bool:
         return time.monotonic() - self._last_ingest_time < INGEST_IDLE_DELAY
+
+    def get_operation_size(self, traffic_class: TrafficClass) -> float:
+        """Return how many bytes one operation should move at most, since a larger burst overflows a link's queue."""
+        return self.controller.limits[traffic_class].rate * OPERATION_SECONDS if self.is_ingest_active() else math.inf
 
     def record_ingest(self, size: int) -> None:
         with self._condition:

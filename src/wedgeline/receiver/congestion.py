@@ -41,11 +41,13 @@ class TrafficClass(enum.Enum):
 class RateLimit:
     minimum_share: float = 0.02
     minimum_pressure: float = 0.5  # Bounds the proportional term.
+    target_pressure: float = 1.0
     integral_rate: float = 0.0
     rate: float = math.inf
     is_in_slow_start: bool = True
 
     def update_rate(self, pressure: float, ingest_rate: float, is_limiting: bool, elapsed: float) -> None:
+        pressure /= self.target_pressure
         minimum_rate = self.minimum_share * ingest_rate
         if not is_limiting and self.integral_rate <= minimum_rate:
             self.is_in_slow_start = True
@@ -61,8 +63,10 @@ class RateLimit:
 class CongestionController:
     def __init__(self) -> None:
         self.limits = {traffic_class: RateLimit() for traffic_class in TrafficClass}
-        # Workers that keep up read one of each two copies. To delay them would only turn these reads into disk reads.
-        self.limits[TrafficClass.CACHE_READ] = RateLimit(minimum_share=0.5, minimum_pressure=1e-6)
+        # Workers that keep up yield last, since a long delay turns their reads into disk reads.
+        self.limits[TrafficClass.CACHE_READ] = RateLimit(minimum_share=0.15, minimum_pressure=1e-6, target_pressure=1.5)
+        for traffic_class in (TrafficClass.REPAIR_READ, TrafficClass.REPAIR_WRITE):
+            self.limits[traffic_class] = RateLimit(minimum_share=0.04)
         self.pressure = 0.0
         self._baseline_delays: deque[float] = deque(maxlen=BASELINE_SAMPLE_COUNT)
 

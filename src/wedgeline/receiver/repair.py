@@ -59,7 +59,7 @@ class Repairer:
     def _run_verification(self, task: Verify) -> None:
         series, numbers, valid_numbers = task.records.series, task.records.decode_numbers(), BitMap()
         try:
-            for rows in _split_rows(self._list_rows(series, numbers)):
+            for rows in _split_rows(self._list_rows(series, numbers), BATCH_BYTES):
                 with self._context.arbiter.admit_operation(TrafficClass.VERIFICATION, sum(row[1] for row in rows)):
                     valid_numbers |= self._context.store.verify_records(series, BitMap(row[0] for row in rows))
         except StorageError as error:
@@ -85,7 +85,8 @@ class Repairer:
             rows = self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, describe)
             if not rows:
                 return
-            for batch_rows in _split_rows(rows):
+            batch_bytes = min(BATCH_BYTES, self._context.arbiter.get_operation_size(TrafficClass.REPAIR_WRITE))
+            for batch_rows in _split_rows(rows, batch_bytes):
                 fetch = partial(self._fetch_entry, series, batch_rows)
                 if entry := self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, fetch):
                     with self._context.arbiter.admit_operation(TrafficClass.REPAIR_WRITE, len(entry.payload)):
@@ -104,10 +105,10 @@ def _describe_records(records: RecordSet, connection: Connection) -> list[Row]:
     return unpack_rows(receive_reply(connection, data.Records).table)
 
 
-def _split_rows(rows: list[Row]) -> Iterator[list[Row]]:
+def _split_rows(rows: list[Row], batch_bytes: float) -> Iterator[list[Row]]:
     start = size = 0
     for index, row in enumerate(rows):
-        if size + row[1] > BATCH_BYTES and index > start:
+        if size + row[1] > batch_bytes and index > start:
             yield rows[start:index]
             start, size = index, 0
         size += row[1]

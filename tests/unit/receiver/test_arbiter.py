@@ -79,6 +79,6 @@ def test_reads_are_not_limited_without_ingest(monkeypatch):
 def test_overload_leaves_each_class_its_minimum_and_reads_recover_afterwards(monkeypatch):
     bottleneck, classes = Bottleneck(monkeypatch, 1e9), [TrafficClass.DISK_READ, TrafficClass.CACHE_READ]
     bottleneck.measure_background_share(5, 1.1, classes)
-    assert bottleneck.measure_background_share(10, 1.1, classes) == pytest.approx([0.022, 0.55], rel=0.1)
+    assert bottleneck.measure_background_share(10, 1.1, classes) == pytest.approx([0.022, 0.165], rel=0.1)
     bottleneck.measure_background_share(10, 0.5, classes[:1])
     assert bottleneck.measure_background_share(5, 0.5, classes[:1])[0] > 0.4
