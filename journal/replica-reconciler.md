@@ -67,6 +67,9 @@ issued, which can pair them wrongly if two runs were created at the same instant
   about 3,500 seeds). Neither happens now while a receiver has recently quarantined a copy.
 - Sealing waits for a quarantined last copy. With a limit of 30 s, a corrupt one outlasted the timeout of a live sender that needed a
   new session. The limit is 10 s, and simulated read errors now last at most 6 s instead of 16.
+- A released frame that was sent again was acknowledged and dropped at once, whether or not its archive file still existed. Each
+  session now stores which frames were released before it opened. Its copies of those are kept, and its report takes the release back.
+- A failed read of a packed table, together with a lost frame, gave that frame a row of zeros. The table must now be lost as well.
 
 Four of ten new mutations survived 600 seeds of random faults: counting a copy whose drop is pending, a drain that moves only
 required records, sealing without quarantined frames, and no restoration. `tests/simulation/races.py` aims faults at the record in

@@ -322,7 +322,7 @@ class FaultInjector(Process):
             yield self.random.uniform(0.1, 2)
             for run in self.history.list_live_runs():
                 contents = self.history.copies.list_lost_contents(run.frame_set_id)
-                rows = [row for _, origin, row in contents if origin is None]
+                rows = [row for _, origin, row in filter(self.history.is_needed, contents) if origin is None]
                 senders = [sender for sender in self.world.senders if sender.run.frame_set_id == run.frame_set_id]
                 if rows and not any(sender.is_alive for sender in senders):
                     self.record_event("user: lost frames sent again", rows)

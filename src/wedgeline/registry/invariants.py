@@ -89,6 +89,7 @@ def describe_durable_state(machine: StateMachine) -> dict[str, Any]:
         "copies": state.copies.describe_durable_state(),
         "tombstones": state.tombstones,
         "required": state.locations.required,
+        "resendable": state.locations.resendable,
         "metadata": state.locations.metadata,
         "orphans": state.locations.orphans,
         "sessions": machine.sessions.records,

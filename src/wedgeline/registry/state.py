@@ -164,6 +164,10 @@ class State:
     def save_frames(self, frame_set: FrameSet, session_id: int, rows: Rows, failures: list[FailedFrames]) -> None:
         """Make sorted, unique rows durable, and release the wedges that they fill."""
         frame_set.add_failures(failures)
+        series, resent_frames = Series(frame_set.frame_set_id, session_id), BitMap()
+        if series in self.locations.resendable:
+            resent_frames = bitmaps.convert_to_bitmap(rows["number"]) & self.locations.resendable[series]
+            self.locations.retain_frames(frame_set.frame_set_id, resent_frames)
         numbers, new_bytes = self._apply_rows(frame_set, session_id, rows)
         frame_set.log.append_report(self.batches, {session_id: rows.tobytes()}, failures, numbers, new_bytes)
         self.change_times[frame_set.frame_set_id] = self.clock.service
@@ -172,6 +176,11 @@ class State:
             frame_set.frame_rate.add_amount(self.clock.monotonic, len(rows))
             frame_set.byte_rate.add_amount(self.clock.monotonic, int(rows["size"].sum(dtype=int)))
             self.release_wedges(frame_set, int(rows["number"][0]), int(rows["number"][-1]))
+        if resent_frames:  # After the report, so that the stored state requires them as soon as they are not released.
+            bitmaps.remove_numbers(self.locations.resendable, series, resent_frames)
+            copies = self.copies.get_frame_copies(frame_set.frame_set_id)
+            for bitmap in (copies.released, copies.get_bitmap(session_id)):
+                bitmap.update_numbers(self.batches, removed=resent_frames)
 
     def release_wedges(self, frame_set: FrameSet, first_frame: int, last_frame: int) -> None:
         for run_id in frame_set.run_ids:

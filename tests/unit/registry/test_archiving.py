@@ -263,3 +263,24 @@ def test_status_warns_while_the_archive_fails_or_has_no_archiver(harness, admin,
     harness.wait_until(lambda: "no archiver is running" in find_warning())
     admin.call(control.ForgetArchive(control.HostPath("host", b"/archive")))
     assert not find_warning()
+
+
+@pytest.mark.parametrize("is_reported", [True, False])
+def test_released_frame_that_is_sent_again_stays_until_its_file_is_verified_again(harness, admin, run, is_reported):
+    admin.save_frames(run, range(10))
+    admin.complete_wedges()
+    fill_receivers(harness)
+    ModelArchiver(harness).complete_jobs()
+    assert list_held_frames(harness) == []
+    sender = harness.create_client()
+    session_id = sender.open_session(run)
+    harness.store_frames(run, session_id, [3])
+    harness.restart_coordinator()
+    assert list_held_frames(harness) == [3]
+    if is_reported:
+        sender.report_frames(session_id, [3], is_final=True)
+    admin.finish_run(run)
+    harness.restart_coordinator()
+    assert (list_held_frames(harness), admin.get_status(run).released_frame_count) == ([3], 9)
+    assert ModelArchiver(harness).complete_jobs() == [[3]]
+    assert (list_held_frames(harness), admin.get_status(run).released_frame_count) == ([], 10)

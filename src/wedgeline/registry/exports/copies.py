@@ -50,7 +50,10 @@ class FrameCopies:
     stored_bitmaps: dict[int, StoredBitmap] = field(default_factory=dict)
 
     def get_bitmap(self, bitmap_id: int) -> StoredBitmap:
-        """The bitmap with the id of a directory holds the frames that were verified there."""
+        """The bitmap with the id of a directory holds the frames that were verified there.
+
+        That with the id of a session holds its `ReplicaPolicy.resendable` frames.
+        """
         if bitmap_id not in self.stored_bitmaps:
             self.stored_bitmaps[bitmap_id] = StoredBitmap(self.frame_set_id, bitmap_id)
         return self.stored_bitmaps[bitmap_id]

@@ -4,8 +4,8 @@ Rules:
 - A frame is *archived* once an archiver has read it back from a file of the present archive.
 - A frame is *discarded* if only hits are kept, it is not archived, and the result of every run over it says that it is
   no hit. While it is still on the receivers, a new run or a change of the setting takes that back.
-- A frame is *released*, for good, only in the step that accepts a verification of its wedge file. It must be in that
-  file or discarded, and every run over it must have its result at that step.
+- A frame is *released* only in the step that accepts a verification of its wedge file. It must be in that
+  file or discarded, and every run over it must have its result at that step. A later session can send it again.
 """
 
 from dataclasses import dataclass

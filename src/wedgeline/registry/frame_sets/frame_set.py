@@ -223,7 +223,8 @@ class FrameSet:
             for _, part_numbers in self.parts.iter_parts(numbers):
                 self._row_recovery.request_rows(self.frame_set_id, (following & part_numbers) - self.rows.numbers)
             raise PartMissError
-        self._row_recovery.validate_final_loss(numbers)
+        pointers = [part.pointer for part, _ in self.parts.iter_parts(numbers)]
+        self._row_recovery.validate_final_loss(numbers, list(filter(self._part_cache.find_problem, pointers)))
         rows = np.zeros(len(numbers), ROW_TYPE)
         rows["number"] = bitmaps.convert_to_array(numbers)
         return rows

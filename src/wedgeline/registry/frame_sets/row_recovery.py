@@ -8,7 +8,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT
-from wedgeline.protocol.records import RecordSet, Series, format_ranges, iter_ranges
+from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, format_ranges, iter_ranges
 from wedgeline.registry import bitmaps
 from wedgeline.registry.replicas.inventory import Locations, Receiver, find_copies
 from wedgeline.registry.replicas.policy import Inventory
@@ -32,13 +32,15 @@ class RowRecovery:
                 is_requested = True
         return is_requested
 
-    def validate_final_loss(self, numbers: BitMap) -> None:
+    def validate_final_loss(self, numbers: BitMap, unread_parts: list[ObjectPointer]) -> None:
         """No reachable receiver holds `numbers`. Their rows are given up only if no other receiver can return."""
         if not self._locations.may_abandon_parts:
             raise UnavailableError(
                 f"no reachable receiver holds frames {format_ranges(iter_ranges(numbers))} or their packed records; "
                 "restart the receivers that are down, or use `wedgeline drain NAME --dead` for one that is gone"
             )
+        if not all(map(self._locations.is_object_lost, unread_parts)):
+            raise UnavailableError(f"cannot read the packed records of frames {format_ranges(iter_ranges(numbers))}")
 
     def list_frames_to_describe(self, receiver: Receiver) -> list[RecordSet]:
         record_sets = []

@@ -9,6 +9,7 @@ a fixed frame count. The series of a sealed session is examined again whenever a
 
 A saved frame that is lost at its address is *restored* from any other session that holds the same bytes: one whose
 sender repeated it and stopped before its report, or one that the repeat had superseded. One copy is enough for that.
+The unreported repeat of a released frame is restored in the same way.
 """
 
 import numpy as np
@@ -72,14 +73,16 @@ class Sealer:
             if series.holds_frames:
                 bitmaps.add_numbers(lost_frames, series.collection_id, numbers)
         restorable: Inventory = {}
-        if not lost_frames:
+        if not lost_frames and not locations.resendable:
             self._conflicting_frames = {}
             return restorable
         open_session_ids = set(self._sessions.list_open_session_ids())
         for series, numbers in locations.unclaimed.items():
-            if series.collection_id in lost_frames and series.holds_frames and series.origin not in open_session_ids:
-                frames = (numbers & lost_frames[series.collection_id]) - self._conflicting_frames.get(series, BitMap())
-                bitmaps.add_numbers(restorable, series, frames)
+            if series.holds_frames and series.origin not in open_session_ids:
+                released = numbers & locations.resendable.get(series, BitMap())
+                released &= locations.get_discarded_frames(series.collection_id)
+                frames = released | (numbers & lost_frames.get(series.collection_id, BitMap()))
+                bitmaps.add_numbers(restorable, series, frames - self._conflicting_frames.get(series, BitMap()))
         return restorable
 
     def _has_quarantined_frames(self, session: ActiveSession) -> bool:

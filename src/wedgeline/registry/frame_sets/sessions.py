@@ -81,6 +81,9 @@ class Sessions:
     def add_session(self, record: SessionRecord) -> None:
         frame_set = self._state.frame_sets[record.frame_set_id]
         self.records[record.session_id] = frame_set.sessions[record.session_id] = record
+        if resendable := self._state.copies.get_frame_copies(record.frame_set_id).stored_bitmaps.get(record.session_id):
+            series = Series(record.frame_set_id, record.session_id)
+            bitmaps.add_numbers(self._state.locations.resendable, series, resendable.numbers)
         if record.state in (SessionState.OPEN, SessionState.SEALING):
             now = self._state.clock.service
             frame_set.active_sessions[record.session_id] = record
@@ -111,6 +114,9 @@ class Sessions:
         record = SessionRecord(
             frame_set.frame_set_id, state.allocate_id(), call.client_id, request.request_key, request.partition
         )
+        copies = state.copies.get_frame_copies(frame_set.frame_set_id)
+        if copies.released.numbers:
+            copies.get_bitmap(record.session_id).update_numbers(state.batches, copies.released.numbers)
         self.add_session(record)
         state.batches.put_record(record)
         state.notify_frame_set_waiters(frame_set)

@@ -149,6 +149,12 @@ class Locations(ReplicaPolicy):
         for inventory in (self.unsettled, self._unsettled_by_position[-1][1]):
             bitmaps.add_numbers(inventory, series, numbers)
 
+    def retain_frames(self, frame_set_id: int, numbers: BitMap) -> None:
+        super().retain_frames(frame_set_id, numbers)
+        for series in self.discardable:
+            if series.collection_id == frame_set_id:
+                self.mark_dirty(series, numbers)
+
     def list_unclaimed_series(self, collection_id: int) -> list[Series]:
         return [series for series in self.unclaimed if series.collection_id == collection_id]
 

@@ -36,6 +36,8 @@ class ReplicaPolicy(ABC):
         self.required: Inventory = {}
         self.metadata: Inventory = {}  # A subset of `required`.
         self.orphans: Inventory = {}
+        # Frames that were released before the session opened. It may be sending them again, so they are unclaimed.
+        self.resendable: Inventory = {}
         self._discarded_frames: dict[int, BitMap] = {}  # By frame set id.
         self._byte_counts: dict[int, dict[Series, int]] = {}  # Of the required records, by collection id.
 
@@ -95,6 +97,8 @@ class ReplicaPolicy(ABC):
             self._release_records(series, self.required[series])
         self._byte_counts.pop(collection_id, None)
         self._discarded_frames.pop(collection_id, None)
+        for series in [series for series in self.resendable if series.collection_id == collection_id]:
+            del self.resendable[series]
 
     def _release_records(self, series: Series, numbers: BitMap) -> None:
         if released := numbers & self.required.get(series, BitMap()):
@@ -109,13 +113,17 @@ class ReplicaPolicy(ABC):
     # Records with the target none
 
     def discard_frames(self, frame_set_id: int, numbers: BitMap) -> None:
-        """Give these frames the target none, at every address and for good. The caller persists that in this group."""
+        """Give these frames the target none, at every address. The caller persists that in this group."""
         bitmaps.add_numbers(self._discarded_frames, frame_set_id, numbers)
         self.get_discarded_frames(frame_set_id).run_optimize()
         self.release_frames(frame_set_id, numbers)
         for series in self.list_unclaimed_series(frame_set_id):
             if series.holds_frames:
                 self._record_target_change(series, numbers, None)
+
+    def retain_frames(self, frame_set_id: int, numbers: BitMap) -> None:
+        """Undo `discard_frames`, for frames that have been stored again."""
+        bitmaps.remove_numbers(self._discarded_frames, frame_set_id, numbers)
 
     def discard_objects(self, series: Series, numbers: BitMap) -> None:
         """Give these unclaimed objects the target none. The caller persists that in this group."""
@@ -129,6 +137,8 @@ class ReplicaPolicy(ABC):
 
     def get_discarded_records(self, series: Series) -> BitMap:
         """Return the numbers in `series` that have the target none."""
+        if series in self.resendable:
+            return self.get_discarded_frames(series.collection_id) - self.resendable[series]
         if series.holds_frames:
             return self.get_discarded_frames(series.collection_id)
         return self.orphans.get(series, BitMap())
