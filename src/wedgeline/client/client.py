@@ -48,6 +48,7 @@ class Client:
         self.registry = RegistryClient(config.registry_nodes, credential)
         self.records = RecordClient(credential, self.registry.get_membership)
         self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
+        self._first_run_info: control.RunInfo | None = None  # From the first grant.
         self._get_run_info = functools.lru_cache(256)(self._fetch_run_info)
 
     def __enter__(self) -> Self:
@@ -129,12 +130,13 @@ class Client:
                 processor if fingerprint is None else fingerprint,
                 lease_duration,
                 min(remaining_seconds, MAX_WAIT_SECONDS),
+                needs_run_info=self._first_run_info is None,
             )
             grace_seconds = max(remaining_seconds - request.wait_seconds, CLAIM_GRACE_SECONDS)
             try:
                 reply = self.registry.call_any(request, None if timeout is None else grace_seconds)
                 if isinstance(reply, control.Grant):
-                    return Lease(self.registry, self.records, self._get_run_info(reply.run_id), reply)
+                    return Lease(self.registry, self.records, self._get_granted_run(reply), reply)
             except RunNotFoundError:
                 continue  # The run was deleted between the grant and the lookup.
             except BaseException:
@@ -160,6 +162,10 @@ class Client:
         Raises `PreconditionError` if they do not fit on the others. `cancel` returns a draining receiver to service.
         """
         self.registry.call(control.DrainReceiver(name, is_dead, cancel), control.Done, timeout)
+
+    def _get_granted_run(self, grant: control.Grant) -> control.RunInfo:
+        info = self._first_run_info = grant.run_info or self._first_run_info
+        return info if info and info.run_id == grant.run_id else self._get_run_info(grant.run_id)
 
     def _fetch_run_info(self, key: str | int, timeout: float = DEFAULT_TIMEOUT) -> control.RunInfo:
         return self.registry.call(control.GetRun(key), control.RunInfo, timeout)

@@ -443,6 +443,7 @@ class ClaimWedge(Message, frozen=True):
     fingerprint: Text
     lease_duration: float
     wait_seconds: WaitSeconds
+    needs_run_info: bool = False  # Saves a new client the round trip of `GetRun`.
 
 
 class CancelClaim(Message, frozen=True):
@@ -460,6 +461,7 @@ class Grant(Message, frozen=True):
     stripe_size: StripeSize | None = None
     excluded_frames: bytes | None = None  # Roaring bitmap of the numbers of the wedge that `table` omits.
     archived: ArchivedFrames | None = None
+    run_info: RunInfo | None = None  # If the claim has `needs_run_info`.
 
 
 class NoWork(Message, frozen=True):

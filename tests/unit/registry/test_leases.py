@@ -274,3 +274,10 @@ def test_worker_with_several_leases_and_a_waiting_claim_counts_once(harness, adm
     for client in (worker, harness.create_client("idle worker")):
         client.send(client.format_claim(wait_seconds=60))
     assert admin.get_status(run).worker_count == admin.get_cluster_status().worker_count == 2
+
+
+def test_grant_carries_the_run_only_on_request(admin):
+    run = admin.create_run()
+    admin.save_frames(run, range(20))
+    assert admin.claim_wedge().run_info is None
+    assert admin.call(control.ClaimWedge("key", "worker", "processor", "v1", 10, 0, True)).run_info == run

@@ -82,7 +82,7 @@ class Scheduler:
         )
         if lease := self._leases_by_client.get(call.client_id, {}).get(request.request_key):
             lease.deadline = self._state.clock.service + lease.terms.duration
-            return self._describe_grant(lease, lease.run.get_wedge_table(lease.wedge.wedge_index))
+            return self._describe_grant(request, lease, lease.run.get_wedge_table(lease.wedge.wedge_index))
         self._is_table_awaited = False
         is_suspect = request.worker_id in self._suspect_worker_ids
         is_yielding = self._state.clock.service < self._yield_deadlines.get(request.processor, 0.0)
@@ -139,9 +139,9 @@ class Scheduler:
         )
         lease = self._open_lease(run, wedge, wedge.lease)
         self._save_event(lease, "granted")
-        return self._describe_grant(lease, table)
+        return self._describe_grant(request, lease, table)
 
-    def _describe_grant(self, lease: Lease, table: bytes) -> control.Grant:
+    def _describe_grant(self, request: control.ClaimWedge, lease: Lease, table: bytes) -> control.Grant:
         wedge = lease.wedge
         return control.Grant(
             wedge.run_id,
@@ -152,6 +152,7 @@ class Scheduler:
             lease.run.frame_set.record.stripe_size,
             lease.run.encode_excluded_frames(wedge.wedge_index),
             locate_archived_frames(self._state, lease.run.frame_set, lease.run.get_wedge_frames(wedge.wedge_index)),
+            run_info=lease.run.info if request.needs_run_info else None,
         )
 
     def describe_no_work(self, request: control.ClaimWedge) -> control.NoWork:
