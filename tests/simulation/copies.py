@@ -75,7 +75,9 @@ class CopyLedger:
     def check_drop(self, host, series, row):
         content = identify_content(series, row)
         domains = self._find_domains(content)
-        domains |= {domain for _, domain, is_verified in self._losses[content] if is_verified}
+        # A drain replaces a verified copy by one that is not verified.
+        is_drained = any(self.hosts[name].is_removed for name in self._verified_names[content])
+        domains |= {domain for _, domain, is_verified in self._losses[content] if is_verified or is_drained}
         is_kept = len(domains) >= 2 or not self._history.is_needed(content)
         assert is_kept, f"drop: {host.info.name} dropped {row} of {series}, which remains only in {sorted(domains)}"
 

@@ -180,6 +180,15 @@ class ModelClient:
     def renew_lease(self, grant):
         return self.call(control.RenewLease(grant.run_id, grant.wedge_index, grant.token))
 
+    def store_first_part(self, run):
+        """Complete `run`, and return its first packed part, which is stored while its job still waits for that."""
+        self.finish_run(run)
+        requests = self.harness.archive_requests = []
+        self.complete_wedges()
+        self.harness.wait_until(lambda: requests, timeout=2 * PACK_DELAY)
+        self.harness.store_object(requests[0].pointer)
+        return requests[0].pointer
+
     def complete_wedges(self):
         while isinstance(grant := self.claim_wedge(wait_seconds=0.1), control.Grant):
             self.commit_result(grant, counters={"hits": 1})

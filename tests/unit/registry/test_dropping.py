@@ -126,12 +126,7 @@ def test_unused_reservation_expires_with_its_attachment(harness, admin):
 
 def test_part_is_kept_during_its_job_and_dropped_when_a_takeover_abandons_it(harness, admin, run):
     admin.save_frames(run, range(10))
-    admin.finish_run(run)
-    harness.archive_requests = []
-    admin.complete_wedges()
-    harness.wait_until(lambda: harness.archive_requests, timeout=2 * PACK_DELAY)
-    pointer = harness.archive_requests[0].pointer
-    harness.store_object(pointer)
+    pointer = admin.store_first_part(run)
     harness.advance_time(5)
     assert list_object_holders(harness, pointer) == [0, 1]
     harness.restart_coordinator()

@@ -3,7 +3,7 @@ from unittest import mock
 import pytest
 from pyroaring import BitMap
 
-from tests.unit.registry.harness import PACK_DELAY, REPAIR_DELAY, Harness
+from tests.unit.registry.harness import REPAIR_DELAY, Harness
 from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import ReceiverState
@@ -170,12 +170,7 @@ def test_drain_moves_an_attachment_of_a_run_that_is_only_reserved(harness, admin
 
 
 def test_drain_moves_an_archive_part_whose_summary_is_not_written(harness, admin, run, series):
-    admin.finish_run(run)
-    harness.archive_requests = []
-    admin.complete_wedges()
-    harness.wait_until(lambda: harness.archive_requests, timeout=2 * PACK_DELAY)
-    pointer = harness.archive_requests[0].pointer
-    harness.store_object(pointer)
+    pointer = admin.store_first_part(run)
     admin.call(control.DrainReceiver("receiver-0", is_dead=False))
     harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED, timeout=5)
     assert harness.list_holders(pointer.series, pointer.row[0]) == [0, 1, 2]
