@@ -13,6 +13,7 @@ MEASUREMENTS = {
     "200-workers": partial(clients.measure_workers, worker_count=200),
     "2000-workers": clients.measure_workers,
     "10000-workers": partial(clients.measure_workers, worker_count=10_000, receiver_count=24, wedge_seconds=2.8),
+    "10000-workers-takeover": clients.measure_takeover_under_load,
     "20-readers": partial(clients.measure_readers, reader_count=20),
     "200-readers": clients.measure_readers,
     "scheduling": clients.measure_scheduling,

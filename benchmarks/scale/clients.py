@@ -1,6 +1,7 @@
 """Many workers, many readers, and many runs that compete for the workers."""
 
 import random
+import signal
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +17,7 @@ from benchmarks.scale.lightweight_clients import (
     get_p99_milliseconds,
     run_clients,
 )
-from benchmarks.scale.nodes import measure_resources
+from benchmarks.scale.nodes import get_leader, measure_resources
 from benchmarks.workers import Worker
 from wedgeline.synthetic.integration import IntegrationSettings
 
@@ -52,12 +53,39 @@ def measure_workers(settings, worker_count=2000, receiver_count=6, wedge_seconds
             resources = measure_resources(cluster, client, 10)
         check_wedge_results(stream, len(samples["commit"]))
         assert client.get_status().epoch == 1, "the load caused a takeover"
+        assert "refused commit" not in samples, "the load made leases expire"
     commit_times, joins = samples["commit"][:, 0], samples.pop("connect and claim")
     return {
         "commits/s": np.count_nonzero((commit_times > end_time - 10) & (commit_times <= end_time)) / 10,
         "joining: connect and claim p99 ms": get_p99_milliseconds(joins[joins[:, 0] - joins[:, 1] >= join_time]),
         **{f"{kind} p99 ms": get_p99_milliseconds(rows) for kind, rows in samples.items()},
+        "after joining: claim p99 ms": get_p99_milliseconds(samples["claim"][samples["claim"][:, 0] > end_time - 10]),
         **resources,
+    }
+
+
+def measure_takeover_under_load(settings, worker_count=10_000, wedge_seconds=10):
+    """The active coordinator is killed while every lightweight worker holds a lease."""
+    with settings.start_cluster(receiver_settings=SMALL_POOLS) as (cluster, client):
+        stream = Stream.create(client, worker_count * 100, 200, processor=PROCESSOR, wedge_size=10)
+        stream.send_frames()
+        leader, start_time = get_leader(cluster, "coordinator"), time.monotonic() + SPAWN_SECONDS
+        kill_time, end_time = start_time + 15, start_time + 35
+        calls = [
+            (LightweightClient.run_worker, first_time, end_time, wedge_seconds)
+            for first_time in np.linspace(start_time, start_time + 10, worker_count)
+        ]
+        with run_clients(Target.create(client, stream.run), calls, end_time + 1) as samples:
+            time.sleep(kill_time - time.monotonic())
+            cluster.signal_node(leader.name, signal.SIGKILL)
+        check_wedge_results(stream, len(samples["commit"]))
+    commit_times = samples["commit"][:, 0]
+    return {
+        "longest pause in commits s": np.diff(
+            np.sort(commit_times[(commit_times > kill_time - 1) & (commit_times < end_time)])
+        ).max(),
+        "slowest commit s": samples["commit"][:, 1].max(),
+        "lost leases": len(samples.get("refused commit", ())),
     }
 
 

@@ -21,6 +21,7 @@ import uvloop
 from wedgeline.client.client import DEFAULT_LEASE_DURATION
 from wedgeline.client.lease import Lease
 from wedgeline.config import ClusterConfig
+from wedgeline.errors import StaleTokenError
 from wedgeline.protocol import control, data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.placement import Membership, Placement
@@ -73,7 +74,8 @@ class LightweightClient:
         while True:
             await asyncio.sleep(RENEWAL_INTERVAL)
             start_time = time.monotonic()
-            await self._registry.call(control.RenewLease(grant.run_id, grant.wedge_index, grant.token))
+            with contextlib.suppress(StaleTokenError):  # The commit is then refused too.
+                await self._registry.call(control.RenewLease(grant.run_id, grant.wedge_index, grant.token))
             self._record_sample("renewal", start_time)
 
     async def run_worker(self, end_time, wedge_seconds):
@@ -94,8 +96,11 @@ class LightweightClient:
             pointer = await asyncio.to_thread(
                 self._records.write_object, grant.run_id, grant.token, payload, self._run.primaries
             )
-            await self._registry.call(control.CommitResult(grant.wedge_index, pointer, {"wedges": 1}))
-            self._record_sample("commit", commit_time)
+            try:
+                await self._registry.call(control.CommitResult(grant.wedge_index, pointer, {"wedges": 1}))
+                self._record_sample("commit", commit_time)
+            except StaleTokenError:
+                self._record_sample("refused commit", commit_time)
             renewals.cancel()
 
     async def poll_status(self, end_time, run_id, interval):

@@ -776,7 +776,7 @@ class Call(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True):
-    """`registry_id` is None, and the fields after it are zero or empty, unless the reply waited for a batch."""
+    """`registry_id` is None, and the next three fields are zero or empty, unless the reply waited for a batch."""
 
     call_id: int
     reply: Reply
@@ -784,6 +784,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     position: Position = Position()
     membership_version: int = 0
     position_proof: bytes = b""
+    client_count: int = 0  # Connected to this coordinator.
 
 
 call_decoder = msgspec.msgpack.Decoder(Call)

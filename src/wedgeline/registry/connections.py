@@ -1,7 +1,9 @@
-"""One authenticated client connection to the coordinator."""
+"""The authenticated client connections of the coordinator, which take turns."""
 
 import asyncio
 import logging
+import time
+from collections import deque
 from collections.abc import Callable
 from typing import cast
 
@@ -16,17 +18,44 @@ logger = logging.getLogger(__name__)
 PAUSE_SIZE = 4 << 20  # With this many unsent bytes, no further request is read.
 MAX_UNSENT_SIZE = 4 * MAX_CONTROL_MESSAGE_SIZE  # With this many, the connection is closed.
 CALLS_PER_TURN = 64  # After this many calls, other connections have their turn.
+TURN_SECONDS = 0.01  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
+
+
+class TurnQueue:
+    """Serves connections first in, first out. One that waits costs nothing until its turn."""
+
+    def __init__(self) -> None:
+        self._callbacks: deque[Callable[[], None]] = deque()
+        self._loop = asyncio.get_running_loop()
+        self._is_scheduled = False
+
+    def add_callback(self, callback: Callable[[], None]) -> None:
+        self._callbacks.append(callback)
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self._loop.call_soon(self._run_callbacks)
+
+    def _run_callbacks(self) -> None:
+        deadline = time.monotonic() + TURN_SECONDS
+        try:
+            while self._callbacks and time.monotonic() < deadline:
+                self._callbacks.popleft()()
+        finally:
+            self._is_scheduled = bool(self._callbacks)
+            if self._is_scheduled:
+                self._loop.call_soon(self._run_callbacks)
 
 
 class ClientConnection(asyncio.Protocol):
-    def __init__(self, role: Role, receive_call: Callable[[Call], None], is_turn_over: Callable[[], bool]) -> None:
+    def __init__(self, role: Role, receive_call: Callable[[Call], None], turns: TurnQueue) -> None:
         self.role = role
         self.receive_call = receive_call  # A relay replaces it.
-        self._is_turn_over = is_turn_over
+        self._turns = turns
         self._transport: asyncio.Transport | None = None
         self._parser = MessageParser(call_decoder)
         self._is_writing_paused = False
         self._is_turn_scheduled = False
+        self._is_new = True
         self.closed = asyncio.Event()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -38,12 +67,18 @@ class ClientConnection(asyncio.Protocol):
         self.closed.set()
 
     def eof_received(self) -> None:
+        self._process_calls()  # A client may close right after a call whose answer it does not need.
         self.abort()
 
     def data_received(self, data: bytes) -> None:
         self._parser.feed_bytes(data)
-        if not self._is_turn_scheduled:
+        if self._is_new:  # A client that gets no answer to its first `Ping` connects again, which costs far more.
+            self._is_new = False
             self._process_calls()
+            return
+        if self._is_turn_scheduled and self._transport:
+            self._transport.pause_reading()  # Bounds the bytes that wait for the turn.
+        self._schedule_turn()
 
     def pause_writing(self) -> None:
         self._is_writing_paused = True
@@ -70,7 +105,7 @@ class ClientConnection(asyncio.Protocol):
     def _schedule_turn(self) -> None:
         if not self._is_turn_scheduled:
             self._is_turn_scheduled = True
-            asyncio.get_running_loop().call_soon(self._process_calls)
+            self._turns.add_callback(self._process_calls)
 
     def _process_calls(self) -> None:
         self._is_turn_scheduled = False
@@ -81,8 +116,6 @@ class ClientConnection(asyncio.Protocol):
                 self._transport.pause_reading()
                 return
             try:
-                if self._is_turn_over() and not self._parser.missing_size:
-                    break
                 call = next(self._parser, None)
             except ProtocolError as error:
                 logger.warning("closing a connection that sent invalid bytes", extra={"error": str(error)})

@@ -17,7 +17,7 @@ from wedgeline.health.findings import SEVERITIES
 from wedgeline.observability import start_metrics_server
 from wedgeline.protocol.control import Call
 from wedgeline.protocol.placement import Membership, ReceiverInfo
-from wedgeline.registry.connections import ClientConnection
+from wedgeline.registry.connections import ClientConnection, TurnQueue
 from wedgeline.registry.core import (
     TICK_INTERVAL,
     CloseConnection,
@@ -29,7 +29,7 @@ from wedgeline.registry.core import (
 )
 from wedgeline.registry.etcd import EtcdStore, RevisionCompactedError
 from wedgeline.registry.packed_parts import ReadPart, WritePart
-from wedgeline.registry.relay import relay_connection
+from wedgeline.registry.relay import MAX_RELAY_HANDSHAKE_COUNT, relay_connection
 from wedgeline.registry.state import Settings
 from wedgeline.registry.store import ReadHead, ReadPage, StoreRequest, StoreResult
 from wedgeline.rpc.record_client import RecordClient
@@ -43,7 +43,7 @@ STANDBY_SILENCE_TIMEOUT = 5.0
 COMPACTION_INTERVAL = 2.0  # etcd blocks writes while it compacts, for longer the more there is to discard.
 COMPACTION_KEYS_PER_SECOND = 10_000  # It also scans every live key, so with many of them the interval is longer.
 PART_TIMEOUT = 10.0
-TURN_SECONDS = 0.03  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
+GC_THRESHOLD = 50_000  # Allocations between two collections. With the default, full ones scan every connection often.
 
 
 class Coordinator:
@@ -62,7 +62,8 @@ class Coordinator:
         self._connection_ids = itertools.count()
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_flush_scheduled = False
-        self._turn_deadline = 0.0
+        self._relay_handshake_slots = asyncio.Semaphore(MAX_RELAY_HANDSHAKE_COUNT)
+        self._turns = TurnQueue()
         self._logged_state = (Phase.STANDBY, False)
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._metrics: dict[str, float] = {}
@@ -113,12 +114,9 @@ class Coordinator:
     def _deliver_event(self, event: Callable[[], None] | None = None) -> None:
         """Pass an event to the core. Its outputs are taken after the other events of this turn of the loop."""
         if not self._is_flush_scheduled:
-            self._is_flush_scheduled, self._turn_deadline = True, time.monotonic() + TURN_SECONDS
+            self._is_flush_scheduled = True
             asyncio.get_running_loop().call_soon(self._call_core, self._flush_outputs)
         self._call_core(event)
-
-    def _is_turn_over(self) -> bool:
-        return self._is_flush_scheduled and time.monotonic() > self._turn_deadline
 
     def _call_core(self, event: Callable[[], None] | None) -> None:
         if self._failure.done():
@@ -172,7 +170,7 @@ class Coordinator:
         def receive_call(call: Call) -> None:
             self._deliver_event(partial(self._core.receive_call, connection_id, role, call))
 
-        connection = self._connections[connection_id] = ClientConnection(role, receive_call, self._is_turn_over)
+        connection = self._connections[connection_id] = ClientConnection(role, receive_call, self._turns)
         try:
             await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, tcp_socket)
             await connection.closed.wait()
@@ -187,7 +185,9 @@ class Coordinator:
         connection = self._connections.get(relay.connection_id)
         target = next((peer for peer in self._peers if peer.name == relay.node_name), None)
         if connection and target and relay.connection_id not in self._relay_tasks:
-            coroutine = relay_connection(connection, target, self._credential, relay.first_call)
+            coroutine = relay_connection(
+                connection, target, self._credential, relay.first_call, self._relay_handshake_slots
+            )
             self._relay_tasks[relay.connection_id] = self._start_task(coroutine)
         elif connection:
             connection.abort()
@@ -320,5 +320,6 @@ class Coordinator:
 
 async def serve_coordinator(config: ClusterConfig, node_name: str) -> None:
     """Serve until cancelled. Raise `RegistryMismatchError` if the registry has lost confirmed writes."""
+    gc.set_threshold(GC_THRESHOLD)
     gc.freeze()  # A full collection would otherwise scan the imported modules, which takes 40 ms.
     await Coordinator(config, node_name).serve_forever()

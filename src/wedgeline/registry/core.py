@@ -260,7 +260,8 @@ class CoordinatorCore:
         return self.head.node_name or ""
 
     def _answer_at_once(self, connection_id: int, call_id: int, reply: control.Reply) -> None:
-        self._outputs.append(SendAnswer(connection_id, encode_message(control.Answer(call_id, reply))))
+        answer = control.Answer(call_id, reply, client_count=len(self._client_ids))
+        self._outputs.append(SendAnswer(connection_id, encode_message(answer)))
 
     def _describe_self(self) -> control.Pong:
         epoch = self.head.position.epoch if self.head else 0

@@ -69,6 +69,7 @@ class StateMachine:
         self._epochs: dict[int, schema.EpochRecord] = {}
         self._client_ids: dict[int, str] = {}  # By connection id.
         self._grace_deadlines: dict[str, float] = {}  # Of disconnected clients.
+        self._proof_cache = (Position(), b"")
         self._shared_position = Position()
         self._shared_outcomes: dict[control.Request, control.Reply] = {}
         self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
@@ -272,8 +273,7 @@ class StateMachine:
             TopicKind.CLAIM, TopicKind.SESSION, TopicKind.REPORT, TopicKind.PACKED_PART, TopicKind.ARCHIVE
         )
         self._run_notified_calls()
-        now = state.clock.monotonic
-        for call in [call for calls in state.parked.by_topic.values() for call in calls if call.deadline <= now]:
+        for call in state.parked.list_expired_calls(state.clock.monotonic):
             self._run_handler(call)
 
     # Calls
@@ -289,10 +289,18 @@ class StateMachine:
         while parked.notified_topics:
             topics, parked.notified_topics = sorted(parked.notified_topics), set()
             for topic in topics:
-                for call in list(parked.by_topic.get(topic, ())):
-                    self._run_handler(call)
-                    if topic.kind in (TopicKind.CLAIM, TopicKind.ARCHIVE) and call.topic == topic:
-                        break  # The claims behind it would find no wedge either.
+                if topic.kind in (TopicKind.CLAIM, TopicKind.ARCHIVE):
+                    self._run_claims(topic)
+                else:
+                    for call in list(parked.by_topic.get(topic, ())):
+                        self._run_handler(call)
+
+    def _run_claims(self, topic: Topic) -> None:
+        while calls := self.state.parked.by_topic.get(topic):
+            call = next(iter(calls))
+            self._run_handler(call)
+            if call.topic == topic:
+                return  # The claims behind it would find no wedge either.
 
     def _run_handler(self, call: PendingCall) -> None:
         parked = self.state.parked
@@ -335,8 +343,17 @@ class StateMachine:
     def _send_answer(self, connection_id: int, call_id: int, reply: control.Reply) -> None:
         state = self.state
         position = state.batches.position
-        proof = self.compute_position_proof(position)
-        answer = control.Answer(call_id, reply, state.head.registry_id, position, state.membership.version, proof)
+        if self._proof_cache[0] is not position:
+            self._proof_cache = (position, self.compute_position_proof(position))
+        answer = control.Answer(
+            call_id,
+            reply,
+            state.head.registry_id,
+            position,
+            state.membership.version,
+            self._proof_cache[1],
+            len(state.connection_counts),
+        )
         data = encode_message(answer)
         if len(data) - PREFIX_SIZE > MAX_CONTROL_MESSAGE_SIZE:
             error = InvalidRequestError(

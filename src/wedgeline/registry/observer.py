@@ -48,7 +48,7 @@ def count_lost_senders(frame_set: FrameSet) -> int:
 
 
 def list_holder_ids(runs: Iterable[Run]) -> set[str]:
-    return {lease.worker_id for run in runs for index in run.leased if (lease := run.wedges[index].lease)}
+    return set[str]().union(*(run.lease_counts for run in runs))
 
 
 def select_gaps(gap_classes: list[GapClass], frames: BitMap) -> tuple[int, list[Gap]]:
@@ -131,7 +131,7 @@ class Observer:
             completed_wedge_count=len(run.completed),
             completed_frame_count=run.count_completed_frames(),
             counters=dict(run.counters),
-            holder_count=len(list_holder_ids([run])),
+            holder_count=len(run.lease_counts),
             busy_worker_count=self._busy_worker_counts.get(run.info.processor, 0),
         )
 
@@ -276,5 +276,5 @@ class Observer:
             return None
         if run.run_id < self._first_new_run_id:  # The durations of its leases include an outage.
             return self._get_history(run).measure_worker_seconds(mean, SAMPLE_INTERVAL)
-        slot_share = len(list_holder_ids([run])) / len(run.leased) if run.leased else 1.0
+        slot_share = len(run.lease_counts) / len(run.leased) if run.leased else 1.0
         return self._get_history(run).measure_worker_seconds(mean, MIN_BUSY_SECONDS) or mean * slot_share

@@ -5,6 +5,7 @@ deadline. A handler therefore holds no state between its runs.
 """
 
 import enum
+from collections import OrderedDict
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -46,7 +47,7 @@ class ParkedCalls:
     """Dictionaries with None values are ordered sets, which keep the state machine deterministic."""
 
     def __init__(self) -> None:
-        self.by_topic: dict[Topic, dict[PendingCall, None]] = {}
+        self.by_topic: dict[Topic, OrderedDict[PendingCall, None]] = {}  # A plain `dict` is slow as a queue.
         self.by_client: dict[str, dict[PendingCall, None]] = {}
         self.notified_topics: set[Topic] = set()
 
@@ -54,7 +55,7 @@ class ParkedCalls:
         if topic != call.topic:
             self.remove_call(call)
             call.topic = topic
-            self.by_topic.setdefault(topic, {})[call] = None
+            self.by_topic.setdefault(topic, OrderedDict())[call] = None
             self.by_client.setdefault(call.client_id, {})[call] = None
 
     def remove_call(self, call: PendingCall) -> None:
@@ -66,6 +67,9 @@ class ParkedCalls:
         if not self.by_client[call.client_id]:
             del self.by_client[call.client_id]
         call.topic = None
+
+    def list_expired_calls(self, now: float) -> list[PendingCall]:
+        return [call for calls in self.by_topic.values() for call in calls if call.deadline <= now]
 
     def notify_topic(self, kind: TopicKind, key: int | str) -> None:
         if kind == TopicKind.CLAIM:

@@ -13,9 +13,16 @@ from wedgeline.registry.connections import MAX_UNSENT_SIZE, ClientConnection
 from wedgeline.rpc.framing import READ_SIZE, open_stream, write_bytes
 from wedgeline.transport.connection import CONNECT_TIMEOUT, CONNECTION_ERRORS
 
+# Clients also ask for relays when the active coordinator is merely busy. Unlimited, those would triple its handshakes.
+MAX_RELAY_HANDSHAKE_COUNT = 8
+
 
 async def relay_connection(
-    connection: ClientConnection, target: RegistryNodeConfig, admin_credential: Credential, first_call: Call
+    connection: ClientConnection,
+    target: RegistryNodeConfig,
+    admin_credential: Credential,
+    first_call: Call,
+    handshake_slots: asyncio.Semaphore,
 ) -> None:
     """Run until `target` closes its connection. The caller cancels this when `connection` closes."""
     writer: asyncio.StreamWriter | None = None
@@ -29,7 +36,7 @@ async def relay_connection(
 
     connection.receive_call = forward_call
     try:
-        async with asyncio.timeout(CONNECT_TIMEOUT):
+        async with asyncio.timeout(CONNECT_TIMEOUT), handshake_slots:
             reader, writer = await open_stream(target, admin_credential.derive(connection.role))
         forward_call(first_call)
         while data := await reader.read(READ_SIZE):

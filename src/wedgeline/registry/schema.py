@@ -55,7 +55,7 @@ class Record(msgspec.Struct, array_like=True, gc=False):
     @classmethod
     def format_key(cls, *identifiers: int) -> bytes:
         """With fewer than `KEY_FIELD_COUNT` identifiers, the result is a key prefix."""
-        return "".join([f"wedgeline/{cls.KIND}/", *[f"{identifier:016x}/" for identifier in identifiers]]).encode()
+        return (b"wedgeline/%s/" + b"%016x/" * len(identifiers)) % (cls.KIND.encode(), *identifiers)
 
     @property
     def key(self) -> bytes:

@@ -6,6 +6,8 @@ Rules:
 - A route is never closed before another has answered, because closing it would revoke the client's leases.
 - A route that answers no `Ping` gives way to any route to the same coordinator. One that answers, but confirms no call,
   gives way only to a higher epoch. A relay also gives way to a direct route.
+- Pings and searches add load to a coordinator that is merely busy. The timers of a client that claims wedges are
+  therefore longer in proportion to the number of clients, which bounds that load. Senders and receivers keep theirs.
 
 The driver calls `take_actions` after each event and at `wakeup_time`. It queues what is sent on a connection that is
 still being opened.
@@ -35,6 +37,7 @@ MAX_PONG_TIMEOUT = 8.0
 LARGE_REQUEST_SIZE = 16 << 10
 CONFIRMATION_TIMEOUT = 0.5  # A call that is this late starts a search for a higher epoch.
 DIRECT_PROBE_INTERVAL = 3.0  # While the route is a relay.
+UNSCALED_CLIENT_COUNT = 2000  # With more clients, the timers of workers are longer.
 UNTRACKED_CALL_ID = 0
 
 
@@ -93,6 +96,7 @@ class ControlChannel:
         self.route: Route | None = None
         self.wakeup_time = 0.0
         self._client_id = client_id
+        self._is_worker = False
         self._seen = seen_position, b""  # With its proof.
         self._calls: dict[int, OutgoingCall] = {}
         self._call_ids = itertools.count(UNTRACKED_CALL_ID + 1)
@@ -112,6 +116,7 @@ class ControlChannel:
     # Events
 
     def start_call(self, call: OutgoingCall) -> None:
+        self._is_worker |= isinstance(call.request, control.ClaimWedge)
         call.call_id = next(self._call_ids)
         self._calls[call.call_id] = call
         if self.route:
@@ -133,6 +138,8 @@ class ControlChannel:
             while self._replaced_connection_ids:
                 self._actions.append(CloseConnection(self._replaced_connection_ids.pop()))
         for answer in answers:
+            if self._is_worker:
+                self._update_time_scale(answer)
             if self.route and self.route.connection_id == connection_id:
                 self._receive_route_answer(self.route, answer, now)
             elif connection_id in self._search.probes:
@@ -163,19 +170,24 @@ class ControlChannel:
 
     # The route
 
+    def _update_time_scale(self, answer: control.Answer) -> None:
+        """A `Pong` cannot lower it: it may come from a successor to which most clients have yet to connect."""
+        minimum = self._search.time_scale if answer.registry_id is None else 1.0
+        self._search.time_scale = max(answer.client_count / UNSCALED_CLIENT_COUNT, minimum)
+
     def _watch_route(self, route: Route, now: float) -> float:
         """Ping `route`, and search while it is silent or confirms nothing. Return the time of its next timer."""
-        calls = self._calls.values()
+        calls, scale = self._calls.values(), self._search.time_scale
         due_time = min([call.due_time for call in calls], default=math.inf)
         next_ping_time = min(
-            max(due_time, route.receive_time) + DUE_PING_DELAY,
-            route.receive_time + (PARKED_PING_DELAY if calls else IDLE_PING_DELAY),
+            max(due_time, route.receive_time) + DUE_PING_DELAY * scale,
+            route.receive_time + (min(PARKED_PING_DELAY * scale, IDLE_PING_DELAY) if calls else IDLE_PING_DELAY),
         )
         if route.ping_time == math.inf and now >= next_ping_time:
             route.ping_time = now
             self._send_untracked_call(route.connection_id, control.Ping())
         silence_time = self._get_silence_time(route)
-        stall_time = max(due_time, route.confirmation_time) + CONFIRMATION_TIMEOUT
+        stall_time = max(due_time, route.confirmation_time) + CONFIRMATION_TIMEOUT * scale
         is_silent = now >= silence_time
         if is_silent or now >= stall_time:
             self._search.start_rounds(now)
@@ -221,7 +233,8 @@ class ControlChannel:
         return now >= self._get_silence_time(route) or (route.is_relay and not is_relay)
 
     def _get_silence_time(self, route: Route) -> float:
-        return route.ping_time + max([call.pong_timeout for call in self._calls.values()], default=PONG_TIMEOUT)
+        timeout = max([call.pong_timeout for call in self._calls.values()], default=PONG_TIMEOUT)
+        return route.ping_time + timeout * self._search.time_scale
 
     def _replace_route(self, route: Route, now: float) -> None:
         if self.route:

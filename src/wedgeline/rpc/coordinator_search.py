@@ -49,6 +49,7 @@ class CoordinatorSearch:
     ) -> None:
         self._node_names, self._emit_action, self._send_request = node_names, emit_action, send_request
         self.probes: dict[int, Probe] = {}  # By connection id.
+        self.time_scale = 1.0  # Multiplies the interval between rounds, and the delay of a relay.
         self.problems: dict[str, str] = {}  # By node name.
         self._authentication_errors: dict[str, AuthenticationError] = {}
         self._connection_ids = itertools.count()
@@ -85,7 +86,7 @@ class CoordinatorSearch:
                 self._close_probe(connection_id)
         if now >= self._round_time:
             interval = min(max((now - self._start_time) * ROUND_BACKOFF, MIN_ROUND_INTERVAL), MAX_ROUND_INTERVAL)
-            self._round_time = now + interval
+            self._round_time = now + interval * self.time_scale
             for name in self._node_names:
                 if name != excluded_name:
                     self.start_probe(name, now)
@@ -109,7 +110,7 @@ class CoordinatorSearch:
             self.problems[probe.node_name] = pong.detail
             if pong.active_name and self._start_time < math.inf:
                 probe.awaits_relay = True
-                probe.deadline = self._start_time + RELAY_DELAY
+                probe.deadline = self._start_time + RELAY_DELAY * self.time_scale
                 return
         self._close_probe(connection_id)
 

@@ -19,6 +19,8 @@ class ModelNetwork:
         self.unreachable_names = set()  # From the client only.
         self.errors = {}  # Raised by a connection to the node, by name.
         self.confirms_calls = True
+        self.client_count = 1
+        self.connection_count = 0
         self.paths = {}  # The node names along each open connection.
         self.confirmed_requests, self.replies = [], []
 
@@ -36,6 +38,7 @@ class ModelNetwork:
             action.call.on_reply(action.reply)
         elif isinstance(action, OpenConnection):
             self.paths[action.connection_id] = [action.node_name]
+            self.connection_count += 1
         elif not isinstance(action, SendCall):
             del self.paths[action.connection_id]
         elif (path := self.paths[action.connection_id])[0] in self.errors:
@@ -49,7 +52,9 @@ class ModelNetwork:
             path.append(self.active_name)
         if isinstance(request, control.OpenRelay | control.Ping | control.Hello):
             pong = control.Pong(path[-1] == self.active_name, self.epoch, "", self.active_name)
-            self.channel.receive_answers(connection_id, [control.Answer(call.call_id, pong)], self.now)
+            self.channel.receive_answers(
+                connection_id, [control.Answer(call.call_id, pong, client_count=self.client_count)], self.now
+            )
         elif self.confirms_calls:
             self.confirmed_requests.append(request)
             self.channel.receive_answers(connection_id, [control.Answer(call.call_id, control.Done(), "id")], self.now)
@@ -114,3 +119,17 @@ def test_calls_fail_only_if_a_majority_has_another_secret(names, reply_type):
     network.start_call(control.GetMembership())
     network.advance_time(0.1)
     assert [type(reply).__name__ for reply in network.replies] == [reply_type]
+
+
+@pytest.mark.parametrize(
+    ("request_", "is_delayed"),
+    [(control.ClaimWedge("key", "worker", "p", "v1", 10, 0), True), (control.GetMembership(), False)],
+)
+def test_only_workers_delay_their_search_when_the_coordinator_has_many_clients(network, request_, is_delayed):
+    network.client_count, network.confirms_calls, network.connection_count = 10_000, False, 0
+    network.start_call(request_)
+    network.advance_time(2)
+    assert (network.connection_count == 0) == is_delayed
+    network.active_name, network.epoch, network.confirms_calls = "b", 2, True
+    network.advance_time(2)
+    assert network.replies == [control.Done()]

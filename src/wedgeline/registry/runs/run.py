@@ -58,6 +58,7 @@ class Run:
         self.skipped = BitMap()  # Wedges that are known to exist, and whose frames are all excluded.
         self._empty: tuple[int | None, BitMap] = (None, BitMap())  # A frame count, and `find_empty_wedges` at it.
         self.ready, self.leased, self.completed = BitMap(), BitMap(), BitMap()
+        self.lease_counts: dict[str, int] = {}  # By worker id.
         self.waiting: dict[int, Retry] = {}  # With the retry time for a healthy worker.
         self._retry_heaps: dict[bool, list[Retry]] = {False: [], True: []}  # By whether the worker is suspect.
         self._was_last_grant_retry = False
@@ -187,10 +188,16 @@ class Run:
         current = self.waiting.get(retry.wedge_index)
         return current is None or current.failure_count != retry.failure_count
 
-    def mark_leased(self, wedge_index: int) -> None:
+    def mark_leased(self, wedge_index: int, worker_id: str) -> None:
         self._was_last_grant_retry = self.waiting.pop(wedge_index, None) is not None
         self.ready.discard(wedge_index)
         self.leased.add(wedge_index)
+        self.lease_counts[worker_id] = self.lease_counts.get(worker_id, 0) + 1
+
+    def mark_unleased(self, wedge_index: int, worker_id: str) -> None:
+        self.leased.remove(wedge_index)
+        if lease_count := self.lease_counts.pop(worker_id) - 1:
+            self.lease_counts[worker_id] = lease_count
 
     def schedule_retry(self, wedge: WedgeRecord, healthy_time: float, suspect_time: float) -> None:
         self.ready.discard(wedge.wedge_index)

@@ -11,6 +11,7 @@ Rules:
   failures do not lengthen the backoff for other workers.
 """
 
+import math
 from dataclasses import dataclass
 
 import msgspec
@@ -70,6 +71,7 @@ class Scheduler:
     def __init__(self, state: State) -> None:
         self._state = state
         self.leases: dict[int, Lease] = {}  # By token.
+        self._earliest_deadline = math.inf  # No lease expires before it, because a deadline only moves later.
         self._leases_by_client: dict[str, dict[str, Lease]] = {}  # Then by request key.
         self._suspect_worker_ids: dict[str, None] = {}  # Oldest first.
         self._credits: dict[str, dict[int, int]] = {}  # By processor, then by run id.
@@ -291,7 +293,8 @@ class Scheduler:
         now = self._state.clock.service
         lease = self.leases[terms.token] = Lease(run, wedge, terms, now, now + terms.duration)
         self._leases_by_client.setdefault(terms.client_id, {})[terms.request_key] = lease
-        run.mark_leased(wedge.wedge_index)
+        self._earliest_deadline = min(self._earliest_deadline, lease.deadline)
+        run.mark_leased(wedge.wedge_index, terms.worker_id)
         return lease
 
     def _close_lease(self, lease: Lease) -> None:
@@ -299,7 +302,7 @@ class Scheduler:
         del self.leases[lease.terms.token], client_leases[lease.terms.request_key]
         if not client_leases:
             del self._leases_by_client[lease.terms.client_id]
-        lease.run.leased.remove(lease.wedge.wedge_index)
+        lease.run.mark_unleased(lease.wedge.wedge_index, lease.terms.worker_id)
         lease.run.idle_start_time = self._state.clock.service
         lease.wedge.lease = None
 
@@ -361,8 +364,11 @@ class Scheduler:
 
     def expire_leases(self) -> None:
         now = self._state.clock.service
+        if now < self._earliest_deadline:
+            return
         for lease in [lease for lease in self.leases.values() if lease.deadline <= now]:
             self._end_attempt(lease, "expired", f"the lease was not renewed for {lease.terms.duration:g} s")
+        self._earliest_deadline = min((lease.deadline for lease in self.leases.values()), default=math.inf)
 
     def restart_timers(self) -> None:
         for lease in self.leases.values():
