@@ -46,6 +46,7 @@ def _sample_cluster(client, stream, sender, start_time, samples, stopped):
                     "backlog_wedges": run_status.backlog_wedge_count,
                     "single_copies": status.under_replicated_record_count,
                     "read_bytes": sum(health.read_bytes for health in healths),
+                    "disk_read_bytes": sum(health.disk_read_bytes for health in healths),
                 }
             )
 
@@ -60,6 +61,8 @@ def _measure_longest_pause(run, wedge_indexes, start_time, end_time):
 
 def _summarize_samples(model, samples):
     figures = {"final_backlog_wedges": samples[-1]["backlog_wedges"]}
+    read_bytes, disk_read_bytes = (samples[-1][key] - samples[0][key] for key in ("read_bytes", "disk_read_bytes"))
+    figures["share_read_from_disk"] = disk_read_bytes / max(read_bytes, 1)
     if seconds := [sample["second"] for sample in samples if sample["single_copies"]]:
         figures["two_copies_after_s"] = None if samples[-1]["single_copies"] else seconds[-1] - seconds[0] + 1
     if model.join_seconds is not None:

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from wedgeline.receiver.congestion import CongestionController, TrafficClass
+from wedgeline.receiver.congestion import NEGLIGIBLE_PRESSURE, CongestionController, TrafficClass
 from wedgeline.receiver.senders import SenderActivity
 
 MAX_DISK_OPERATION_COUNT = 4
@@ -16,6 +16,7 @@ CONTROL_INTERVAL = 0.025
 KEEPALIVE_INTERVAL = 0.3
 BURST_SECONDS = 0.02  # A class may save this much of its unused rate.
 OPERATION_SECONDS = 0.1
+REPLY_WINDOW_SECONDS = 0.02
 MAX_START_INTERVAL = 3.0  # Each class may start one operation in this many seconds, whatever its limit.
 
 
@@ -42,6 +43,11 @@ class TrafficArbiter:
     def get_operation_size(self, traffic_class: TrafficClass) -> float:
         """Return how many bytes one operation should move at most, since a larger burst overflows a link's queue."""
         return self.controller.limits[traffic_class].rate * OPERATION_SECONDS if self.is_ingest_active() else math.inf
+
+    def get_reply_window(self) -> float | None:
+        """Return the bytes that may be in transit to readers, or None while every sender's buffer is almost empty."""
+        is_limited = self.is_ingest_active() and self.controller.pressure > NEGLIGIBLE_PRESSURE
+        return self._ingest_rate * REPLY_WINDOW_SECONDS if is_limited else None
 
     def record_ingest(self, size: int) -> None:
         with self._condition:

@@ -19,6 +19,7 @@ from wedgeline.receiver.admission import Admission
 from wedgeline.receiver.arbiter import TrafficArbiter
 from wedgeline.receiver.cache import RecentEntries
 from wedgeline.receiver.inventory import InventoryChanges
+from wedgeline.receiver.reply_window import ReplyWindow
 from wedgeline.receiver.senders import SenderActivity
 from wedgeline.storage import layout
 from wedgeline.storage.store import EntryLocation, Store
@@ -49,6 +50,7 @@ class ReceiverContext:
         self.config, self.name, self.credential = config, name, cluster.load_credential()
         self.admission = Admission(config.name)
         self.senders = SenderActivity()
+        self.reply_window = ReplyWindow()
         self.arbiter = TrafficArbiter(self.senders)
         self.inventory = InventoryChanges()
         self.store = create_store(

@@ -51,6 +51,9 @@ def serve_records(
         elif payloads:
             with _admit_read(context, connection, request, sum(map(len, payloads.values())), TrafficClass.CACHE_READ):
                 pass  # The send is outside the operation, so that a slow reader delays no other.
+        if payloads and request.origin is None:
+            size = sum(map(len, payloads.values()))
+            context.reply_window.admit_reply(connection.socket, size, context.arbiter.get_reply_window())
         reply = data.Records(pack_table(locations)), [payloads[first] for first in sorted(payloads)]
         if request.origin is None and all(view is not None for view in views):
             # The socket refers to the cache's pages after they are unpinned. If they are evicted and overwritten before
