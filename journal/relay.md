@@ -56,3 +56,10 @@ would repeat the non-blocking connect, the handshake and the write buffering of 
 asyncio driver on a thread, so starting a call never blocks on a stalled socket.
 
 The incremental parser is in `protocol/codec.py`, not in `rpc/`, because the blocking connection below `rpc` needs it too.
+
+## Joining workers
+
+A new worker waited for three confirmed round trips: the membership, the claim and the run. Its first grant now carries the
+run. The gain is not established. With 150 clients joining in one second, no ingest and etcd in memory, on 32 cores at a load
+average of up to 120, the p99 of connect and claim was 116, 243 and 126 ms for 0490d7a, and alternately 73, 119 and 337 ms
+now. One run of `join-storm` with ingest, after the parallel search but before this change, gave 188 ms.
