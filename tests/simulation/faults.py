@@ -430,7 +430,8 @@ class FaultInjector(Process):
         while host.info.name not in retired_names:
             yield 0.1
             contents = (copies.get_content(host, address) for address in host.disk.quarantined_addresses)
-            if self.scheduler.now > deadline and any(content in copies.double_losses for content in contents):
+            is_overdue = self.scheduler.now > deadline and not host.is_drain_cancelled
+            if is_overdue and any(content in copies.double_losses for content in contents):
                 self.record_event("user: last unreadable copy given up", host.info.name)
                 yield from self._request_drain(host.info.name, is_dead=True)
         for address, (row, _) in host.disk.records.items():

@@ -310,6 +310,9 @@ class History:
                 - excluded
                 - self._granted_frames[result.pointer.object_id]
             )
+            if frame_count is None:  # It may have been fixed below the last excluded frames, and nobody has been told.
+                highest_number = max(excluded | self._granted_frames[result.pointer.object_id])
+                unlisted -= {number for number in history.excluded if number > highest_number}
             assert not unlisted, f"promise 5: the frames {sorted(unlisted)} are neither in their result nor listed"
         indexes, commit_order = [result.wedge_index for result in results], self.runs[run.run_id].commit_order
         assert len(set(indexes)) == len(indexes), f"promise 2: a wedge is listed twice in {indexes}"
