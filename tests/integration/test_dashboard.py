@@ -269,6 +269,7 @@ def test_refresh_keeps_the_focus_and_the_selected_text(page, url, client):
     page.goto(f"{url}?run={mixed_run.name}")
     button = page.get_by_role("button", name="Frames 52-54 missing")
     button.focus()
+    expect(page.locator("#tile-hit_rate .detail")).to_contain_text("5 in 20 frames")
     page.locator("#tile-hit_rate .detail").evaluate("(element) => getSelection().selectAllChildren(element)")
     mixed_run.leases[2].release("a new failure, listed above the focused one")
     claim_wedge(client, mixed_run.run).commit(b"", {"hits": 10})

@@ -16,7 +16,7 @@ CONTROL_INTERVAL = 0.025
 KEEPALIVE_INTERVAL = 0.3
 BURST_SECONDS = 0.02  # A class may save this much of its unused rate.
 OPERATION_SECONDS = 0.1
-REPLY_WINDOW_SECONDS = 0.02
+REPLY_WINDOW_SECONDS = 0.012
 MAX_START_INTERVAL = 3.0  # Each class may start one operation in this many seconds, whatever its limit.
 
 
