@@ -16,14 +16,14 @@ def create_payload(number):
 
 
 def corrupt_every_copy(cluster, pattern):
-    """Flip a bit in the first match of `pattern` in each file on the receivers' disks."""
+    """Flip a bit in each match of `pattern` on the receivers' disks, where a record can be more than once."""
     copy_count = 0
     for receiver in cluster.config.receivers:
         for path in (
             path for directory in receiver.data_directories for path in directory.rglob("*") if path.is_file()
         ):
             with path.open("r+b") as file:
-                if match := re.search(pattern, file.read(4 << 20), re.DOTALL):
+                for match in re.finditer(pattern, file.read(4 << 20), re.DOTALL):
                     file.seek(match.start())
                     file.write(bytes([match[0][0] ^ 1]))
                     copy_count += 1
@@ -50,6 +50,7 @@ def test_lost_table_frame_and_result_block_nothing_else(create_cluster, tmp_path
             if node.role == "coordinator":  # Empties the cache of parts.
                 cluster.signal_node(node.name, signal.SIGKILL)
                 cluster.start_node(node.name)
+        wait_until(lambda: all(receiver.is_up for receiver in client.get_status().receivers))
         run_cli("verify", "run", "--timeout", "60s", cluster=cluster, expected_status=1)
         wait_until(lambda: (status := run.get_status()).lost_frame_count and status.lost_result_wedges == [1])
 

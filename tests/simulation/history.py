@@ -125,7 +125,8 @@ class History:
 
     def record_saved_rows(self, run, rows):
         for row in rows:
-            self._pin_row(run, row)
+            if row[1]:  # Size 0 says that neither the frame nor its packed row can be read. The audit reads both.
+                self._pin_row(run, row)
             self.frame_sets[run.frame_set_id].saved.add(row[0])
 
     def record_report(self, run, rows, failed_frames):

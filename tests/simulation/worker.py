@@ -145,6 +145,9 @@ class Reader(Process):
         while True:
             page = yield from self.registry.call_until_answered(control.ListResults(run.run_id, len(results)))
             results += page.results
-            if page.is_drained or not page.results:
+            if page.lost_count:  # Every copy of a part fails to read. The audit ends only if one returns.
+                self.record_event("reader: results reported lost")
+                yield 1.0
+            elif page.is_drained or not page.results:
                 self.history.check_results(run, known, results)
                 return results

@@ -418,6 +418,7 @@ class GetFrameTable(Message, frozen=True):
     first_frame: Count
     frame_count: Count
     awaits_reports: bool = True
+    is_for_repeats: bool = False  # A sender takes a row of size 0 to allow any bytes, so the loss must be final.
 
 
 class FrameTable(Message, frozen=True):

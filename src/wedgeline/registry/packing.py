@@ -238,7 +238,7 @@ class Packer:
         frame_set.add_failures(summary.failures)
 
     def _replace_lost_parts(self) -> None:
-        """Recover the rows of each frame part that is lost for good, and then stop requiring it."""
+        """Recover the rows of each lost frame part. It is given up only once all are stored again, as it may return."""
         state = self._state
         if state.clock.service < self._loss_scan_time or not state.locations.may_abandon_parts:
             return
@@ -256,7 +256,9 @@ class Packer:
         for part, numbers in frame_set.parts.iter_parts(lost.numbers):
             if len(numbers) == part.entry_count and not state.locations.is_object_lost(part.pointer):
                 unknown_frames -= numbers
-        if not state.row_recovery.request_rows(frame_set.frame_set_id, unknown_frames):
+        if unknown_frames:
+            state.row_recovery.request_rows(frame_set.frame_set_id, unknown_frames)
+        else:
             record = schema.LostPartRecord(frame_set.frame_set_id, lost.part.pointer.object_id)
             self.forget_part(record)
             state.batches.put_record(record)

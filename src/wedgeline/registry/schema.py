@@ -189,7 +189,7 @@ class FrameSummaryRecord(Record):
 
 
 class LostPartRecord(Record):
-    """A part of a frame set that is lost, and whose surviving rows have been stored again."""
+    """A part of a frame set that is lost, and whose rows have all been stored again."""
 
     KIND = "lost-part"
     KEY_FIELD_COUNT = 2

@@ -446,7 +446,9 @@ class SenderCore:
         if self._unchecked and (self._was_report_last or not is_due):
             first_frame = next(iter(self._unchecked)) * PAGE_FRAME_COUNT
             self._call_registry(
-                control.GetFrameTable(self._run.run_id, first_frame, PAGE_FRAME_COUNT, awaits_reports=False)
+                control.GetFrameTable(
+                    self._run.run_id, first_frame, PAGE_FRAME_COUNT, awaits_reports=False, is_for_repeats=True
+                )
             )
         elif is_due:
             if is_final:

@@ -125,7 +125,7 @@ def test_lost_part_is_replaced_and_costs_only_the_rows_of_lost_frames(harness, a
     lose_record(harness, next(series for series in harness.receivers[0].rows if series.holds_frames), 7)
     harness.advance_time(5)
     status = admin.get_status(packed_run)
-    assert (status.lost_object_count, status.lost_frame_count) == (0, 1)
+    assert (status.lost_object_count, status.lost_frame_count) == (1, 1)
     harness.restart_coordinator()
     harness.advance_time(1)
     reply = admin.wait_for_reply(control.GetFrameTable(packed_run.run_id, 6, 3))
@@ -137,10 +137,17 @@ def test_lost_part_is_replaced_and_costs_only_the_rows_of_lost_frames(harness, a
     harness.receivers[2].stop()
     with pytest.raises(UnavailableError, match="frames 7 or their packed records"):
         admin.report_frames(session_id, [7], salt=1)
+    with pytest.raises(UnavailableError):
+        admin.wait_for_reply(control.GetFrameTable(packed_run.run_id, 7, 1, False, is_for_repeats=True))
+    assert read_rows(admin, packed_run, range(7, 9)) == [(7, 0, 0), *create_rows([8])]
     harness.receivers[2].start()
     harness.advance_time(1)
     admin.report_frames(session_id, [7], is_final=True)
     assert read_rows(admin, packed_run, range(50)) == create_rows(range(50))
+    harness.advance_time(2)
+    harness.restart_coordinator()
+    harness.advance_time(1)
+    assert admin.get_status(packed_run).lost_object_count == 0
 
 
 def test_lost_results_are_listed_by_wedge_and_the_others_stay_readable(harness, admin, packed_run):

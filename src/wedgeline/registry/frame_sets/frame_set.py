@@ -217,14 +217,22 @@ class FrameSet:
             selections.append(self._recover_rows(remaining))
         return selections[0] if len(selections) == 1 else sort_unique_rows(np.concatenate(selections))
 
+    def get_pinned_rows(self, numbers: BitMap) -> Rows:
+        """As `get_rows`, for the comparison with frames that are sent again."""
+        rows = self.get_rows(numbers)
+        if lost_numbers := bitmaps.convert_to_bitmap(rows["number"][rows["size"] == 0]):
+            pointers = [part.pointer for part, _ in self.parts.iter_parts(lost_numbers)]
+            self._row_recovery.validate_final_loss(lost_numbers, list(filter(self._part_cache.find_problem, pointers)))
+        return rows
+
     def _recover_rows(self, numbers: BitMap) -> Rows:
         if self._row_recovery.request_rows(self.frame_set_id, numbers):
             following = bitmaps.create_range(numbers.max(), numbers.max() + RECOVERY_READAHEAD_COUNT)
             for _, part_numbers in self.parts.iter_parts(numbers):
                 self._row_recovery.request_rows(self.frame_set_id, (following & part_numbers) - self.rows.numbers)
             raise PartMissError
-        pointers = [part.pointer for part, _ in self.parts.iter_parts(numbers)]
-        self._row_recovery.validate_final_loss(numbers, list(filter(self._part_cache.find_problem, pointers)))
+        if self._row_recovery.has_awaited_receiver:
+            raise PartMissError
         rows = np.zeros(len(numbers), ROW_TYPE)
         rows["number"] = bitmaps.convert_to_array(numbers)
         return rows

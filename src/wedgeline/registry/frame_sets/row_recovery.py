@@ -10,6 +10,7 @@ from wedgeline.errors import UnavailableError
 from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, format_ranges, iter_ranges
 from wedgeline.registry import bitmaps
+from wedgeline.registry.packed_parts import PartMissError
 from wedgeline.registry.replicas.inventory import Locations, Receiver, find_copies
 from wedgeline.registry.replicas.policy import Inventory
 
@@ -18,6 +19,10 @@ class RowRecovery:
     def __init__(self, locations: Locations) -> None:
         self._locations = locations
         self._requested: Inventory = {}
+
+    @property
+    def has_awaited_receiver(self) -> bool:
+        return any(receiver.is_awaited and not receiver.is_retired for receiver in self._locations.receivers.values())
 
     def request_rows(self, frame_set_id: int, numbers: BitMap) -> bool:
         """Ask for the rows of the `numbers` that a reachable receiver holds, and return whether there are any."""
@@ -34,11 +39,13 @@ class RowRecovery:
 
     def validate_final_loss(self, numbers: BitMap, unread_parts: list[ObjectPointer]) -> None:
         """No reachable receiver holds `numbers`. Their rows are given up only if no other receiver can return."""
-        if not self._locations.may_abandon_parts:
+        if not self._locations.is_loss_final:
             raise UnavailableError(
                 f"no reachable receiver holds frames {format_ranges(iter_ranges(numbers))} or their packed records; "
                 "restart the receivers that are down, or use `wedgeline drain NAME --dead` for one that is gone"
             )
+        if not self._locations.may_abandon_parts:
+            raise PartMissError  # A receiver retries its reads for a few seconds.
         if not all(map(self._locations.is_object_lost, unread_parts)):
             raise UnavailableError(f"cannot read the packed records of frames {format_ranges(iter_ranges(numbers))}")
 

@@ -180,7 +180,7 @@ class Sessions:
             raise FrameConflictError("the report has one frame number with two checksums")
         numbers = bitmaps.convert_to_bitmap(rows["number"])
         if saved_numbers := numbers & frame_set.saved:
-            saved_rows = frame_set.get_rows(saved_numbers)
+            saved_rows = frame_set.get_pinned_rows(saved_numbers)
             is_conflict = (saved_rows != select_rows(rows, saved_numbers)) & (saved_rows["size"] > 0)
             if len(conflicts := saved_rows[is_conflict]):
                 raise FrameConflictError(f"frame {conflicts['number'][0]} is already saved with different bytes")

@@ -58,7 +58,7 @@ class RunQueries:
                 return Topic(TopicKind.REPORT, frame_set.frame_set_id)
             is_current = not request_reports(call, frame_set, frame_set.active_sessions.values())
         return control.FrameTable(
-            frame_set.get_rows(numbers).tobytes(),
+            (frame_set.get_pinned_rows if request.is_for_repeats else frame_set.get_rows)(numbers).tobytes(),
             frame_set.record.stripe_size,
             is_current,
             locate_archived_frames(self._state, frame_set, numbers),
