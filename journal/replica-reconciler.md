@@ -70,6 +70,7 @@ issued, which can pair them wrongly if two runs were created at the same instant
 - A released frame that was sent again was acknowledged and dropped at once, whether or not its archive file still existed. Each
   session now stores which frames were released before it opened. Its copies of those are kept, and its report takes the release back.
 - A failed read of a packed table, together with a lost frame, gave that frame a row of zeros. The table must now be lost as well.
+- A table was given up while its last copy lay unreported on a receiver that had just lost power. Each receiver must now report after the loss.
 
 Four of ten new mutations survived 600 seeds of random faults: counting a copy whose drop is pending, a drain that moves only
 required records, sealing without quarantined frames, and no restoration. `tests/simulation/races.py` aims faults at the record in

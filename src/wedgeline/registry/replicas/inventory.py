@@ -41,6 +41,7 @@ class Receiver:
     dropping: Inventory = field(default_factory=dict)  # Out of `inventory`, from a `Drop` until the next message.
     quarantined: Inventory = field(default_factory=dict)  # Copies that it cannot read. They are not in `inventory`.
     quarantine_deadline: float | None = None  # The service time until which they are expected to become readable.
+    awaited_message_count: int = 0  # Complete messages until one is known to have been built after the latest loss.
     has_inventory: bool = False  # A stream has been completed in this epoch.
     collection_ids: set[int] = field(default_factory=set)  # Of `inventory`.
     stream_key: str = ""
@@ -241,9 +242,13 @@ class Locations(ReplicaPolicy):
             bitmaps.add_numbers(self.discardable, series, held & discarded)
             bitmaps.add_numbers(self.unclaimed, series, held - discarded)
         if numbers := (numbers & required) - self.unsettled.get(series, BitMap()):
+            lost_count = len(self.lost.get(series, ()))
             for inventory, members in zip(self.judgments, self._judge_records(series, numbers, holders), strict=True):
                 bitmaps.remove_numbers(inventory, series, numbers)
                 bitmaps.add_numbers(inventory, series, members)
+            if len(self.lost.get(series, ())) > lost_count:
+                for receiver in self.receivers.values():
+                    receiver.awaited_message_count = 2
 
     def _judge_records(self, series: Series, numbers: BitMap, holders: list[Receiver]) -> tuple[BitMap, ...]:
         """Return the members of each of `judgments` among the required `numbers`."""
@@ -279,8 +284,12 @@ class Locations(ReplicaPolicy):
 
     @property
     def may_abandon_parts(self) -> bool:
-        """Whether a lost packed part may be given up. A read error that may still pass is not reason enough."""
-        return self.is_loss_final and not any(receiver.is_retrying_reads for receiver in self.receivers.values())
+        """Whether a lost packed part may be given up: no read error may still pass, and no copy may be unreported."""
+        return self.is_loss_final and not any(
+            receiver.is_retrying_reads or receiver.awaited_message_count
+            for receiver in self.receivers.values()
+            if receiver.is_up
+        )
 
     def is_object_lost(self, pointer: ObjectPointer) -> bool:
         if pointer.series not in self.lost:

@@ -69,6 +69,7 @@ class Receivers:
             self._replace_quarantined(receiver, quarantined)
             if request.is_complete:
                 receiver.applied_position = request.applied_position
+                receiver.awaited_message_count = max(receiver.awaited_message_count - 1, 0)
                 self._restore_undropped_copies(receiver)
                 self._mark_up(receiver)
         self._sealer.adopt_frames(request.descriptions)
