@@ -67,6 +67,30 @@ def test_senders_crash_and_resume(tmp_path):
     assert counts["gap_frame_count"] > 0
 
 
+def test_lost_frames_are_sent_again_after_a_double_loss(tmp_path):
+    counts = run_scenario("double-loss", tmp_path)
+    assert counts["lost_frame_count"] > 0
+    assert counts["read_back_frame_count"] == 203
+
+
+def test_full_disks_read_errors_and_drains(tmp_path):
+    assert run_scenario("failing-disks", tmp_path)["read_back_frame_count"] == 403
+    assert (tmp_path / "server-logs" / "receiver-3.log").exists()
+
+
+def test_partitions_that_differ_by_client(tmp_path):
+    counts = run_scenario("partitions", tmp_path)
+    assert sum(counts["faults"].values()) == 5
+    assert counts["read_back_frame_count"] == 1403
+    assert counts["probed_frame_count"] > 0
+
+
+def test_hits_survive_release_by_killed_and_paused_archivers(tmp_path):
+    counts = run_scenario("archive-release", tmp_path)
+    assert 0 < counts["archived_frame_count"] <= 1206 - counts["discarded_frame_count"] < 1206
+    assert counts["dropped_copy_count"] > 0
+
+
 def test_frames_past_the_highest_saved_one_are_filled_after_a_sender_crash(tmp_path):
     scenario = tmp_path / "scenario.toml"
     scenario.write_text(LATE_CRASH_SCENARIO)

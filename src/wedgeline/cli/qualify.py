@@ -18,7 +18,7 @@ from wedgeline.qualification import history
 from wedgeline.qualification.checker import check_history
 from wedgeline.qualification.evidence import load_evidence
 from wedgeline.qualification.runner import DEFAULT_NAME, Role, record_history, record_local_history
-from wedgeline.qualification.scenario import MAX_SEED, Scenario, list_scenarios, load_scenario
+from wedgeline.qualification.scenario import MAX_COUNT, MAX_SEED, Scenario, list_scenarios, load_scenario
 from wedgeline.qualification.timeline import build_timeline
 
 app = App()
@@ -48,7 +48,13 @@ def report_history(directory: Path, clock_uncertainty: float, is_json: bool) -> 
 
 @app.command(name="run")
 def run_qualification(
-    scenario: str, directory: Path, *, cluster: Path | None = None, seed: int | None = None, json: JsonFlag = False
+    scenario: str,
+    directory: Path,
+    *,
+    cluster: Path | None = None,
+    seed: int | None = None,
+    run_count: int | None = None,
+    json: JsonFlag = False,
 ) -> int:
     """Run a whole scenario from this host, and check its history.
 
@@ -62,8 +68,13 @@ def run_qualification(
         The file of an existing cluster, whose servers get no faults. Default: a temporary local cluster.
     seed
         Overrides the seed of the scenario.
+    run_count
+        Overrides the number of runs, and so the duration.
     """
     settings = _load_with_seed(scenario, seed)
+    if run_count is not None:
+        validate_range("--run-count", run_count, 1, MAX_COUNT)
+        settings = msgspec.structs.replace(settings, load=msgspec.structs.replace(settings.load, run_count=run_count))
     directory.mkdir(parents=True, exist_ok=True)
     if any(directory.iterdir()):
         raise InvalidRequestError(f"{directory} is not empty; name a new directory")

@@ -1,17 +1,25 @@
-"""The read-back of a run, and the check that everything has two copies."""
+"""The read-back of a run."""
 
 import math
-import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import TypeVar
 
-from wedgeline import Run, UnavailableError
-from wedgeline.cluster.local import WEDGELINE_COMMAND
+from wedgeline import Run, RunStatus, UnavailableError
+from wedgeline.client.lease import decode_frame_numbers
+from wedgeline.protocol.control import AcceptedResult
 from wedgeline.qualification import history
-from wedgeline.qualification.context import POLL_SECONDS, Context, describe_result, read_status, retry_call
+from wedgeline.qualification.archive_audit import get_removed_frames
+from wedgeline.qualification.context import (
+    POLL_SECONDS,
+    Context,
+    collect_frames,
+    describe_result,
+    read_status,
+    retry_call,
+    wait_until_solved,
+)
 from wedgeline.qualification.lease_client import REVOCATION_KINDS
 
 FRAME_THREAD_COUNT = 4
@@ -26,6 +34,7 @@ def audit_run(context: Context, run: Run) -> history.Audited:
     """Wait until `run` is drained, then read every frame, every result and the history of every wedge."""
     load, timeout = context.scenario.load, context.scenario.checks.timeout
     errors: list[str] = []
+    unreadable_wedges: list[int] = []
 
     def read_with_retries(subject: str, read_items: Callable[[], list[_Item]]) -> list[_Item]:
         deadline = time.monotonic() + timeout
@@ -51,7 +60,22 @@ def audit_run(context: Context, run: Run) -> history.Audited:
         events = read_with_retries(f"history of wedge {wedge_index}", lambda: run.get_wedge_history(wedge_index).events)
         return [event.token for event in events if event.kind in REVOCATION_KINDS]
 
-    _wait_until_drained(run, timeout)
+    def read_results() -> list[history.ResultRecord]:
+        """After a double loss, `iter_results` yields the readable results and then raises."""
+        entries = run.list_accepted_results() if context.scenario.has_double_losses else []
+        results = [_describe_lost_result(entry) for entry in entries if entry.is_lost]
+        unreadable_wedges[:] = sorted(result.wedge_index for result in results)
+        try:
+            for result in run.iter_results():
+                results.append(describe_result(result))
+        except UnavailableError:
+            if not unreadable_wedges:
+                raise
+        if unreadable_wedges and len(results) != len(entries):
+            raise UnavailableError(f"{len(results)} results were read or are lost, expected {len(entries)}")
+        return sorted(results, key=lambda result: result.cursor) if unreadable_wedges else results
+
+    wait_until_solved(lambda: None if run.get_status(0).is_drained else "the run is not drained", timeout)
     wedge_indexes = range(math.ceil(load.frame_count / load.wedge_size))
     with ThreadPoolExecutor(HISTORY_THREAD_COUNT) as executor:
         tokens = [token for page in executor.map(read_revoked_tokens, wedge_indexes) for token in page]
@@ -60,11 +84,13 @@ def audit_run(context: Context, run: Run) -> history.Audited:
     pages = [range(load.frame_count)[first : first + page_size] for first in range(0, load.frame_count, page_size)]
     with ThreadPoolExecutor(FRAME_THREAD_COUNT) as executor:
         frames = [frame for page in executor.map(read_frames, pages) for frame in page]
-    results = read_with_retries("results", lambda: [describe_result(result) for result in run.iter_results()])
+    results = read_with_retries("results", read_results)
+    released_frames, discarded_frames = get_removed_frames(context, run)
+    final_status = _wait_for_loss_counts(run, len(unreadable_wedges), 0 if errors else timeout)
     return history.Audited(
         status_event,
         status.is_drained,
-        _count_lost_frames(run, 0 if errors else timeout),
+        final_status.lost_frame_count,
         history.pack_numbers(number for number, _, _ in frames),
         history.pack_numbers(digest for _, digest, _ in frames),
         sum(size for _, _, size in frames),
@@ -72,51 +98,31 @@ def audit_run(context: Context, run: Run) -> history.Audited:
         tokens,
         errors,
         time.time(),
+        history.pack_numbers(size for _, _, size in frames),
+        history.pack_numbers(collect_frames(status.excluded_frames)),
+        history.pack_numbers(released_frames),
+        history.pack_numbers(discarded_frames),
+        unreadable_wedges,
+        final_status.lost_result_wedges,
+        final_status.is_complete,
     )
 
 
-def _count_lost_frames(run: Run, timeout: float) -> int:
-    """Status also counts frames whose two receivers are only down, so only a count that outlasts `timeout` is final."""
+def _describe_lost_result(entry: AcceptedResult) -> history.ResultRecord:
+    hit_frames = None if entry.hit_frames is None else tuple(decode_frame_numbers(entry.hit_frames))
+    excluded_frames = tuple(decode_frame_numbers(entry.excluded_frames))
+    token, digest = entry.pointer.object_id, entry.pointer.row[2]
+    return history.ResultRecord(entry.wedge_index, token, entry.cursor, digest, hit_frames, excluded_frames)
+
+
+def _wait_for_loss_counts(run: Run, lost_result_count: int, timeout: float) -> RunStatus:
+    """Status also counts records whose receivers are only down, so only a count that outlasts `timeout` is final."""
     deadline = time.monotonic() + timeout
-    while (count := retry_call(lambda: run.get_status(0)).lost_frame_count) and time.monotonic() < deadline:
+    while True:
+        status = retry_call(run.get_status)
+        if (status.lost_frame_count, status.lost_result_count) == (
+            0,
+            lost_result_count,
+        ) or time.monotonic() >= deadline:
+            return status
         time.sleep(POLL_SECONDS)
-    return count
-
-
-def _wait_until_drained(run: Run, timeout: float) -> None:
-    deadline = time.monotonic() + timeout
-    while time.monotonic() < deadline:
-        try:
-            run.wait_until_complete(max(deadline - time.monotonic(), 0), allow_gaps=True)
-            return
-        except UnavailableError:
-            time.sleep(POLL_SECONDS)
-
-
-def wait_for_two_copies(context: Context, cluster_file: Path, is_live: bool) -> str | None:
-    """Return None once status and `wedgeline verify` find two copies of everything, or the problem at the timeout.
-
-    With `is_live`, frames are still arriving, so status always has some records that it has not counted yet.
-    """
-    deadline = time.monotonic() + context.scenario.checks.timeout
-    while (problem := _find_missing_copies(context, cluster_file, is_live)) and time.monotonic() < deadline:
-        time.sleep(0.5)
-    return problem
-
-
-def _find_missing_copies(context: Context, cluster_file: Path, is_live: bool) -> str | None:
-    try:
-        status = context.client.get_status()
-    except UnavailableError as error:
-        return str(error)
-    if status.under_replicated_record_count or status.lost_record_count:
-        return f"{status.under_replicated_record_count} records have one copy and {status.lost_record_count} have none"
-    if not is_live and status.uncounted_record_count:
-        return f"the copies of {status.uncounted_record_count} records are not counted yet"
-    for run in context.list_data_runs():
-        command = [*WEDGELINE_COMMAND, "verify", run.name, "--cluster", str(cluster_file)]
-        verification = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
-        if verification.returncode and context.find_run(run.name):
-            output = " ".join((verification.stdout + verification.stderr).split())
-            return f"`wedgeline verify {run.name}` exited with {verification.returncode}: {output[-300:]}"
-    return None

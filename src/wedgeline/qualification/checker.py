@@ -1,11 +1,12 @@
 """Checks a whole history against the five promises, and that it exercised them."""
 
 import collections
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
 from wedgeline.qualification import history
+from wedgeline.qualification.copy_checker import CopyLedger
 from wedgeline.qualification.evidence import Evidence, unpack_numbers
 from wedgeline.qualification.history import Outcome
 from wedgeline.qualification.ordering import Observation, iter_regressions
@@ -26,6 +27,14 @@ class Counts(msgspec.Struct):
     unknown_send_count: int = 0
     read_back_frame_count: int = 0
     gap_frame_count: int = 0
+    probed_frame_count: int = 0
+    excluded_frame_count: int = 0
+    archived_frame_count: int = 0  # Read from the archive's files after their run was deleted.
+    released_frame_count: int = 0
+    discarded_frame_count: int = 0
+    lost_frame_count: int = 0  # In double losses, as is the next. The frames were sent again.
+    lost_result_count: int = 0
+    dropped_copy_count: int = 0
     grant_count: int = 0
     result_count: int = 0
     status_read_count: int = 0
@@ -54,9 +63,10 @@ def check_history(evidence: Evidence, clock_uncertainty: float) -> Report:
     plans = evidence.list_events(history.Planned)
     allow_gaps = bool(plans) and plans[0].allow_gaps
     violations: list[list[str]] = [[] for _ in range(5)]
+    ledger = CopyLedger(evidence)
     for run in evidence.runs:
         if run.audit:
-            checker = RunChecker(run, run.audit, clock_uncertainty)
+            checker = RunChecker(run, run.audit, ledger, clock_uncertainty)
             checks = (
                 checker.check_durability(),
                 checker.check_fencing(),
@@ -69,6 +79,11 @@ def check_history(evidence: Evidence, clock_uncertainty: float) -> Report:
     for check_event in evidence.list_events(history.CopiesChecked):
         if check_event.problem:
             violations[0].append(f"two copies were not restored: {check_event.problem}")
+    for space in evidence.list_events(history.SpaceChecked):
+        if space.stored_bytes > space.limit_bytes:
+            violations[0].append(
+                f"{space.subject} take {space.stored_bytes} bytes, expected {space.limit_bytes} at most"
+            )
     violations[1] += _check_tokens(evidence, clock_uncertainty)
     counts = _count_events(evidence)
     promises = [
@@ -120,14 +135,25 @@ def _count_events(evidence: Evidence) -> Counts:
         commits = evidence.list_events(history.CommitCompleted)
         return dict(collections.Counter(commit.behavior for commit in commits if commit.outcome == outcome))
 
+    def count_numbers(arrays: Iterable[bytes]) -> int:
+        return sum(len(unpack_numbers(array)) for array in arrays)
+
     return Counts(
         run_count=len(audits),
         acknowledged_send_count=outcomes[Outcome.OK],
         refused_send_count=outcomes[Outcome.REFUSED],
         conflicting_send_count=outcomes[Outcome.CONFLICT],
         unknown_send_count=outcomes[Outcome.UNKNOWN],
-        read_back_frame_count=sum(len(unpack_numbers(audit.numbers)) for audit in audits),
+        read_back_frame_count=count_numbers(audit.numbers for audit in audits),
         gap_frame_count=sum(stop - start for audit in audits for start, stop in audit.status.gaps),
+        probed_frame_count=len(evidence.list_events(history.FrameProbed)),
+        excluded_frame_count=count_numbers(audit.excluded_frames for audit in audits),
+        archived_frame_count=count_numbers(event.numbers for event in evidence.list_events(history.RunDeleted)),
+        released_frame_count=count_numbers(audit.released_frames for audit in audits),
+        discarded_frame_count=count_numbers(audit.discarded_frames for audit in audits),
+        lost_frame_count=count_numbers(event.copyless_frames for event in evidence.list_events(history.LossObserved)),
+        lost_result_count=sum(len(audit.unreadable_wedges) for audit in audits),
+        dropped_copy_count=count_numbers(event.numbers for event in evidence.list_events(history.CopiesDropped)),
         grant_count=len(evidence.list_events(history.Granted)),
         result_count=sum(len(audit.results) for audit in audits),
         status_read_count=len(evidence.list_events(history.StatusRead)),
@@ -159,6 +185,7 @@ def _check_coverage(evidence: Evidence, counts: Counts) -> Iterator[str]:
         "no reader read a status": counts.status_read_count,
         "no conflicting duplicate was refused": counts.conflicting_send_count or not plan.has_conflicts,
     }
+    requirements |= {f"{name} is 0": getattr(counts, name) for name in plan.required_counts}
     for behavior in plan.behaviors:
         if behavior in (Behavior.EXPIRE, Behavior.RELEASE, Behavior.FAIL):
             requirements[f"no commit after `{behavior}` was refused"] = counts.refused_commits.get(behavior)

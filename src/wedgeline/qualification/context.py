@@ -9,12 +9,17 @@ The roles may run on different hosts and may be restarted, so they coordinate th
 """
 
 import contextlib
+import threading
 import time
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any, TypeVar
 
+from pyroaring import BitMap
+
 from wedgeline import Client, Result, Run, RunExistsError, RunNotFoundError, RunStatus, UnavailableError
+from wedgeline.protocol.status import Gap
 from wedgeline.qualification import history
 from wedgeline.qualification.scenario import Scenario
 
@@ -33,13 +38,33 @@ def retry_call(function: Callable[[], _Value]) -> _Value:
             time.sleep(POLL_SECONDS)
 
 
+def wait_until_solved(describe_problem: Callable[[], str | None], timeout: float) -> str | None:
+    """Poll until `describe_problem` returns None, or return the problem at `timeout`. A timed-out call is a problem."""
+    deadline = time.monotonic() + timeout
+    while True:
+        try:
+            problem = describe_problem()
+        except UnavailableError as error:
+            problem = str(error)
+        if problem is None or time.monotonic() >= deadline:
+            return problem
+        time.sleep(2 * POLL_SECONDS)
+
+
+def collect_frames(gaps: Iterable[Gap]) -> BitMap:
+    return BitMap.union(BitMap(), *(BitMap(range(gap.first_frame, gap.last_frame + 1)) for gap in gaps))
+
+
 def sleep_until(unix_time: float) -> None:
     time.sleep(max(unix_time - time.time(), 0))
 
 
 def describe_result(result: Result) -> history.ResultRecord:
     digest = history.compute_result_digest(result.payload)
-    return history.ResultRecord(result.wedge_index, result.token, result.cursor, digest)
+    hit_frames = None if result.hit_frames is None else tuple(result.hit_frames)
+    return history.ResultRecord(
+        result.wedge_index, result.token, result.cursor, digest, hit_frames, tuple(result.excluded_frames)
+    )
 
 
 def read_status(run: Run, gap_limit: int | None) -> tuple[RunStatus, history.StatusRead]:
@@ -55,6 +80,7 @@ def read_status(run: Run, gap_limit: int | None) -> tuple[RunStatus, history.Sta
         status.backlog_wedge_count,
         status.worker_count,
         [(gap.first_frame, gap.last_frame + 1) for gap in status.gaps],
+        [(gap.first_frame, gap.last_frame + 1) for gap in status.gaps if not gap.is_pending],
     )
 
 
@@ -64,6 +90,18 @@ class Context:
     name: str
     client: Client
     recorder: history.Recorder
+    cluster_file: Path
+    output_directory: Path
+    # Held from the loss of two disks until the lost frames are sent again, and during a read-back or a deletion.
+    double_loss_lock: threading.Lock = field(default_factory=threading.Lock)
+
+    @property
+    def archive_directory(self) -> Path:
+        return self.output_directory / "archive"
+
+    @property
+    def log_directory(self) -> Path:
+        return self.output_directory / "logs"
 
     def find_run(self, name: str) -> Run | None:
         try:

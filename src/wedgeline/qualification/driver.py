@@ -1,13 +1,15 @@
 """The driver role: creates, finishes, reads back and deletes the runs. One driver serves a qualification."""
 
+import functools
 import threading
 import time
-from pathlib import Path
 
-from wedgeline import ConfigurationError, Run, RunNotFoundError, UnavailableError
+from wedgeline import ConfigurationError, Run, UnavailableError
 from wedgeline.qualification import history
-from wedgeline.qualification.audit import audit_run, wait_for_two_copies
+from wedgeline.qualification.archive_audit import delete_run
+from wedgeline.qualification.audit import audit_run
 from wedgeline.qualification.context import POLL_SECONDS, Context, get_marker_name, retry_call, sleep_until
+from wedgeline.qualification.copy_audit import check_empty_disks, check_stored_bytes, wait_for_two_copies
 from wedgeline.qualification.processor import PROCESSOR_NAME
 from wedgeline.synthetic.images import create_image_format
 
@@ -17,8 +19,10 @@ LEAD_SECONDS = 2.0  # From the creation of a run to its first frame, so that eve
 class Driver:
     """`is_healed` is set when this host has injected and undone all of its faults."""
 
-    def __init__(self, context: Context, cluster_file: Path, is_healed: threading.Event) -> None:
-        self._context, self._cluster_file, self._is_healed = context, cluster_file, is_healed
+    def __init__(self, context: Context, is_healed: threading.Event, is_cluster_temporary: bool) -> None:
+        self._context = context
+        self._is_healed = is_healed
+        self._is_cluster_temporary = is_cluster_temporary
         self._scenario, self._record = context.scenario, context.recorder.record
         self.phase = "waiting for the senders and workers"
 
@@ -27,6 +31,8 @@ class Driver:
         control_run = self._begin_qualification()
         origin_time = control_run.metadata["origin_time"]
         runs = context.list_data_runs()  # Not empty after a restart of the driver.
+        for run in runs:
+            self._record_creation(run)
         for run_index in range(runs[-1].metadata["run_index"] if runs else 0, load.run_count):
             if not runs:
                 runs.append(self._create_run(run_index, origin_time))
@@ -38,18 +44,27 @@ class Driver:
             if len(runs) > 1:
                 self._finish_run(runs[-2])
             if len(runs) >= load.stored_run_count and run_index + 1 < load.run_count:
-                if not self._audit_run(runs[0]):
-                    break  # Keep the state of the cluster for inspection.
-                self._delete_run(runs.pop(0))
+                with context.double_loss_lock:
+                    if not _is_whole(self._audit_run(runs[0])):
+                        break  # Keep the state of the cluster for inspection.
+                    self._delete_run(runs.pop(0))
         self._finish_run(runs[-1])
         self.phase = "waiting for the last fault"
         sleep_until(origin_time + max((fault.at + fault.duration for fault in self._scenario.faults), default=0))
         self._is_healed.wait()
         self.phase = "draining and reading back"
-        for run in runs:
-            self._audit_run(run)
+        audits = {run: self._audit_run(run) for run in runs}
         self.phase = "verifying two copies"
-        self._record(history.CopiesChecked(wait_for_two_copies(context, self._cluster_file, is_live=False)))
+        problem = wait_for_two_copies(context, is_live=False)
+        self._record(history.CopiesChecked(problem))
+        if problem is None and all(map(_is_whole, audits.values())):
+            self.phase = "waiting for surplus copies to be dropped"
+            check_stored_bytes(context, audits, self._is_cluster_temporary)
+            if self._is_cluster_temporary:
+                self.phase = "deleting the runs"
+                for run in runs:
+                    self._delete_run(run)
+                check_empty_disks(context)
         retry_call(control_run.finish)
 
     def _begin_qualification(self) -> Run:
@@ -60,6 +75,13 @@ class Driver:
         control_run = self._context.ensure_run(name, metadata={"origin_time": time.time() + LEAD_SECONDS})
         if "origin_time" not in control_run.metadata or retry_call(control_run.get_status).is_finished:
             raise ConfigurationError(f"the cluster already has a run named {name}; pass another --name")
+        required_counts = {
+            "excluded_frame_count": scenario.readers.exclusion_fraction,
+            "archived_frame_count": scenario.archivers.count,
+            "released_frame_count": scenario.archivers.release,
+            "discarded_frame_count": scenario.archivers.keep == "hits",
+            "lost_frame_count": scenario.has_double_losses,
+        }
         self._record(
             history.Planned(
                 control_run.metadata["origin_time"],
@@ -67,6 +89,7 @@ class Driver:
                 scenario.checks.allow_gaps,
                 list(scenario.lease_clients.behaviors) if scenario.lease_clients.count else [],
                 scenario.senders.conflict_fraction > 0,
+                [name for name, is_required in required_counts.items() if is_required],
             )
         )
         return control_run
@@ -82,11 +105,11 @@ class Driver:
             "wedge_time": float(processing.wedge_time),
             "skew": processing.skew,
             "failure_fraction": processing.failure_fraction,
+            "hit_fraction": processing.hit_fraction,
             "result_size": int(processing.result_size),
         }
         name = f"{self._context.name}.{run_index}"
-        self._record(history.RunCreated(name, load.frame_count, load.wedge_size))
-        return self._context.ensure_run(
+        run = self._context.ensure_run(
             name,
             PROCESSOR_NAME,
             wedge_size=load.wedge_size,
@@ -94,11 +117,25 @@ class Driver:
             expected_frame_count=load.frame_count,
             image_format=create_image_format(frames),
         )
+        self._record_creation(run)
+        return run
+
+    def _record_creation(self, run: Run) -> None:
+        frame_count = self._scenario.load.frame_count
+        ids = run.info.run_id, run.info.frame_set_id
+        self._record(history.RunCreated(run.name, frame_count, run.wedge_size, *ids, self._scenario.archivers.release))
 
     def _finish_run(self, run: Run) -> None:
         sleep_until(run.metadata["start_time"] + self._scenario.load.run_seconds)
         self._wait_for_senders(run.name)
         retry_call(lambda: run.finish(self._scenario.load.frame_count))
+        if self._scenario.readers.exclusion_fraction:
+            self._exclude_gaps(run)
+
+    def _exclude_gaps(self, run: Run) -> None:
+        """A gap is pending while a sender is open, as one is when it sends lost frames again."""
+        with self._context.double_loss_lock:
+            retry_call(lambda: run.exclude_gaps("not filled by the scenario"))
 
     def _wait_for_senders(self, run_name: str) -> None:
         timeout = self._scenario.checks.timeout
@@ -117,22 +154,17 @@ class Driver:
                 raise UnavailableError(f"{worker_count} of {slot_count} worker slots connected; start every partition")
             time.sleep(POLL_SECONDS)
 
-    def _audit_run(self, run: Run) -> bool:
+    def _audit_run(self, run: Run) -> history.Audited:
         audit = audit_run(self._context, run)
         self._record(audit)
-        return audit.is_drained and not audit.errors
+        return audit
 
     def _delete_run(self, run: Run) -> None:
-        self._record(history.RunDeleting(run.name, time.time()))
-        markers = [
-            self._context.find_run(get_marker_name(run.name, index)) for index in range(self._scenario.senders.count)
-        ]
-        for deleted_run in filter(None, [run, *markers]):
-            _delete_run(deleted_run)
+        delete_run(self._context, run)
+        for index in range(self._scenario.senders.count):
+            if marker := self._context.find_run(get_marker_name(run.name, index)):
+                retry_call(functools.partial(marker.delete, force=True))
 
 
-def _delete_run(run: Run) -> None:
-    try:
-        retry_call(lambda: run.delete(force=True))
-    except RunNotFoundError:
-        return  # An attempt that timed out took effect.
+def _is_whole(audit: history.Audited) -> bool:
+    return audit.is_drained and not audit.errors

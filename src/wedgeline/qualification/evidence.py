@@ -8,8 +8,10 @@ from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
+from pyroaring import BitMap
 
 from wedgeline.errors import ConfigurationError
+from wedgeline.protocol.records import format_ranges, iter_ranges
 from wedgeline.qualification import history
 from wedgeline.qualification.worker_log import iter_worker_events
 
@@ -30,6 +32,22 @@ _Event = TypeVar("_Event")
 
 def unpack_numbers(data: bytes) -> NDArray[np.uint32]:
     return np.frombuffer(data, "<u4")
+
+
+def unpack_bitmap(data: bytes) -> BitMap:
+    return BitMap(unpack_numbers(data).tolist())
+
+
+def unite_ranges(ranges: Iterable[tuple[int, int]]) -> BitMap:
+    numbers = BitMap()
+    for start, stop in ranges:
+        numbers.add_range(start, stop)
+    return numbers
+
+
+def report_numbers(template: str, numbers: BitMap) -> Iterator[str]:
+    if numbers:
+        yield template.format(format_ranges(iter_ranges(numbers)))
 
 
 @dataclass
@@ -104,7 +122,9 @@ class Evidence(EventIndex):
             for completion in completions[sender_id]:
                 indexes = unpack_numbers(completion.send_indexes)
                 sends["outcome"][indexes] = completion.outcome
-                sends["completion_time"][indexes] = completion.time
+                sends["completion_time"][indexes] = (
+                    np.frombuffer(completion.times, "<f8") if completion.times else completion.time
+                )
                 sends["latency"][indexes] = np.frombuffer(completion.latencies, "<f2")
             yield sender_batches[0].run, SenderEvidence(sends, closures.get(sender_id))
 

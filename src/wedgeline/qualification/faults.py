@@ -1,32 +1,28 @@
 """Plans faults from the seed, and injects those whose target runs on this host.
 
-Faults stay within the fault model: after a receiver loses data, no other one does until everything has two copies
-again, and a fault on etcd starts only when all three members answer.
+Faults stay within the fault model, except for a double loss: after a receiver loses data, no other one does until
+everything has two copies again, and a fault on etcd starts only when all three members answer.
 """
 
 import contextlib
 import functools
-import os
 import random
-import shutil
 import signal
-import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
+
+from msgspec.structs import replace
 
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.config import Seconds
-from wedgeline.errors import UnavailableError
 from wedgeline.qualification import history
-from wedgeline.qualification.audit import wait_for_two_copies
-from wedgeline.qualification.context import POLL_SECONDS, Context, retry_call
-from wedgeline.qualification.nodes import EXIT_TIMEOUT, ClientNode, Node, ServerNode
+from wedgeline.qualification.actions import ActionExecutor
+from wedgeline.qualification.context import Context
+from wedgeline.qualification.nodes import ClientNode, Node
 from wedgeline.qualification.scenario import (
     CLIENT_TARGETS,
-    PROCESS_ACTIONS,
-    VALID_ACTIONS,
+    TRANSIENT_ACTIONS,
     Action,
     Fault,
     Scenario,
@@ -34,13 +30,7 @@ from wedgeline.qualification.scenario import (
 )
 from wedgeline.qualification.worker_log import is_processing
 
-FLIP_COUNT = 16
-BLOCK_SIZE = 4096
 LEASE_WAIT_SECONDS = 10.0
-
-
-class AbortedError(Exception):
-    """The runner is stopping."""
 
 
 def draw_faults(scenario: Scenario, sequence_index: int) -> list[Fault]:
@@ -50,7 +40,7 @@ def draw_faults(scenario: Scenario, sequence_index: int) -> list[Fault]:
     faults: list[Fault] = []
     end_time = 0.0
     while (at := end_time + settings.mean_interval * generator.uniform(0.5, 1.5)) < scenario.load_seconds:
-        action = generator.choice(settings.actions or VALID_ACTIONS[settings.target])
+        action = generator.choice(settings.list_actions())
         duration = Seconds(settings.max_duration * generator.random())
         is_leader = settings.target in (Target.COORDINATOR, Target.ETCD) and generator.random() < 0.5
         faults.append(
@@ -66,25 +56,6 @@ def draw_faults(scenario: Scenario, sequence_index: int) -> list[Fault]:
     return faults
 
 
-def flip_bits(directory: Path, generator: random.Random) -> int:
-    """Flip one bit in each of up to `FLIP_COUNT` written blocks of the files under `directory`. Return the count."""
-    sizes = {}
-    for path in directory.rglob("*"):
-        with contextlib.suppress(FileNotFoundError):
-            if path.is_file() and (size := path.stat().st_size) > 4 * BLOCK_SIZE:
-                sizes[path] = size
-    flip_count = 0
-    for path in generator.choices(list(sizes), list(sizes.values()), k=8 * FLIP_COUNT) if sizes else []:
-        with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
-            offset = generator.randrange(sizes[path])
-            data = os.pread(file.fileno(), 16, offset)
-            if any(data) and flip_count < FLIP_COUNT:  # Zeros are preallocated space.
-                os.pwrite(file.fileno(), bytes([data[0] ^ 1 << generator.randrange(8)]), offset)
-                os.fsync(file.fileno())
-                flip_count += 1
-    return flip_count
-
-
 class FaultInjector:
     """Without a local `cluster`, it injects only the faults on `clients`."""
 
@@ -92,9 +63,10 @@ class FaultInjector:
         self, context: Context, clients: list[ClientNode], cluster: LocalCluster | None, stopping: threading.Event
     ) -> None:
         self._context, self._scenario, self._record = context, context.scenario, context.recorder.record
-        self._cluster, self._stopping = cluster, stopping
+        self._executor = ActionExecutor(context, cluster, stopping)
+        self._sleep = self._executor.sleep
         self._clients = {node.name: node for node in clients}
-        self.servers = {status.name: ServerNode(cluster, status) for status in cluster.get_nodes()} if cluster else {}
+        self.servers = self._executor.servers
         self._disk_lock, self._etcd_lock = threading.Lock(), threading.Lock()
         self.descriptions: list[str] = []  # Of the faults that have started.
 
@@ -113,10 +85,6 @@ class FaultInjector:
         return tasks + [
             functools.partial(self._schedule_group, index, origin_time) for index in range(len(self._scenario.workers))
         ]
-
-    def _sleep(self, seconds: float) -> None:
-        if self._stopping.wait(max(seconds, 0)):
-            raise AbortedError
 
     @contextlib.contextmanager
     def _record_fault(self, description: str, detail: str) -> Iterator[None]:
@@ -170,34 +138,30 @@ class FaultInjector:
             return
         self._sleep(origin_time + fault.at - time.time())
         with contextlib.ExitStack() as stack:
-            is_data_loss = fault.target == Target.RECEIVER and fault.action not in PROCESS_ACTIONS
+            is_data_loss = fault.target == Target.RECEIVER and fault.action not in TRANSIENT_ACTIONS
+            if fault.action == Action.DOUBLE_LOSS:
+                stack.enter_context(self._context.double_loss_lock)
             if is_data_loss:
                 stack.enter_context(self._disk_lock)
             if fault.target == Target.ETCD:
                 stack.enter_context(self._etcd_lock)
             if fault.node == "leader":
-                nodes = [self._wait_for_leader(fault.target)]
+                nodes = [self._executor.wait_for_leader(fault.target)]
             elif fault.node == "any" and fault.target == Target.WORKER:
                 nodes = [self._wait_for_busy_worker() or nodes[0]]
-            for node in nodes:
+            locked_nodes = nodes
+            if fault.action == Action.DOUBLE_LOSS:  # Every other receiver stays up, so that the loss can be measured.
+                locked_nodes = self._list_candidates(replace(fault, action=Action.KILL, node="all"), generator)
+                nodes = [nodes[0], generator.choice([node for node in locked_nodes if node is not nodes[0]])]
+            for node in locked_nodes:
                 stack.enter_context(node.lock)
             nodes = [node for node in nodes if node.should_run]
             detail = f"{', '.join(node.name for node in nodes)} for {fault.duration:.1f} s"
             if nodes:
                 with self._record_fault(f"{fault.action} {fault.target}", detail):
-                    self._apply_action(fault, nodes, generator)
+                    self._executor.apply_action(fault, nodes, generator)
             if fault.target not in CLIENT_TARGETS:
-                self._wait_for_recovery(fault, is_data_loss)
-
-    def _wait_for_leader(self, target: Target) -> Node:
-        assert self._cluster is not None
-        deadline = time.monotonic() + self._scenario.checks.timeout
-        while time.monotonic() < deadline:
-            for status in self._cluster.get_nodes():
-                if status.role == target and status.is_leader:
-                    return self.servers[status.name]
-            self._sleep(POLL_SECONDS)
-        raise UnavailableError(f"no {target} became the leader within {self._scenario.checks.timeout:g} s")
+                self._executor.wait_for_recovery(fault, is_data_loss)
 
     def _wait_for_busy_worker(self) -> Node | None:
         deadline = time.monotonic() + LEASE_WAIT_SECONDS
@@ -208,73 +172,3 @@ class FaultInjector:
                     return node
             self._sleep(0.01)
         return None
-
-    def _apply_action(self, fault: Fault, nodes: list[Node], generator: random.Random) -> None:
-        if fault.action == Action.PAUSE:
-            for node in nodes:
-                node.send_signal(signal.SIGSTOP)
-            try:
-                self._sleep(fault.duration)
-            finally:
-                for node in nodes:
-                    node.send_signal(signal.SIGCONT)
-        elif fault.action in PROCESS_ACTIONS:
-            signal_number = signal.SIGKILL if fault.action == Action.KILL else signal.SIGTERM
-            with self._stop_nodes(nodes, signal_number):
-                self._sleep(fault.duration)
-        else:
-            assert isinstance(nodes[0], ServerNode)
-            self._damage_disk(fault, nodes[0], generator)
-
-    def _damage_disk(self, fault: Fault, node: ServerNode, generator: random.Random) -> None:
-        directory = node.data_directory
-        if fault.action == Action.FLIP_BITS:
-            flip_bits(directory, generator)
-            self._sleep(fault.duration)
-        elif fault.action == Action.EMPTY_DISK:
-            with self._stop_nodes([node], signal.SIGKILL):
-                shutil.rmtree(directory)
-                self._sleep(fault.duration)
-        else:
-            snapshot = directory.with_name(f"{directory.name}.snapshot")
-            with self._stop_nodes([node], signal.SIGKILL):
-                subprocess.run(["cp", "--archive", "--sparse=always", directory, snapshot], check=True)
-            if fault.target == Target.ETCD:
-                self._wait_for_recovery(fault, is_data_loss=False)
-            self._sleep(fault.duration)
-            with self._stop_nodes([node], signal.SIGKILL):
-                shutil.rmtree(directory)
-                snapshot.rename(directory)
-
-    @contextlib.contextmanager
-    def _stop_nodes(self, nodes: list[Node], signal_number: int) -> Iterator[None]:
-        """Stop the nodes for the duration of the block."""
-        for node in nodes:
-            node.send_signal(signal_number)
-        for node in nodes:
-            if not node.wait_for_exit():
-                raise UnavailableError(f"{node.name} is still running {EXIT_TIMEOUT:g} s after signal {signal_number}")
-        yield
-        for node in nodes:
-            self._sleep(0)
-            node.start()
-
-    def _wait_for_recovery(self, fault: Fault, is_data_loss: bool) -> None:
-        assert self._cluster is not None
-        timeout = self._scenario.checks.timeout
-        if is_data_loss:
-            self._sleep(1)  # Frames that were acknowledged just before the loss are reported by then.
-            if problem := wait_for_two_copies(self._context, self._cluster.config_path, is_live=True):
-                self._record(history.CopiesChecked(problem))
-                raise UnavailableError(f"{timeout:g} s after {fault.action}, two copies are not restored: {problem}")
-        deadline = time.monotonic() + timeout
-        while fault.target == Target.ETCD and not self._is_etcd_healthy(self._cluster):
-            if time.monotonic() > deadline:
-                raise UnavailableError(f"{timeout:g} s after {fault.action}, etcd does not have three voters")
-            self._sleep(POLL_SECONDS)
-
-    def _is_etcd_healthy(self, cluster: LocalCluster) -> bool:
-        # For a node that is running, `start_node` only reports why it is not a voter.
-        if any(cluster.start_node(name) for name in self.servers if name.startswith(Target.ETCD)):
-            return False
-        return all(retry_call(self._context.client.get_status).registry_nodes.values())

@@ -26,7 +26,7 @@ _PREFIX = struct.Struct("<II")  # The size and the CRC-32 of the event that foll
 class Outcome(enum.IntEnum):
     OK = 0
     UNKNOWN = 1  # A timeout, or another error after which the write may have taken effect.
-    REFUSED = 2  # FrameRefusedError or StaleTokenError.
+    REFUSED = 2  # FrameRefusedError, StaleTokenError or PreconditionError.
     CONFLICT = 3
 
 
@@ -39,6 +39,8 @@ class ResultRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     token: int
     cursor: int
     digest: int
+    hit_frames: tuple[int, ...] | None = None
+    excluded_frames: tuple[int, ...] = ()
 
 
 class Opened(_Event):
@@ -55,17 +57,31 @@ class Planned(_Event):
     allow_gaps: bool
     behaviors: list[str]
     has_conflicts: bool
+    required_counts: list[str] = []  # Fields of the report's counts that must not be 0.
 
 
 class RunCreated(_Event):
     run: str
     frame_count: int
     wedge_size: int
+    run_id: int = 0
+    frame_set_id: int = 0
+    may_be_released: bool = False
 
 
 class RunDeleting(_Event):
     run: str
     time: float
+
+
+class RunDeleted(_Event):
+    """A deletion without `force` succeeded. The last three fields are what the archive's files then held."""
+
+    run: str
+    discarded_frames: bytes  # uint32, as are the next two.
+    numbers: bytes
+    digests: bytes
+    result_digests: dict[int, int]  # By wedge index.
 
 
 class RunMissing(_Event):
@@ -92,6 +108,7 @@ class SendsCompleted(_Event):
     outcome: Outcome
     send_indexes: bytes  # uint32
     latencies: bytes  # float16, from the scheduled emission. NaN for a send that had no schedule.
+    times: bytes = b""  # float64, of each completion.
 
 
 class SenderClosed(_Event):
@@ -117,6 +134,8 @@ class Computed(_Event):
     time: float
     frames_digest: int
     result_digest: int
+    hit_frames: tuple[int, ...] | None = None
+    excluded_frames: tuple[int, ...] = ()
 
 
 class CommitInvoked(_Event):
@@ -155,6 +174,7 @@ class StatusRead(_Event):
     backlog_wedge_count: int
     worker_count: int
     gaps: list[tuple[int, int]]  # (start, stop). Only the first few, except in an audit.
+    final_gaps: list[tuple[int, int]] = []  # Those of `gaps` that are not pending.
 
 
 class ResultRead(_Event):
@@ -181,6 +201,50 @@ class FrameRead(_Event):
     digest: int | None
 
 
+class FrameProbed(_Event):
+    """A read of a frame that may not be saved yet."""
+
+    run: str
+    start_time: float
+    number: int
+    digest: int | None
+
+
+class ExclusionInvoked(_Event):
+    run: str
+    frames: list[int]
+
+
+class ExclusionCompleted(_Event):
+    run: str
+    frames: list[int]
+    time: float
+    outcome: Outcome
+
+
+class ReleaseObserved(_Event):
+    """A wedge was seen to be released. `numbers` and `digests` are what its archive file then held."""
+
+    run: str
+    wedge_index: int
+    has_result: bool
+    released_frames: bytes  # uint32, as are the others.
+    discarded_frames: bytes
+    numbers: bytes
+    digests: bytes
+
+
+class LossObserved(_Event):
+    """A read of a whole run after two disks were lost, before the lost frames were sent again."""
+
+    run: str
+    numbers: bytes  # uint32, as are the others.
+    digests: bytes
+    unreadable_frames: bytes  # Saved and not discarded, but not read.
+    copyless_frames: bytes  # `wedgeline verify` found them on no disk.
+    listed_frames: bytes  # Status lists them as lost.
+
+
 class Audited(_Event):
     """The read-back of a whole run, after its senders have ended."""
 
@@ -194,6 +258,55 @@ class Audited(_Event):
     revoked_tokens: list[int]  # From the history of each wedge.
     errors: list[str]
     end_time: float
+    sizes: bytes = b""  # uint32, as are the next three.
+    excluded_frames: bytes = b""
+    released_frames: bytes = b""  # Read after the frames, as is the next.
+    discarded_frames: bytes = b""
+    unreadable_wedges: list[int] = []  # Their entries in `results` have the registry's checksum as their digest.
+    lost_result_wedges: list[int] = []  # From status, as is the next.
+    is_complete: bool = False
+
+
+class ReceiverStarted(_Event):
+    time: float
+
+
+class CopiesWritten(_Event):
+    """A receiver is about to write one entry to a segment."""
+
+    collection_id: int
+    origin: int
+    numbers: bytes  # uint32
+    time: float
+    write_id: int
+
+
+class CopiesSynced(_Event):
+    """An `fdatasync` that began after these writes has returned."""
+
+    write_ids: list[int]
+    time: float
+
+
+class CopiesDropped(_Event):
+    collection_id: int
+    origin: int
+    numbers: bytes  # uint32
+    time: float
+
+
+class DisksLost(_Event):
+    """The disks of these stopped receivers were emptied, or replaced by an earlier copy."""
+
+    receivers: list[str]
+    time: float
+    is_rollback: bool = False
+
+
+class SpaceChecked(_Event):
+    subject: str
+    stored_bytes: int
+    limit_bytes: int
 
 
 class CopiesChecked(_Event):
@@ -228,6 +341,7 @@ Event = (
     | Planned
     | RunCreated
     | RunDeleting
+    | RunDeleted
     | RunMissing
     | FramesSent
     | SendsCompleted
@@ -241,7 +355,18 @@ Event = (
     | ResultRead
     | ResultsListed
     | FrameRead
+    | FrameProbed
+    | ExclusionInvoked
+    | ExclusionCompleted
+    | ReleaseObserved
+    | LossObserved
     | Audited
+    | ReceiverStarted
+    | CopiesWritten
+    | CopiesSynced
+    | CopiesDropped
+    | DisksLost
+    | SpaceChecked
     | CopiesChecked
     | FaultPlanned
     | FaultInjected
@@ -257,6 +382,12 @@ def pack_numbers(values: Iterable[float], code: str = "I") -> bytes:
 
 def compute_frame_digest(payload: bytes | memoryview) -> int:
     return xxhash.xxh3_64_intdigest(payload, seed=1) & 0xFFFFFFFF
+
+
+def digest_frames(frames: Iterable[tuple[int, bytes]]) -> tuple[bytes, bytes]:
+    """Return the packed numbers and the packed digests of (number, payload) pairs."""
+    digests = [(number, compute_frame_digest(payload)) for number, payload in frames]
+    return pack_numbers(number for number, _ in digests), pack_numbers(digest for _, digest in digests)
 
 
 def compute_wedge_digest(numbers: bytes, digests: bytes) -> int:

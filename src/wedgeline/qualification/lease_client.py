@@ -12,7 +12,7 @@ from wedgeline.qualification.history import Outcome
 from wedgeline.qualification.processor import PROCESSOR_NAME, compute_result
 from wedgeline.qualification.scenario import Behavior
 
-REVOCATION_KINDS = ("released", "failed", "expired", "disconnected")
+REVOCATION_KINDS = ("released", "failed", "expired", "disconnected", "revoked")
 REVOCATION_TIMEOUT = 15.0
 
 
@@ -49,7 +49,7 @@ class LeaseClient:
             with self._context.tolerate_outage(lease.run_name):
                 result_size = self._context.scenario.processing.result_size
                 frames = self._iter_frames(lease)
-                result = compute_result(self._context.recorder, lease.run_name, lease.wedge_index, frames, result_size)
+                result, _ = compute_result(self._context.recorder, lease, frames, result_size, hit_fraction=0)
                 self._apply_behavior(behavior, lease, result)
                 return True
             return False

@@ -1,17 +1,20 @@
 """The processes that faults act on: the clients of this host, and the servers of a local cluster."""
 
+import contextlib
+import os
 import signal
 import sys
 import threading
 import time
 from abc import ABC, abstractmethod
-from pathlib import Path
 
 from wedgeline.cluster.local import WEDGELINE_COMMAND, LocalCluster, NodeStatus
 from wedgeline.cluster.node_process import NodeProcess
 from wedgeline.config import CLUSTER_VARIABLE
+from wedgeline.qualification.context import Context
+from wedgeline.qualification.process_hooks import clear_conditions, get_hook_variables
 from wedgeline.qualification.processor import LOG_VARIABLE, PROCESSOR_NAME
-from wedgeline.qualification.scenario import Scenario
+from wedgeline.qualification.scenario import Action
 
 SCENARIO_FILE = "scenario.toml"
 EXIT_TIMEOUT = 60.0
@@ -54,6 +57,12 @@ class ServerNode(Node):
     def start(self) -> None:
         self._cluster.start_node(self.name)
 
+    def replace_receiver(self) -> None:
+        """Start a new receiver, which gets the faults of this retired one from now on."""
+        self.name = self._cluster.add_receiver()
+        self.data_directory = self._cluster.config.get_receiver(self.name).data_directories[0]
+        self.process = NodeProcess(self._cluster.directory, self.name)
+
     def send_signal(self, signal_number: int) -> None:
         self._cluster.signal_node(self.name, signal_number)
 
@@ -62,34 +71,44 @@ class ServerNode(Node):
 
 
 class ClientNode(Node):
-    """`role` is worker, sender, reader or lease-client."""
+    """`role` is worker, archiver, sender, reader or lease-client."""
 
-    def __init__(
-        self, role: str, index: int, scenario: Scenario, qualification_name: str, cluster_file: Path, directory: Path
-    ) -> None:
+    def __init__(self, role: str, index: int, context: Context) -> None:
         super().__init__(f"{role}-{index}")
         self.role, self.index = role, index
-        self.process = NodeProcess(directory, self.name)
-        self._scenario, self._qualification_name = scenario, qualification_name
-        self._cluster_file, self._directory = cluster_file, directory
+        self.process = NodeProcess(context.output_directory, self.name)
+        self._context = context
         self._has_started = self.process.log_path.exists()  # True if an earlier `record` command was killed.
+        clear_conditions(context.log_directory, self.name)
 
     def start(self) -> None:
+        context, scenario = self._context, self._context.scenario
         log_file = str(self.process.log_path)
-        command = ["env", f"{CLUSTER_VARIABLE}={self._cluster_file}", f"{LOG_VARIABLE}={log_file}"]
+        command = ["env", f"{CLUSTER_VARIABLE}={context.cluster_file}", f"{LOG_VARIABLE}={log_file}"]
+        if scenario.has_action(Action.PARTITION, self.role):
+            command += get_hook_variables(context.log_directory, has_proxy=True, node_name=self.name)
         if self.role == "worker":
             command += [*WEDGELINE_COMMAND, "worker", "--processor", PROCESSOR_NAME, "--name", self.name]
-            command += ["--slots", str(self._scenario.list_workers()[self.index].slots)]
-            command += ["--lease-duration", f"{self._scenario.processing.lease_duration:f}"]
+            command += ["--slots", str(scenario.list_workers()[self.index].slots)]
+            command += ["--lease-duration", f"{scenario.processing.lease_duration:f}"]
+        elif self.role == "archiver":
+            command += [*WEDGELINE_COMMAND, "archive", str(context.archive_directory)]
+            command += ["--slots", str(scenario.archivers.slots), "--keep", scenario.archivers.keep]
+            command += ["--release"] if scenario.archivers.release else []
         else:
             resume_time = time.time() if self._has_started else 0
-            command += [sys.executable, "-m", "wedgeline.qualification.role_main", str(self._directory / SCENARIO_FILE)]
-            command += [self._qualification_name, self.role, str(self.index), str(resume_time), log_file]
+            command += [sys.executable, "-m", "wedgeline.qualification.role_main"]
+            command += [str(context.output_directory / SCENARIO_FILE), context.name, self.role, str(self.index)]
+            command += [str(resume_time), log_file]
         self.process.start(command, has_parent_death_signal=True)
         self._has_started = self.should_run = True
 
     def send_signal(self, signal_number: int) -> None:
-        self.process.send_signal(signal_number)
+        if self.role != "archiver":
+            self.process.send_signal(signal_number)
+        elif pid := self.process.get_pid():  # Its slots do the work. It leads their process group.
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(pid, signal_number)
 
     def is_running(self) -> bool:
         return self.process.get_pid() is not None

@@ -7,26 +7,33 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-from wedgeline import Frame
+from wedgeline import Frame, Lease
 from wedgeline.qualification import history
 from wedgeline.worker.wedge import Wedge
 
 PROCESSOR_NAME = f"{__name__}:process_wedge"
 LOG_VARIABLE = "WEDGELINE_QUALIFICATION_LOG"  # The worker's log file. Its attempts are recorded under the same name.
+UNMARKED_FRACTION = 0.1
 
 
 def compute_result(
-    recorder: history.Recorder, run_name: str, wedge_index: int, frames: Iterable[Frame], result_size: int
-) -> bytes:
-    digests = [(frame.number, history.compute_frame_digest(frame.payload)) for frame in frames]
+    recorder: history.Recorder, wedge: Wedge | Lease, frames: Iterable[Frame], result_size: int, hit_fraction: float
+) -> tuple[bytes, tuple[int, ...] | None]:
+    """Return the result and its hit frames. Each attempt draws its own, and some mark no frame either way."""
     frames_digest = history.compute_wedge_digest(
-        history.pack_numbers(number for number, _ in digests), history.pack_numbers(digest for _, digest in digests)
+        *history.digest_frames((frame.number, frame.payload) for frame in frames)
     )
     result = os.urandom(result_size)
+    generator = random.Random(result[:16])
+    hit_frames = None
+    if hit_fraction and generator.random() >= UNMARKED_FRACTION:
+        hit_frames = tuple(number for number in wedge.frame_numbers if generator.random() < hit_fraction)
+    digests = frames_digest, history.compute_result_digest(result)
+    excluded_frames = tuple(wedge.excluded_frames)
     recorder.record(
-        history.Computed(run_name, wedge_index, time.time(), frames_digest, history.compute_result_digest(result))
+        history.Computed(wedge.run_name, wedge.wedge_index, time.time(), *digests, hit_frames, excluded_frames)
     )
-    return result
+    return result, hit_frames
 
 
 @functools.cache
@@ -37,9 +44,11 @@ def _get_recorder() -> history.Recorder:
 
 def process_wedge(wedge: Wedge) -> bytes:
     settings = wedge.metadata
-    result = compute_result(
-        _get_recorder(), wedge.run_name, wedge.wedge_index, wedge.iter_frames(), settings["result_size"]
+    result, hit_frames = compute_result(
+        _get_recorder(), wedge, wedge.iter_frames(), settings["result_size"], settings["hit_fraction"]
     )
+    if hit_frames is not None:
+        wedge.hit_frames.update(hit_frames)
     # The cost belongs to the wedge, so that a slow wedge is slow on every attempt.
     generator = random.Random(f"{settings['seed']}/{wedge.wedge_index}")
     time.sleep(settings["wedge_time"] * min(generator.lognormvariate(0, settings["skew"]), 20))

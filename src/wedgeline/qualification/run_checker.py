@@ -7,15 +7,17 @@ must agree with it. An operation with an unknown outcome may or may not have tak
 import collections
 import itertools
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import TypeVar
 
 import numpy as np
 from pyroaring import BitMap
 
-from wedgeline.protocol.records import format_ranges, iter_ranges
 from wedgeline.qualification import history
-from wedgeline.qualification.evidence import NO_OUTCOME, RunEvidence, Sends, unpack_numbers
+from wedgeline.qualification.archive_checker import check_archive
+from wedgeline.qualification.copy_checker import CopyLedger
+from wedgeline.qualification.evidence import NO_OUTCOME, RunEvidence, Sends, report_numbers, unite_ranges, unpack_bitmap
+from wedgeline.qualification.final_state import FinalState
 from wedgeline.qualification.history import Outcome
 from wedgeline.qualification.ordering import Observation, iter_regressions
 
@@ -26,54 +28,40 @@ def _get_numbers(sends: Sends) -> BitMap:
     return BitMap(sends["number"].tolist())
 
 
-def _unite_ranges(ranges: Iterable[tuple[int, int]]) -> BitMap:
-    numbers = BitMap()
-    for start, stop in ranges:
-        numbers.add_range(start, stop)
-    return numbers
-
-
-def _report_numbers(template: str, numbers: BitMap) -> Iterator[str]:
-    if numbers:
-        yield template.format(format_ranges(iter_ranges(numbers)))
-
-
 class RunChecker:
-    def __init__(self, run: RunEvidence, audit: history.Audited, clock_uncertainty: float) -> None:
+    def __init__(self, run: RunEvidence, audit: history.Audited, ledger: CopyLedger, clock_uncertainty: float) -> None:
         self._run, self._audit, self._clock_uncertainty = run, audit, clock_uncertainty
-        created = run.list_events(history.RunCreated)[0]
-        self._frame_count, self._wedge_size = created.frame_count, created.wedge_size
+        self._ledger = ledger
+        self._created = created = run.list_events(history.RunCreated)[0]
+        self._frame_count = created.frame_count
         self._sends = run.get_sends()
         self._acknowledged = self._sends[self._sends["outcome"] == Outcome.OK]
-        self._saved_frames = BitMap(unpack_numbers(audit.numbers).tolist())
-        self._digests = np.full(self._frame_count, -1, np.int64)  # By frame number.
-        self._digests[unpack_numbers(audit.numbers)] = unpack_numbers(audit.digests)
-        self._results = {result.wedge_index: result for result in audit.results}
-        self._saved_wedges = BitMap(
-            index
-            for index in range(math.ceil(self._frame_count / self._wedge_size))
-            if self._saved_frames.contains_range((frames := self._get_frames(index)).start, frames.stop)
-        )
+        self._state = state = FinalState(created, audit, self._sends)
+        self._saved_frames = state.saved_frames
+        self._saved_wedges = state.saved_wedges
+        self._digests = state.digests
+        self._results = state.results
+        self._doubly_lost_frames = ledger.find_doubly_lost_frames(created.frame_set_id)
         deletion_times = [event.time for event in run.list_events(history.RunDeleting)]
         self._deletion_time = min(deletion_times, default=math.inf) - clock_uncertainty
         self._attempts = {entry[1].result_digest: entry for entry in run.list_entries(history.Computed)}
 
-    def _get_frames(self, wedge_index: int) -> range:
-        return range(self._frame_count)[wedge_index * self._wedge_size : (wedge_index + 1) * self._wedge_size]
-
     def check_durability(self) -> Iterator[str]:
         yield from self._audit.errors
         acknowledged = self._acknowledged
-        yield from _report_numbers("acknowledged frames {} are lost", _get_numbers(acknowledged) - self._saved_frames)
-        yield from _report_numbers("acknowledged frames {} are lost, and were sent again", self._find_refilled_frames())
+        yield from report_numbers(
+            "acknowledged frames {} are lost",
+            _get_numbers(acknowledged) - self._saved_frames - self._doubly_lost_frames,
+        )
+        yield from report_numbers("acknowledged frames {} are lost, and were sent again", self._find_refilled_frames())
         is_different = self._digests[acknowledged["number"]] != acknowledged["digest"]
-        yield from _report_numbers(
+        yield from report_numbers(
             "frames {} were acknowledged with other bytes than were read back",
             _get_numbers(acknowledged[is_different]) & self._saved_frames,
         )
         is_source = self._digests[self._sends["number"]] == self._sends["digest"]
         is_source &= ~np.isin(self._sends["outcome"], [Outcome.REFUSED, Outcome.CONFLICT])
-        yield from _report_numbers(
+        yield from report_numbers(
             "frames {} hold bytes that were refused or never sent",
             self._saved_frames - _get_numbers(self._sends[is_source]),
         )
@@ -83,6 +71,58 @@ class RunChecker:
             if event.time < self._deletion_time:
                 yield f"{process} was told that the run does not exist, before it was deleted"
         yield from self._check_status_field("saved_frame_count")
+        yield from self._check_denials()
+        yield from self._check_losses()
+        yield from check_archive(self._run, self._state)
+        if self._ledger.is_recorded:
+            yield from self._check_copies()
+
+    def _check_copies(self) -> Iterator[str]:
+        sends, frame_set_id = self._acknowledged, self._created.frame_set_id
+        yield from self._ledger.check_acknowledgments(frame_set_id, sends)
+        is_released = np.isin(sends["number"], list(self._state.released_frames))
+        # Releases after the read-back are unknown.
+        end_time = self._audit.status.end_time if self._created.may_be_released else self._deletion_time
+        yield from self._ledger.check_drops(frame_set_id, sends[~is_released], end_time)
+
+    def _check_denials(self) -> Iterator[str]:
+        """A read may wait or fail, but must not say that a frame is missing once it is acknowledged."""
+        saved_times = np.full(self._frame_count, np.inf)
+        completion_times = self._acknowledged["completion_time"] + self._clock_uncertainty
+        np.minimum.at(saved_times, self._acknowledged["number"], completion_times)
+        if any(sender.closed is None for sender in self._run.senders):  # A killed sender may not have reported them.
+            saved_times[list(self._doubly_lost_frames)] = np.inf
+        for process, probe in self._run.list_entries(history.FrameProbed):
+            if probe.digest is None and saved_times[probe.number] < probe.start_time:
+                yield f"{process} was told at {probe.start_time:.3f} that acknowledged frame {probe.number} is unsaved"
+            elif probe.digest not in (None, self._digests[probe.number]):
+                yield f"{process} read other bytes of frame {probe.number} than were read back"
+        for process, status in self._run.list_entries(history.StatusRead):
+            for start, stop in status.final_gaps:
+                yield from report_numbers(
+                    f"{process} was told at {status.start_time:.3f} that the acknowledged frames {{}} are final gaps",
+                    BitMap((start + np.flatnonzero(saved_times[start:stop] < status.start_time)).tolist()),
+                )
+
+    def _check_losses(self) -> Iterator[str]:
+        """A double loss may cost only the records that were on both disks, and each of those must be listed."""
+        for loss in self._run.list_events(history.LossObserved):
+            unreadable_frames = unpack_bitmap(loss.unreadable_frames)
+            for template, frames in (
+                ("frames {} have a surviving copy, but cannot be read", unpack_bitmap(loss.copyless_frames)),
+                ("frames {} cannot be read, but are not listed as lost", unpack_bitmap(loss.listed_frames)),
+                ("frames {} cannot be read, but were not on both lost disks", self._doubly_lost_frames),
+            ):
+                yield from report_numbers(template, unreadable_frames - frames)
+            yield from report_numbers(
+                "frames {} had other bytes after the loss of two disks",
+                unpack_bitmap(loss.numbers) - self._state.find_matching_frames(loss.numbers, loss.digests),
+            )
+        for index in self._audit.unreadable_wedges:
+            if not self._ledger.is_result_doubly_lost(self._created.run_id, self._results[index].token):
+                yield f"the result of wedge {index} cannot be read, but was not on both lost disks"
+            if index not in self._audit.lost_result_wedges or self._audit.is_complete:
+                yield f"the result of wedge {index} cannot be read, but status omits it or calls the run complete"
 
     def _find_refilled_frames(self) -> BitMap:
         """Return the acknowledged frames that a later sender filled in as gaps. The read-back cannot show their loss.
@@ -95,11 +135,11 @@ class RunChecker:
             is_source = self._digests[sends["number"]] == sends["digest"]
             refilled_frames |= _get_numbers(sends[is_source]) & acknowledged_frames
             acknowledged_frames |= _get_numbers(sends[sends["outcome"] == Outcome.OK])
-        return refilled_frames
+        return refilled_frames - self._doubly_lost_frames
 
     def check_fencing(self) -> Iterator[str]:
         counts = collections.Counter(result.wedge_index for result in self._audit.results)
-        yield from _report_numbers("wedges {} have several results", BitMap(i for i, n in counts.items() if n > 1))
+        yield from report_numbers("wedges {} have several results", BitMap(i for i, n in counts.items() if n > 1))
         for process, result, _ in self._iter_seen_results():
             if result != (final := self._results.get(result.wedge_index)):
                 yield f"{process} read {result}, but the final result is {final}"
@@ -127,6 +167,7 @@ class RunChecker:
             elif not self._is_attempt_of_grant(result.digest, *grants[result.token]):
                 yield f"wedge {index}: the accepted bytes were not computed under the grant of token {result.token}"
         yield from self._check_listings()
+        yield from self._check_exclusions()
 
     def _list_live_events(self, event_type: type[_Answer]) -> list[_Answer]:
         """Every token becomes stale when its run is deleted, so later answers say nothing."""
@@ -161,26 +202,50 @@ class RunChecker:
     def check_completion(self) -> Iterator[str]:
         if not self._audit.is_drained:
             yield f"the run did not drain before the timeout; its backlog is {self._audit.status.backlog_wedge_count}"
-        yield from _report_numbers(
+        yield from report_numbers(
             "wedges {} have all their frames and no result", self._saved_wedges - BitMap(self._results)
         )
         for process, attempt in self._run.list_entries(history.Computed):
-            frames = self._get_frames(attempt.wedge_index)
-            expected_digest = history.compute_wedge_digest(
-                history.pack_numbers(frames), self._digests[frames.start : frames.stop].astype("<u4").tobytes()
-            )
-            if attempt.frames_digest != expected_digest:
+            frames = self._state.get_wedge_frames(attempt.wedge_index)
+            frames -= BitMap(attempt.excluded_frames) & self._state.excluded_frames
+            if attempt.frames_digest != self._state.compute_digest(frames):
                 yield f"wedge {attempt.wedge_index}: {process} was given other frames than were read back"
+
+    def _check_exclusions(self) -> Iterator[str]:
+        """Each result covers exactly the frames of its own wedge that are not excluded, so no frame is in two."""
+        state = self._state
+        for index, result in self._results.items():
+            if result.excluded_frames != tuple(state.get_wedge_frames(index) & state.excluded_frames):
+                yield f"wedge {index}: the result and status list different excluded frames"
+            _, attempt = self._attempts.get(result.digest, ("", None))
+            if attempt and attempt.frames_digest != state.compute_digest(state.get_included_frames(index)):
+                yield f"wedge {index}: the accepted result does not cover exactly the frames that are not excluded"
+            if attempt and attempt.hit_frames != result.hit_frames:
+                yield f"wedge {index}: the result has other hit frames than its attempt marked"
+        request_counts = collections.Counter(
+            number for request in self._run.list_events(history.ExclusionInvoked) for number in request.frames
+        )
+        for exclusion in self._run.list_events(history.ExclusionCompleted):
+            if exclusion.outcome == Outcome.OK:
+                frames = BitMap(exclusion.frames) - state.excluded_frames
+                yield from report_numbers("frames {} were excluded, but are not listed", frames)
+            else:
+                request_counts.subtract(exclusion.frames)
+        yield from report_numbers(
+            "saved frames {} are excluded without an accepted request",
+            (state.excluded_frames & self._saved_frames) - BitMap(+request_counts),
+        )
 
     def check_watermark(self) -> Iterator[str]:
         yield from self._check_status_field("watermark")
         yield from self._check_status_field("completed_wedge_count")
-        watermark = next(index for index in itertools.count() if index not in self._results)
+        passed_wedges = BitMap(self._results) | self._state.skipped_wedges
+        watermark = next(index for index in itertools.count() if index not in passed_wedges)
         if self._audit.status.watermark != watermark:
             yield f"the final watermark is {self._audit.status.watermark}, expected {watermark}"
         if self._audit.status.completed_wedge_count != len(self._results):
             yield f"status counts {self._audit.status.completed_wedge_count} results, expected {len(self._results)}"
-        yield from _report_numbers(
+        yield from report_numbers(
             "wedges {} have a result, but not all their frames are saved", BitMap(self._results) - self._saved_wedges
         )
         for process, frame in self._run.list_entries(history.FrameRead):
@@ -196,14 +261,21 @@ class RunChecker:
         for index, end_time in sightings + [(c.wedge_index, c.time) for c in commits if c.outcome == Outcome.OK]:
             known_times[index] = min(known_times.get(index, math.inf), end_time)
         watermarks = self._list_observations("watermark")
-        prefix_times = itertools.accumulate((known_times[index] for index in range(final_watermark)), max)
+        passed_times = dict(known_times)
+        for exclusion in self._run.list_events(history.ExclusionCompleted):
+            if exclusion.outcome == Outcome.OK and len(exclusion.frames) == self._created.wedge_size:
+                passed_times.setdefault(exclusion.frames[0] // self._created.wedge_size, exclusion.time)
+        prefix_times = itertools.accumulate(
+            (passed_times.get(index, math.inf) for index in range(final_watermark)), max
+        )
         bounds = [Observation("", end_time, end_time, index + 1) for index, end_time in enumerate(prefix_times)]
+        bounds = [bound for bound in bounds if bound.value - 1 in self._results]  # A skipped wedge may not exist yet.
         for bound, read in iter_regressions(bounds, watermarks, self._clock_uncertainty):
             yield f"{read.process} read watermark {read.value} after wedges 0-{bound.value - 1} had results"
         misses = [
             Observation(process, read.start_time, read.end_time, read.wedge_index)
             for process, read in self._run.list_entries(history.ResultRead)
-            if read.result is None
+            if read.result is None and read.wedge_index not in self._state.skipped_wedges
         ]
         for status, miss in iter_regressions(watermarks, misses, self._clock_uncertainty):
             yield f"{miss.process} found no result for wedge {miss.value} after the watermark was {status.value}"
@@ -234,15 +306,15 @@ class RunChecker:
 
     def check_gaps(self, allow_gaps: bool) -> Iterator[str]:
         missing_frames = BitMap(range(self._frame_count)) - self._saved_frames
-        gaps = _unite_ranges(self._audit.status.gaps)
-        yield from _report_numbers("frames {} are neither saved nor reported as gaps", missing_frames - gaps)
-        yield from _report_numbers("frames {} are reported as gaps, but are not missing", gaps - missing_frames)
+        gaps = unite_ranges(self._audit.status.gaps)
+        yield from report_numbers("frames {} are neither saved nor reported as gaps", missing_frames - gaps)
+        yield from report_numbers("frames {} are reported as gaps, but are not missing", gaps - missing_frames)
         if not allow_gaps:
-            yield from _report_numbers("frames {} are gaps, and the scenario allows none", gaps)
+            yield from report_numbers("frames {} are gaps, and the scenario allows none", gaps)
         if self._audit.status.saved_frame_count != len(self._saved_frames):
             yield f"status counts {self._audit.status.saved_frame_count} frames, expected {len(self._saved_frames)}"
         conflicts = self._sends[self._sends["outcome"] == Outcome.CONFLICT]
-        yield from _report_numbers(
+        yield from report_numbers(
             "frames {} got a conflict for the very bytes that are saved",
             _get_numbers(conflicts[self._digests[conflicts["number"]] == conflicts["digest"]]),
         )
@@ -262,14 +334,14 @@ class RunChecker:
     def _check_closed_sender(
         self, sends: Sends, closed: history.SenderClosed, statuses: list[history.StatusRead]
     ) -> Iterator[str]:
-        yield from _report_numbers(
+        yield from report_numbers(
             "the sends of frames {} ended in neither an acknowledgment nor an error",
             _get_numbers(sends[sends["outcome"] == NO_OUTCOME]),
         )
         if closed.is_flushed:
-            yield from _report_numbers(
+            yield from report_numbers(
                 "frames {} failed, and closing the sender did not say so",
-                _get_numbers(sends) - self._saved_frames - _unite_ranges(closed.unsaved_ranges),
+                _get_numbers(sends) - self._saved_frames - unite_ranges(closed.unsaved_ranges),
             )
         if closed.is_flushed and not closed.unsaved_ranges:
             later_gaps = {
@@ -278,7 +350,7 @@ class RunChecker:
                 if status.start_time > closed.time + self._clock_uncertainty
                 for gap in status.gaps
             }
-            yield from _report_numbers(
+            yield from report_numbers(
                 "frames {} were reported as gaps after their sender had flushed them",
-                _get_numbers(sends) & _unite_ranges(later_gaps),
+                _get_numbers(sends) & unite_ranges(later_gaps),
             )

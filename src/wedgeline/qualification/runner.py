@@ -13,14 +13,17 @@ from wedgeline import Partition, RunExistsError, RunNotFoundError, UnavailableEr
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.qualification import history
+from wedgeline.qualification.actions import AbortedError
 from wedgeline.qualification.context import MARKER_PROCESSOR, POLL_SECONDS, Context
 from wedgeline.qualification.driver import Driver
-from wedgeline.qualification.faults import AbortedError, FaultInjector
+from wedgeline.qualification.faults import FaultInjector
 from wedgeline.qualification.nodes import SCENARIO_FILE, ClientNode, ServerNode, kill_nodes
-from wedgeline.qualification.scenario import Scenario
+from wedgeline.qualification.process_hooks import get_hook_variables
+from wedgeline.qualification.scenario import Action, Scenario, Target
 
 DEFAULT_NAME = "qualification"
 PROGRESS_TIMEOUT = 1.0
+RESULT_RESERVE = 64 << 20
 
 
 class Role(enum.StrEnum):
@@ -47,28 +50,27 @@ class Runner:
     def __init__(
         self,
         context: Context,
-        cluster_file: Path,
-        output_directory: Path,
         roles: Collection[Role],
         partition: Partition,
         cluster: LocalCluster | None,
     ) -> None:
         self._context, scenario = context, context.scenario
-        counts = {
+        counts: dict[str, int] = {
             Role.SENDER: scenario.senders.count,
             Role.WORKER: len(scenario.list_workers()),
             Role.READER: scenario.readers.count,
             Role.LEASE_CLIENT: scenario.lease_clients.count,
         }
         self._clients = [
-            ClientNode(role, index, scenario, context.name, cluster_file, output_directory)
+            ClientNode(role, index, context)
             for role, count in counts.items()
             for index in range(count)
             if role in roles and index in partition
         ]
+        self._clients += [ClientNode(Target.ARCHIVER, index, context) for index in range(scenario.archivers.count)]
         self._stopping, self._is_healed = threading.Event(), threading.Event()
         self._injector = FaultInjector(context, self._clients, cluster, self._stopping)
-        self._driver = Driver(context, cluster_file, self._is_healed) if Role.DRIVER in roles else None
+        self._driver = Driver(context, self._is_healed, cluster is not None) if Role.DRIVER in roles else None
         self._fault_threads: list[threading.Thread] = []
         self._origin_time: float | None = None
         self._failures: list[BaseException] = []
@@ -183,30 +185,42 @@ def record_history(
     cluster: LocalCluster | None = None,
 ) -> str | None:
     """Run `roles` against the cluster of `cluster_file`. Servers get faults only if `cluster` is given."""
+    if scenario.archivers.count and cluster is None:
+        raise ConfigurationError(
+            "archivers would replace the archive of an existing cluster; remove [archivers] from the scenario"
+        )
     output_directory = output_directory.absolute()
     (output_directory / "logs").mkdir(parents=True, exist_ok=True)
     (output_directory / SCENARIO_FILE).write_text(scenario.format_toml())
     with wedgeline.connect(cluster_file) as client:
         # Left open, because a driver that is blocked in a call outlives this function after a failure.
-        context = Context(scenario, name, client, history.Recorder(output_directory / "logs", "runner"))
-        runner = Runner(context, cluster_file.absolute(), output_directory, roles, partition or Partition(), cluster)
-        return runner.run(observer)
+        recorder = history.Recorder(output_directory / "logs", "runner")
+        context = Context(scenario, name, client, recorder, cluster_file.absolute(), output_directory)
+        return Runner(context, roles, partition or Partition(), cluster).run(observer)
 
 
 def record_local_history(scenario: Scenario, output_directory: Path, observer: Observer) -> None:
     """Run the whole scenario on a temporary cluster in `output_directory`. Of that cluster, only the logs remain."""
     settings, directory = scenario.cluster, output_directory / "cluster"
     observer.show_progress(f"starting {settings.receiver_count} receivers and 3 registry nodes")
+    receiver_settings = {"buffer_pool": int(settings.buffer_pool), "result_reserve": RESULT_RESERVE}
+    if settings.capacity is not None:
+        receiver_settings["capacity"] = int(settings.capacity)
+        receiver_settings["result_reserve"] = min(RESULT_RESERVE, settings.capacity // 8)
     with contextlib.ExitStack() as stack:
         cluster = LocalCluster.create(
             directory,
             settings.receiver_count,
-            receiver_settings={"buffer_pool": int(settings.buffer_pool), "result_reserve": "64MiB"},
+            receiver_settings=receiver_settings,
             cluster_settings={"repair_delay": f"{settings.repair_delay:f}", "pack_delay": f"{settings.pack_delay:f}"},
         )
         stack.callback(shutil.rmtree, directory, ignore_errors=True)
         (directory / "logs").mkdir(exist_ok=True)
         stack.callback((directory / "logs").rename, output_directory / "server-logs")
+        log_directory = output_directory.absolute() / "logs"
+        log_directory.mkdir(exist_ok=True)
+        has_proxy = scenario.has_action(Action.PARTITION, Target.RECEIVER)
+        cluster.receiver_command = ["env", *get_hook_variables(log_directory, has_proxy), *cluster.receiver_command]
         stack.enter_context(cluster)
         stack.callback(observer.show_progress, "stopping the cluster")
         record_history(scenario, cluster.config_path, output_directory, observer, cluster=cluster)

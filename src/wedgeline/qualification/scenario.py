@@ -19,9 +19,10 @@ from wedgeline.synthetic.frames import FrameSettings, ImageKind
 
 SCENARIO_DIRECTORY = Path(__file__).with_name("scenarios")
 MAX_SEED = 2**40
+MAX_COUNT = 100_000
 
-Count = Annotated[int, Meta(ge=0, le=100_000)]
-PositiveCount = Annotated[int, Meta(ge=1, le=100_000)]
+Count = Annotated[int, Meta(ge=0, le=MAX_COUNT)]
+PositiveCount = Annotated[int, Meta(ge=1, le=MAX_COUNT)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 
 
@@ -32,6 +33,12 @@ class Action(enum.StrEnum):
     EMPTY_DISK = "empty-disk"  # SIGKILL, then a restart on an empty directory.
     OLD_DISK = "old-disk"  # SIGKILL, then a restart on an earlier copy of the directory.
     FLIP_BITS = "flip-bits"  # Corrupts stored bytes under the running process.
+    PARTITION = "partition"  # The node's connections to `peers` carry nothing.
+    READ_ERRORS = "read-errors"  # Some or all reads from the disk fail with EIO.
+    FULL_DISK = "full-disk"  # Writes fail with ENOSPC or EDQUOT.
+    DRAIN = "drain"  # A drain that is cancelled, unless it has completed by then.
+    RETIRE = "retire"  # A drain that completes. The disk is then deleted, and a new receiver joins.
+    DOUBLE_LOSS = "double-loss"  # Two receivers lose their disks at once. The lost frames are then sent again.
 
 
 class Target(enum.StrEnum):
@@ -40,6 +47,18 @@ class Target(enum.StrEnum):
     ETCD = "etcd"
     WORKER = "worker"
     SENDER = "sender"
+    READER = "reader"
+    ARCHIVER = "archiver"
+
+
+class Peers(enum.StrEnum):
+    """What a partition cuts a node off from."""
+
+    LEADER = "leader"  # The active coordinator.
+    REGISTRY = "registry"
+    ONE_RECEIVER = "one-receiver"
+    RECEIVERS = "receivers"
+    ALL = "all"
 
 
 class Behavior(enum.StrEnum):
@@ -54,14 +73,17 @@ class Behavior(enum.StrEnum):
 
 
 PROCESS_ACTIONS = [Action.KILL, Action.TERMINATE, Action.PAUSE]
+TRANSIENT_ACTIONS = [*PROCESS_ACTIONS, Action.PARTITION, Action.READ_ERRORS, Action.FULL_DISK]  # They destroy no copy.
 VALID_ACTIONS = {
     Target.RECEIVER: list(Action),
     Target.COORDINATOR: PROCESS_ACTIONS,
     Target.ETCD: [*PROCESS_ACTIONS, Action.EMPTY_DISK, Action.OLD_DISK],
-    Target.WORKER: PROCESS_ACTIONS,
-    Target.SENDER: [Action.KILL, Action.PAUSE],
+    Target.WORKER: [*PROCESS_ACTIONS, Action.PARTITION],
+    Target.SENDER: [Action.KILL, Action.PAUSE, Action.PARTITION],
+    Target.READER: [Action.PAUSE, Action.PARTITION],
+    Target.ARCHIVER: [*PROCESS_ACTIONS, Action.PARTITION],
 }
-CLIENT_TARGETS = (Target.WORKER, Target.SENDER)
+CLIENT_TARGETS = (Target.WORKER, Target.SENDER, Target.READER, Target.ARCHIVER)
 
 
 class _Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -73,6 +95,7 @@ class ClusterSettings(_Section, frozen=True, kw_only=True):
 
     receiver_count: Annotated[int, Meta(ge=2, le=64)] = 6
     buffer_pool: ByteCount = ByteCount(128 << 20)
+    capacity: ByteCount | None = None  # Of each receiver. Default: the file system's.
     repair_delay: Seconds = Seconds(2)
     pack_delay: Seconds = Seconds(5)
 
@@ -133,6 +156,7 @@ class Processing(_Section, frozen=True, kw_only=True):
     wedge_time: Seconds = Seconds(0)  # The median time that an attempt sleeps after it has read every frame.
     skew: Annotated[float, Meta(ge=0, le=3)] = 0.0  # Sigma of the log-normal distribution of that time.
     failure_fraction: Annotated[float, Meta(ge=0, lt=1)] = 0.0  # Attempts that raise an exception.
+    hit_fraction: Fraction = 0.0  # Frames that a worker marks as hits. With 0, no frame is marked either way.
     result_size: ByteCount = ByteCount(4096)
 
     def __post_init__(self) -> None:
@@ -152,6 +176,16 @@ class LeaseClients(_Section, frozen=True, kw_only=True):
 class Readers(_Section, frozen=True, kw_only=True):
     count: PositiveCount = 2
     interval: Seconds = Seconds(0.25)
+    exclusion_fraction: Fraction = 0.0  # Polls of an open run that exclude frames. If set, gaps are excluded too.
+
+
+class Archivers(_Section, frozen=True, kw_only=True):
+    """`wedgeline archive` processes. Only for the temporary cluster."""
+
+    count: Count = 0
+    slots: PositiveCount = 2
+    release: bool = False
+    keep: Literal["all", "hits"] = "all"
 
 
 class Fault(_Section, frozen=True, kw_only=True):
@@ -160,20 +194,23 @@ class Fault(_Section, frozen=True, kw_only=True):
     target: Target
     node: Count | Literal["any", "leader", "all"] = "any"
     duration: Seconds = Seconds(3)
+    peers: Peers | None = None  # Of a partition. Default: drawn from the seed.
 
     def __post_init__(self) -> None:
         _validate_action(self.action, self.target)
         if self.node == "leader" and self.target not in (Target.COORDINATOR, Target.ETCD):
             raise ValueError(f"target {self.target} has no leader")
-        if self.node == "all" and self.action not in PROCESS_ACTIONS:
+        if self.node == "all" and self.action not in TRANSIENT_ACTIONS:
             raise ValueError(f"{self.action} on all nodes is outside the fault model, which loses one disk at a time")
+        if self.peers and self.action != Action.PARTITION:
+            raise ValueError(f"peers applies only to {Action.PARTITION}, not to {self.action}")
 
 
 class RandomFaults(_Section, frozen=True, kw_only=True):
     """A sequence of faults on one target, drawn from the seed. Several sequences overlap."""
 
     target: Target
-    actions: list[Action] = []  # Default: every valid one.
+    actions: list[Action] = []  # Default: every valid one but double-loss.
     mean_interval: Seconds = Seconds(10)  # From the end of one fault to the start of the next.
     max_duration: Seconds = Seconds(5)
 
@@ -181,6 +218,9 @@ class RandomFaults(_Section, frozen=True, kw_only=True):
         limits.validate_range("mean_interval", self.mean_interval, 0.1, 86_400)
         for action in self.actions:
             _validate_action(action, self.target)
+
+    def list_actions(self) -> list[Action]:
+        return self.actions or [action for action in VALID_ACTIONS[self.target] if action != Action.DOUBLE_LOSS]
 
 
 class Checks(_Section, frozen=True, kw_only=True):
@@ -197,6 +237,7 @@ class Scenario(_Section, frozen=True, kw_only=True):
     processing: Processing = Processing()
     lease_clients: LeaseClients = LeaseClients()
     readers: Readers = Readers()
+    archivers: Archivers = Archivers()
     faults: list[Fault] = []
     random_faults: list[RandomFaults] = []
     checks: Checks = Checks()
@@ -205,6 +246,21 @@ class Scenario(_Section, frozen=True, kw_only=True):
         for fault in self.faults:
             if isinstance(fault.node, int):
                 limits.validate_range(f"the {fault.target} node", fault.node, 0, self.get_node_count(fault.target) - 1)
+        if self.has_double_losses and self.cluster.receiver_count < 3:
+            raise ValueError(f"{Action.DOUBLE_LOSS} needs a receiver_count of 3 or more")
+        if self.archivers.release and self.cluster.capacity is None:
+            raise ValueError("release needs cluster.capacity, because only receivers that are half full release frames")
+        if self.archivers.keep == "hits" and not self.processing.hit_fraction:
+            raise ValueError('keep = "hits" needs processing.hit_fraction')
+
+    def has_action(self, action: Action, target: str) -> bool:
+        actions = [fault.action for fault in self.faults if fault.target == target]
+        sequences = [sequence for sequence in self.random_faults if sequence.target == target]
+        return action in actions or any(action in sequence.list_actions() for sequence in sequences)
+
+    @property
+    def has_double_losses(self) -> bool:
+        return self.has_action(Action.DOUBLE_LOSS, Target.RECEIVER)
 
     @property
     def load_seconds(self) -> float:
@@ -219,6 +275,8 @@ class Scenario(_Section, frozen=True, kw_only=True):
             Target.RECEIVER: self.cluster.receiver_count,
             Target.WORKER: len(self.list_workers()),
             Target.SENDER: self.senders.count,
+            Target.READER: self.readers.count,
+            Target.ARCHIVER: self.archivers.count,
         }.get(target, 3)
 
     def format_toml(self) -> str:

@@ -49,7 +49,7 @@ class RecordingSender:
         self._recorder, self._run_name = context.recorder, run.name
         self._sender_id = secrets.randbits(48)
         self._send_indexes = itertools.count()
-        self._completions: collections.deque[tuple[Outcome, int, float]] = collections.deque()
+        self._completions: collections.deque[tuple[Outcome, int, float, float]] = collections.deque()
         self._is_closed = threading.Event()
         settings = context.scenario.senders
         while True:
@@ -95,7 +95,8 @@ class RecordingSender:
 
     def _note_completion(self, send_index: int, number: int, emission_time: float, future: Future[Any]) -> None:
         outcome = classify_error(future.exception())
-        self._completions.append((outcome, send_index, min(time.time() - emission_time, MAX_LATENCY)))
+        now = time.time()
+        self._completions.append((outcome, send_index, min(now - emission_time, MAX_LATENCY), now))
         if outcome == Outcome.OK:
             self.acknowledged_numbers.append(number)
 
@@ -106,8 +107,12 @@ class RecordingSender:
     def _record_completions(self) -> None:
         completions = sorted(self._completions.popleft() for _ in range(len(self._completions)))
         for outcome, group in itertools.groupby(completions, key=lambda completion: completion[0]):
-            _, send_indexes, latencies = zip(*group, strict=True)
-            packed = history.pack_numbers(send_indexes), history.pack_numbers(latencies, "e")
+            _, send_indexes, latencies, times = zip(*group, strict=True)
+            packed = (
+                history.pack_numbers(send_indexes),
+                history.pack_numbers(latencies, "e"),
+                history.pack_numbers(times, "d"),
+            )
             self._recorder.record(history.SendsCompleted(self._sender_id, time.time(), outcome, *packed))
 
 

@@ -13,6 +13,8 @@ from wedgeline.qualification.history import Outcome, ResultRecord, pack_numbers
 from wedgeline.qualification.timeline import build_timeline
 
 RUN = "q.0"
+RUN_ID = 1 << 32
+SESSION_ID = RUN_ID + 1
 SAVED = [0, 1, 2, 3, 5, 6]
 RESULTS = [ResultRecord(0, 10, 1, 900), ResultRecord(1, 12, 2, 901), ResultRecord(3, 13, 3, 903)]
 
@@ -34,12 +36,20 @@ def create_status(time, watermark, gaps=((4, 5),)):
     return history.StatusRead(RUN, time, time + 0.01, watermark, 6, watermark, 0, 1, list(gaps))
 
 
+def write_copies(receiver, numbers, time, origin=SESSION_ID):
+    write_id = hash((receiver, time))
+    return {
+        (receiver, f"write {time}"): history.CopiesWritten(RUN_ID, origin, pack_numbers(numbers), time, write_id),
+        (receiver, f"sync {time}"): history.CopiesSynced([write_id], time + 0.1),
+    }
+
+
 def create_events():
     """Return {(process, label): event}."""
     final_status = replace(create_status(20, 2), completed_wedge_count=3)
     events = {
         ("runner", "plan"): history.Planned(0.0, 1, True, ["expire"], False),
-        ("runner", "create"): history.RunCreated(RUN, 7, 2),
+        ("runner", "create"): history.RunCreated(RUN, 7, 2, RUN_ID, RUN_ID),
         ("runner", "fault plan"): history.FaultPlanned("kill receiver"),
         ("runner", "fault"): history.FaultInjected("kill receiver", 1, 2),
         ("runner", "audit"): history.Audited(final_status, True, 0, *pack_frames(SAVED), 60, RESULTS, [11], [], 21),
@@ -58,6 +68,8 @@ def create_events():
         ("reader-0", "frame"): history.FrameRead(RUN, 6, 106),
         ("reader-1", "read"): history.ResultRead(RUN, 12, 12.1, 2, None),
     }
+    for receiver in ("receiver-0", "receiver-1"):
+        events |= {(receiver, "start"): history.ReceiverStarted(0)} | write_copies(receiver, SAVED, 1.5)
     for result, time, numbers in zip(RESULTS, (4, 7, 8), ((0, 1), (2, 3), (6,)), strict=True):
         index, key = result.wedge_index, (RUN, result.wedge_index, result.token)
         events |= {
@@ -95,7 +107,99 @@ def change_second_result(**fields):
     return change_audit(results=[RESULTS[0], replace(RESULTS[1], **fields), RESULTS[2]])
 
 
+def drop_copy(receiver, number, time):
+    return {(receiver, "drop"): history.CopiesDropped(RUN_ID, SESSION_ID, pack_numbers([number]), time)}
+
+
+def lose_disks(time, *receivers):
+    return {("runner", "loss"): history.DisksLost(list(receivers), time)}
+
+
+def observe_loss(copyless_frames=(5,), listed_frames=(5,), digest=106):
+    packed_frames = map(pack_numbers, ([6], [digest], [5], copyless_frames, listed_frames))
+    return {("runner", "observation"): history.LossObserved(RUN, *packed_frames)}
+
+
+def observe_release(archived_frames=(0, 1), discarded_frames=(), has_result=True):
+    packed_frames = pack_numbers([0, 1]), pack_numbers(discarded_frames), *pack_frames(archived_frames)
+    return {("reader-0", "release"): history.ReleaseObserved(RUN, 0, has_result, *packed_frames)}
+
+
+def delete_without_force(**fields):
+    deletion = history.RunDeleted(RUN, b"", *pack_frames(SAVED), {0: 900, 1: 901, 3: 903})
+    return {("runner", "deleted"): replace(deletion, **fields)}
+
+
+def change_first_result(attempt_fields, result_fields, **audit_fields):
+    results = [replace(RESULTS[0], **result_fields), *RESULTS[1:]]
+    return {("worker", "compute 0"): attempt_fields} | change_audit(results=results, **audit_fields)
+
+
+def mark_first_frame_as_hit(discarded_frames):
+    fields = {"hit_frames": (0,)}
+    return change_first_result(fields, fields, discarded_frames=pack_numbers(discarded_frames))
+
+
+def request_exclusion(outcome):
+    return {
+        ("reader-0", "exclude"): history.ExclusionInvoked(RUN, [1]),
+        ("reader-0", "excluded"): history.ExclusionCompleted(RUN, [1], 3, outcome),
+    }
+
+
+def exclude_second_frame(computed_frames=(0,), listed_frames=(1,)):
+    attempt_fields = {"frames_digest": compute_digest(*computed_frames), "excluded_frames": (1,)}
+    changes = change_first_result(attempt_fields, {"excluded_frames": listed_frames}, excluded_frames=pack_numbers([1]))
+    return changes | request_exclusion(Outcome.OK)
+
+
+DOUBLE_LOSS = lose_disks(15, "receiver-0", "receiver-1")
+RESULT_COPIES = write_copies("receiver-0", [10], 4.2, origin=0) | write_copies("receiver-1", [10], 4.2, origin=0)
+NO_COPY = "were acknowledged without a synced copy on two receivers"
+
 VIOLATIONS = [
+    (1, f"frames 0-3, 5-6 {NO_COPY}", {("receiver-1", "sync 1.5"): None}),
+    (1, f"frames 0-3, 5-6 {NO_COPY}", {("receiver-1", "sync 1.5"): {"time": 2.001}}),
+    (1, f"frames 6 {NO_COPY}", write_copies("receiver-1", SAVED[:-1], 1.5)),
+    (1, NO_COPY, {("receiver-1", "sync 1.5"): None} | write_copies("receiver-0", SAVED, 1.7)),
+    (
+        1,
+        NO_COPY,
+        {("receiver-1", "sync 1.5"): None} | write_copies("receiver-1", SAVED, 0.1) | lose_disks(0.5, "receiver-1"),
+    ),
+    (1, "receiver-0 dropped frames 5", drop_copy("receiver-0", 5, 15)),
+    (1, "receiver-0 dropped frames 5", drop_copy("receiver-0", 5, 15) | write_copies("receiver-2", [5], 16)),
+    (
+        1,
+        "receiver-0 dropped frames 5",
+        write_copies("receiver-2", [5], 3) | lose_disks(4, "receiver-1") | drop_copy("receiver-0", 5, 40),
+    ),
+    (1, "acknowledged frame 5 is unsaved", {("reader-0", "probe"): history.FrameProbed(RUN, 2.5, 5, None)}),
+    (1, "read other bytes of frame 5", {("reader-0", "probe"): history.FrameProbed(RUN, 2.5, 5, 999)}),
+    (1, "frames 5 are final gaps", {("reader-0", "early"): {"final_gaps": [(4, 6)]}}),
+    (1, "frames 5 have a surviving copy", DOUBLE_LOSS | observe_loss(copyless_frames=[])),
+    (1, "are not listed as lost", DOUBLE_LOSS | observe_loss(listed_frames=[])),
+    (1, "frames 6 had other bytes", DOUBLE_LOSS | observe_loss(digest=999)),
+    (1, "were not on both lost disks", lose_disks(15, "receiver-0", "receiver-2") | observe_loss()),
+    (1, "was not on both lost disks", DOUBLE_LOSS | change_audit(unreadable_wedges=[0], lost_result_wedges=[0])),
+    (1, "status omits it", DOUBLE_LOSS | RESULT_COPIES | change_audit(unreadable_wedges=[0])),
+    (1, "calls the run complete", change_audit(unreadable_wedges=[0], lost_result_wedges=[0], is_complete=True)),
+    (1, "the copies take 121 bytes", {("runner", "space"): history.SpaceChecked("the copies", 121, 120)}),
+    (1, "frames 1 were released, but", observe_release(archived_frames=[0])),
+    (1, "released before it had a result", observe_release(has_result=False)),
+    (1, "frames 1 were discarded, but no result", observe_release(archived_frames=[0], discarded_frames=[1])),
+    (1, "frames 0 were discarded, but no result", mark_first_frame_as_hit(discarded_frames=[0, 1])),
+    (1, "but frames 0-3, 5-6 are neither in an archive", delete_without_force(numbers=b"", digests=b"")),
+    (1, "but frames 6 are neither", delete_without_force(digests=pack_numbers([100, 101, 102, 103, 105, 999]))),
+    (1, "lacks the results of wedges 1, 3", delete_without_force(result_digests={0: 900, 1: 800})),
+    (2, "does not cover exactly the frames", exclude_second_frame(computed_frames=(0, 1))),
+    (2, "does not cover exactly the frames", {("worker", "compute 0"): {"frames_digest": compute_digest(0, 1, 2)}}),
+    (2, "list different excluded frames", exclude_second_frame(listed_frames=())),
+    (2, "frames 1 were excluded, but are not listed", request_exclusion(Outcome.OK)),
+    (2, "excluded without an accepted request", exclude_second_frame() | request_exclusion(Outcome.REFUSED)),
+    (2, "other hit frames", change_first_result({"hit_frames": (0,)}, {"hit_frames": ()})),
+    (3, "wedges 2 have all their frames and no result", change_audit(excluded_frames=pack_numbers([4]))),
+    (4, "final watermark is 2, expected 4", change_audit(excluded_frames=pack_numbers([4, 5]))),
     (1, "acknowledged frames 5 are lost", change_saved_frames([0, 1, 2, 3, 6])),
     (1, "acknowledged with other bytes", change_audit(digests=pack_numbers([100, 101, 102, 103, 999, 106]))),
     (1, "frames 4 hold bytes that were refused", change_saved_frames(range(7))),
@@ -155,6 +259,22 @@ def test_violation_is_reported_under_its_promise(promise, message, changes):
 
 LEGAL_VARIANTS = {
     "unchanged": {},
+    "a restart synced a copy": {("receiver-1", "sync 1.5"): history.ReceiverStarted(1.8)},
+    "a third copy was dropped": write_copies("receiver-2", [5], 14) | drop_copy("receiver-0", 5, 15),
+    "a drop raced a loss": write_copies("receiver-2", [5], 3)
+    | lose_disks(4, "receiver-1")
+    | drop_copy("receiver-0", 5, 5),
+    "a released frame was dropped": change_audit(released_frames=pack_numbers([0, 1]))
+    | observe_release()
+    | drop_copy("receiver-0", 0, 15),
+    "a read began before the acknowledgment": {("reader-0", "probe"): history.FrameProbed(RUN, 1.9, 5, None)},
+    "a double loss cost a listed frame": DOUBLE_LOSS | observe_loss(),
+    "a double loss cost a listed result": DOUBLE_LOSS
+    | RESULT_COPIES
+    | change_audit(unreadable_wedges=[0], lost_result_wedges=[0]),
+    "a frame that is no hit was discarded": mark_first_frame_as_hit(discarded_frames=[1]),
+    "an archived run was deleted": delete_without_force(),
+    "a frame was excluded": exclude_second_frame(),
     "a send that timed out was saved": {("sender", "acknowledge"): create_completion(Outcome.OK, SAVED[1:])}
     | {("sender", "timeout"): create_completion(Outcome.UNKNOWN, [0])},
     "a send that timed out was not saved": {("sender", "refuse"): {"outcome": Outcome.UNKNOWN}},
@@ -191,6 +311,7 @@ def test_clock_uncertainty_excuses_only_what_it_covers():
         ("no commit after `expire`", {("client", "commit"): None}),
         ("no winning commit was repeated", {("runner", "plan"): {"behaviors": ["repeat"]}}),
         ("no conflicting duplicate", {("runner", "plan"): {"has_conflicts": True}}),
+        ("released_frame_count is 0", {("runner", "plan"): {"required_counts": ["released_frame_count"]}}),
         ("no frame was acknowledged", {("sender", "acknowledge"): {"outcome": Outcome.UNKNOWN}}),
         ("no reader saw a result", {("reader-0", "list"): None}),
         ("receiver-1 exited", {("runner", "exit"): history.Failed(5, "receiver-1 exited")}),

@@ -4,8 +4,9 @@ import random
 import pytest
 
 from wedgeline.errors import ConfigurationError
+from wedgeline.qualification.actions import flip_bits
 from wedgeline.qualification.demo import fit_scenario
-from wedgeline.qualification.faults import draw_faults, flip_bits
+from wedgeline.qualification.faults import draw_faults
 from wedgeline.qualification.scenario import Action, list_scenarios, load_scenario
 
 MINIMAL = """
@@ -34,6 +35,9 @@ def test_shipped_scenario_survives_formatting(name, tmp_path):
         ('[[faults]]\nat = 1\naction = "kill"\ntarget = "receiver"\nnode = "leader"', "has no leader"),
         ('[[faults]]\nat = "soon"\naction = "kill"\ntarget = "receiver"', "not a duration"),
         ('[[workers]]\ncount = 1\nstart = "5s"\nstop = "2s"', "expected after start"),
+        ('[[faults]]\nat = 1\naction = "kill"\ntarget = "sender"\npeers = "all"', "peers applies only to partition"),
+        ("[archivers]\ncount = 1\nrelease = true", "release needs cluster.capacity"),
+        ('[archivers]\ncount = 1\nkeep = "hits"', "needs processing.hit_fraction"),
         ("[senders]\ncuont = 2", "unknown field `cuont`"),
     ],
 )
@@ -47,7 +51,7 @@ def test_random_faults_repeat_and_do_not_overlap_within_a_sequence():
     scenario = load_scenario("random-faults-hour")
     faults = draw_faults(scenario, 0)
     assert faults == draw_faults(scenario, 0)
-    assert {fault.action for fault in faults} == set(Action)
+    assert {fault.action for fault in faults} == set(Action) - {Action.DOUBLE_LOSS}
     assert all(first.at + first.duration < second.at for first, second in itertools.pairwise(faults))
     assert faults[-1].at < scenario.load_seconds
 
