@@ -166,7 +166,7 @@ def _fill_gaps(context: Context, run: Run, partition: Partition, source: Source)
     if context.scenario.senders.conflict_fraction:
         # The new session must also protect the frames of earlier sessions.
         number = partition.index * partition.block_size
-        if retry_call(lambda: run.read_frame(number)) is not None:
+        if number < context.scenario.load.frame_count and number not in numbers:
             sender.send_batch([(number, _alter_payload(source.get_frame(number)), math.nan)])
     sender.close()
     return bool(numbers)
