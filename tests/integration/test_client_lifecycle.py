@@ -41,9 +41,8 @@ def test_interrupt_anywhere_in_send_frame_loses_no_other_frame(client, earlier_f
     run = client.create_run(f"interrupt-{earlier_frame_count}", processor="interrupt")
     sender = run.open_sender()
     interruptions = []
-    for event_index in range(
-        60
-    ):  # The path of a frame depends on timing, so one call without an interrupt is not the end.
+    # The path of a frame depends on timing, so one call without an interrupt is not the end.
+    for event_index in range(60):
         number = event_index * 10 + earlier_frame_count
         futures = sender.send_frames(event_index * 10, [b"earlier"] * earlier_frame_count)
         interruptions.append(call_with_interrupt(event_index, sender.send_frame, number, b"interrupted"))

@@ -93,6 +93,21 @@ MUTATIONS = {
         r"promise 1: .* [1-9]\d* records have one copy",
         [Replacement("receiver/repair.py", "self._copy_records(task)", "pass")],
     ),
+    "skip-sync-under-load": Mutation(
+        "calm",
+        "acknowledged without a synced copy on two receivers",
+        [Replacement("storage/segment.py", "files.sync_file(self._descriptor)", "pass")],
+    ),
+    "deny-unreported-frames": Mutation(
+        "calm",
+        "that acknowledged frame .* is unsaved",
+        [Replacement("registry/frame_sets/report_barrier.py", "    return late_sessions\n", "    return []\n")],
+    ),
+    "discard-hits": Mutation(
+        "archive-release",
+        "were discarded, but no result marks them as no hit",
+        [Replacement("registry/exports/retention.py", " - decode_bitmap(wedge.result.hit_frames)", "")],
+    ),
     "skip-token-check": Mutation(
         "leases",
         "was accepted, but",
@@ -135,8 +150,9 @@ MUTATIONS = {
                 "elif call.registry_id is not None and not",
                 """elif type(request).__name__.startswith(("Get", "List")) and not getattr(request, "wait_seconds", 0):
             from types import SimpleNamespace
+            pending_call = SimpleNamespace(deadline=0, position=Position())
             try:
-                reply = self.machine._handlers[type(request)](SimpleNamespace(deadline=0), request)
+                reply = self.machine._handlers[type(request)](pending_call, request)
             except WedgelineError as error:
                 reply = Failure.create(error)
             self._answer_at_once(connection_id, call.call_id, reply)

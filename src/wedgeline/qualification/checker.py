@@ -9,10 +9,10 @@ from wedgeline.qualification import history
 from wedgeline.qualification.copy_checker import CopyLedger
 from wedgeline.qualification.evidence import Evidence, unpack_numbers
 from wedgeline.qualification.history import Outcome
+from wedgeline.qualification.log_events import WORKER_BEHAVIOR
 from wedgeline.qualification.ordering import Observation, iter_regressions
 from wedgeline.qualification.run_checker import RunChecker
 from wedgeline.qualification.scenario import Behavior
-from wedgeline.qualification.worker_log import WORKER_BEHAVIOR
 
 MAX_VIOLATION_COUNT = 100  # Kept for each verdict.
 

@@ -13,7 +13,7 @@ from pyroaring import BitMap
 from wedgeline.errors import ConfigurationError
 from wedgeline.protocol.records import format_ranges, iter_ranges
 from wedgeline.qualification import history
-from wedgeline.qualification.worker_log import iter_worker_events
+from wedgeline.qualification.log_events import iter_internal_errors, iter_worker_events
 
 NO_OUTCOME = 255
 SEND_FIELDS = [
@@ -141,4 +141,11 @@ def load_evidence(directory: Path) -> Evidence:
     if len({path.name.removesuffix(".gz") for path in history_files}) < len(history_files):
         raise ConfigurationError(f"{directory} has two copies of a history file; keep only the latest from each host")
     worker_logs = find_files("logs/worker-*.log")
-    return Evidence([*map(history.iter_events, history_files), *map(iter_worker_events, worker_logs)])
+    other_logs = find_files("server-logs/*.log") + find_files("logs/archiver-*.log")
+    return Evidence(
+        [
+            *map(history.iter_events, history_files),
+            *map(iter_worker_events, worker_logs),
+            *map(iter_internal_errors, other_logs),
+        ]
+    )

@@ -19,6 +19,7 @@ from wedgeline.config import Seconds
 from wedgeline.qualification import history
 from wedgeline.qualification.actions import ActionExecutor
 from wedgeline.qualification.context import Context
+from wedgeline.qualification.log_events import is_processing
 from wedgeline.qualification.nodes import ClientNode, Node
 from wedgeline.qualification.scenario import (
     CLIENT_TARGETS,
@@ -28,7 +29,6 @@ from wedgeline.qualification.scenario import (
     Scenario,
     Target,
 )
-from wedgeline.qualification.worker_log import is_processing
 
 LEASE_WAIT_SECONDS = 10.0
 

@@ -3,12 +3,14 @@
 The run has 7 frames in wedges of 2. Frame 4 was refused, so wedge 2 has no result and the watermark is 2.
 """
 
+import json
+
 import pytest
 from msgspec.structs import replace
 
 from wedgeline.qualification import history
 from wedgeline.qualification.checker import check_history
-from wedgeline.qualification.evidence import Evidence
+from wedgeline.qualification.evidence import Evidence, load_evidence
 from wedgeline.qualification.history import Outcome, ResultRecord, pack_numbers
 from wedgeline.qualification.timeline import build_timeline
 
@@ -321,6 +323,15 @@ def test_history_that_exercised_too_little_fails(message, changes):
     report = check_history(create_evidence(changes), clock_uncertainty=0)
     assert not report.is_passed
     assert message in "\n".join(report.coverage.violations)
+
+
+def test_exception_from_which_a_server_recovered_fails_the_history(tmp_path):
+    history.Recorder(tmp_path, "runner").close()
+    (tmp_path / "server-logs").mkdir()
+    line = {"timestamp": "2027-01-01T00:00:00Z", "message": "reloading", "exc_info": "Traceback:\nKeyError: 7"}
+    (tmp_path / "server-logs" / "coordinator-0.log").write_text(json.dumps(line))
+    violations = check_history(load_evidence(tmp_path), clock_uncertainty=0).coverage.violations
+    assert "coordinator-0.log has a traceback: reloading: KeyError: 7" in violations
 
 
 def test_empty_history_fails():

@@ -6,7 +6,7 @@ import pytest
 from wedgeline.errors import ConfigurationError
 from wedgeline.qualification import history
 from wedgeline.qualification.evidence import load_evidence
-from wedgeline.qualification.worker_log import is_processing, iter_worker_events
+from wedgeline.qualification.log_events import is_processing, iter_worker_events
 
 EVENTS = [history.Opened("sender-0"), history.RunCreated("q.0", 7, 2), history.RunDeleting("q.0", 5.0)]
 

@@ -1,4 +1,4 @@
-"""The log of a `wedgeline worker` process, read as history events."""
+"""The logs of workers, archivers and servers, read as history events."""
 
 import datetime
 from collections.abc import Iterator
@@ -15,8 +15,10 @@ _COMMIT_OUTCOMES = {"commit_accepted": Outcome.OK, "commit_refused": Outcome.REF
 
 
 class _LogLine(msgspec.Struct, gc=False):
-    event: str
     timestamp: datetime.datetime
+    event: str = ""
+    message: str = ""
+    exc_info: str = ""
     worker_id: str = ""
     run: str = ""
     wedge: int = 0
@@ -32,7 +34,7 @@ def _iter_lines(data: bytes) -> Iterator[_LogLine]:
         try:
             yield _DECODER.decode(line)
         except ValueError:
-            continue  # Another log record, the output of the processor, or a torn line.
+            continue  # The output of the processor, or a torn line.
 
 
 def iter_worker_events(path: Path) -> Iterator[history.Event]:
@@ -52,6 +54,14 @@ def iter_worker_events(path: Path) -> Iterator[history.Event]:
             yield history.CommitCompleted(*key, line_time, _COMMIT_OUTCOMES[line.event], WORKER_BEHAVIOR)
         elif line.event == "fenced":
             yield history.Revoked(*key, line_time, "renewal refused")
+
+
+def iter_internal_errors(path: Path) -> Iterator[history.Event]:
+    """A server or archiver recovers from an unexpected exception, so no client's history shows it."""
+    for line in _iter_lines(history.read_file(path)):
+        if line.exc_info:
+            message = f"{path.name} has a traceback: {line.message}: {line.exc_info.splitlines()[-1]}"
+            yield history.Failed(line.timestamp.timestamp(), message)
 
 
 def is_processing(path: Path) -> bool:
