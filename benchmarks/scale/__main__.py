@@ -19,7 +19,6 @@ MEASUREMENTS = {
     "scheduling": clients.measure_scheduling,
     "1m-frames": partial(long_run.measure_long_run, frame_count=1_320_000),
     "24m-frames": long_run.measure_long_run,
-    "200m-frames": partial(long_run.measure_long_run, frame_count=200_000_000, frame_size=16),
     "gaps": long_run.measure_gaps,
     "100-runs": partial(many_runs.measure_many_runs, run_count=100),
     "1000-runs": many_runs.measure_many_runs,

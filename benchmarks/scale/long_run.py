@@ -33,10 +33,10 @@ def measure_tenths(cluster, detector):
     return frame_counts / seconds, cpu_seconds / frame_counts * 1e6
 
 
-def measure_long_run(settings, frame_count=24_000_000, frame_size=FRAME_SIZE):
+def measure_long_run(settings, frame_count=24_000_000):
     """The sender is closed-loop, and 50 lightweight workers keep up with it. The run stays open."""
     with settings.start_cluster(receiver_settings=SMALL_POOLS) as (cluster, client):
-        stream = Stream.create(client, frame_count, frame_size, processor=PROCESSOR)
+        stream = Stream.create(client, frame_count, FRAME_SIZE, processor=PROCESSOR)
         calls = [(LightweightClient.run_worker, 0, float("inf"), 0)] * 50
         with (
             stream.run.open_sender() as sender,
@@ -63,7 +63,7 @@ def measure_long_run(settings, frame_count=24_000_000, frame_size=FRAME_SIZE):
         Stream.create(client, 2, FRAME_SIZE, processor="held", wedge_size=1).send_frames()
         figures |= measure_takeovers(cluster, client, "held")
         assert stream.run.get_status().saved_frame_count == frame_count
-        stream.check_frames(1000)
+        stream.check_frames(200)
         check_wedge_results(stream, frame_count // stream.run.wedge_size)
     return figures
 

@@ -1,25 +1,34 @@
-"""The CPU cost of the coordinator's state machine for each commit, without sockets or etcd.
+"""The cost of the coordinator's state machine for each commit and for a takeover, without sockets or etcd.
 
-Run it under `python -m cProfile -s tottime -m benchmarks.scale.state_machine` for a profile.
+Run it under `python -m cProfile -s tottime -m benchmarks.scale.state_machine commits` for a profile.
 """
 
+import multiprocessing
+import os
 import secrets
 import time
+from concurrent.futures import ProcessPoolExecutor
 
 import cyclopts
 import msgspec
+import numpy as np
 
+from benchmarks.harness import get_memory_bytes
 from tests.unit.registry.harness import Harness
 from wedgeline.config import Role
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_value
-from wedgeline.protocol.records import ObjectPointer
+from wedgeline.protocol.records import ROW_FIELDS, ObjectPointer
 from wedgeline.registry.core import SendAnswer
 from wedgeline.registry.packed_parts import ReadPart, WritePart
 
 BATCH_SECONDS = 0.01
 
 
+app = cyclopts.App()
+
+
+@app.command(name="commits")
 def measure_commits(worker_count: int = 10_000, commits_per_second: int = 3000, commit_count: int = 40_000):
     """Each worker claims, renews once and commits, in turn."""
     harness = Harness()
@@ -74,5 +83,43 @@ def measure_commits(worker_count: int = 10_000, commits_per_second: int = 3000, 
     print(f"{cpu_seconds / commit_count * 1e6:.1f} us a commit")
 
 
+def load_state(values):
+    """Return the CPU seconds and the resident bytes that a takeover adds, and the status of the run."""
+    harness = Harness(node_count=0)
+    harness.store.values = values
+    start_time, start_bytes = time.process_time(), get_memory_bytes(os.getpid())
+    harness.start_node("coordinator-0")
+    seconds, byte_count = time.process_time() - start_time, get_memory_bytes(os.getpid()) - start_bytes
+    client = harness.create_client()
+    return seconds, byte_count, client.get_status(client.call(control.GetRun("run")))
+
+
+@app.command(name="takeover")
+def measure_takeover(frame_count: int = 24_000_000):
+    """Report and process an open run, then load its keys in a new process."""
+    harness = Harness()
+    for receiver in harness.receivers:
+        receiver.is_running = False
+    client = harness.create_client()
+    session_id = client.open_session(client.create_run(wedge_size=100))
+    for first_frame in range(0, frame_count, 50_000):
+        rows = np.ones(min(frame_count - first_frame, 50_000), ROW_FIELDS)
+        rows["number"] = np.arange(first_frame, first_frame + len(rows))
+        client.call(control.ReportFrames(session_id, rows.tobytes()))
+        for _ in range(len(rows) // 100):
+            client.commit_result(client.claim_wedge())
+        harness.now += 0.05
+        harness.active_node.core.advance_time(harness.now, harness.now)
+        harness.archive_objects.clear()
+    values = harness.store.values
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        seconds, byte_count, status = executor.submit(load_state, values).result()
+    assert (status.saved_frame_count, status.watermark) == (frame_count, frame_count // 100)
+    print(
+        f"{len(values)} keys, {sum(map(len, values.values())) / 1e6:.1f} MB; loading took {seconds:.2f} s and "
+        f"{byte_count / 1e6:.0f} MB; the first coordinator's process has {get_memory_bytes(os.getpid()) / 1e6:.0f} MB"
+    )
+
+
 if __name__ == "__main__":
-    cyclopts.run(measure_commits)
+    app()

@@ -112,6 +112,7 @@ def process_run(client, run):
 
 def test_reprocess_shares_frames_until_the_last_run_is_deleted(cluster):
     stored_bytes = 2 * FRAME_COUNT * FRAME_SIZE
+    empty_bytes = measure_disk_usage(cluster)  # Metadata and ballast files.
     with wedgeline.connect(cluster.config_path) as client:
         original = create_unique_run(client, attachments={"mask": b"mask"})
         send_frames(original, range(FRAME_COUNT), FRAME_SIZE)
@@ -134,7 +135,7 @@ def test_reprocess_shares_frames_until_the_last_run_is_deleted(cluster):
         assert all(kept.read_frame(number) == create_frame(number, FRAME_SIZE) for number in range(FRAME_COUNT))
 
         assert "--force" in run_cli("run", "delete", kept.name, cluster=cluster, expected_status=1).stderr
-        assert measure_disk_usage(cluster) >= stored_bytes
+        assert measure_disk_usage(cluster) - empty_bytes >= stored_bytes
         run_cli("run", "delete", kept.name, "--force", cluster=cluster)
         assert client.list_runs() == []
-        wait_until(lambda: measure_disk_usage(cluster) < stored_bytes / 10)
+        wait_until(lambda: measure_disk_usage(cluster) - empty_bytes < stored_bytes / 10)
