@@ -97,6 +97,13 @@ def test_frames_past_the_highest_saved_one_are_filled_after_a_sender_crash(tmp_p
     assert run_scenario(scenario, tmp_path / "output")["read_back_frame_count"] == 205
 
 
+def test_read_back_of_checksums_is_named_in_the_report(tmp_path):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(LATE_CRASH_SCENARIO.split("faults")[0] + 'checks = { read_back = "checksums" }')
+    counts = run_scenario(scenario, tmp_path / "output")
+    assert (counts["read_back_frame_count"], counts["checksum_only_frame_count"]) == (0, 205)
+
+
 def test_roles_are_recorded_separately_and_checked_together(cluster, tmp_path):
     scenario = tmp_path / "scenario.toml"
     scenario.write_text(DISTRIBUTED_SCENARIO)

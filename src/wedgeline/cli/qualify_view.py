@@ -75,7 +75,8 @@ def print_report(report: Report, timeline: Timeline | None) -> None:
             rows.append(["Emission to acknowledgment", "median {}, p99 {}, maximum {}".format(*values)])
         backlog = f"up to {rates.max_worker_count} workers, backlog up to {rates.max_backlog_wedge_count}"
         rows.append(["Results", f"{rates.wedges_per_second:,.1f} wedges/s, {backlog}"])
-        rows.append(["Read-back", f"{format_size(rates.read_back_bytes_per_second)}/s"])
+        if rates.read_back_bytes_per_second:
+            rows.append(["Read-back", f"{format_size(rates.read_back_bytes_per_second)}/s"])
         print()
         print_table(["MEASURE", "VALUE"], rows)
     for verdict in verdicts:

@@ -8,7 +8,8 @@ from typing import TypeVar
 
 from wedgeline import Run, RunStatus, UnavailableError
 from wedgeline.client.lease import decode_frame_numbers
-from wedgeline.protocol.control import AcceptedResult
+from wedgeline.protocol.control import AcceptedResult, FrameTable, GetFrameTable
+from wedgeline.protocol.records import unpack_rows
 from wedgeline.qualification import history
 from wedgeline.qualification.archive_audit import get_removed_frames
 from wedgeline.qualification.context import (
@@ -33,6 +34,7 @@ _Item = TypeVar("_Item")
 def audit_run(context: Context, run: Run) -> history.Audited:
     """Wait until `run` is drained, then read every frame, every result and the history of every wedge."""
     load, timeout = context.scenario.load, context.scenario.checks.timeout
+    reads_payloads = context.scenario.checks.read_back == "payloads"
     errors: list[str] = []
     unreadable_wedges: list[int] = []
 
@@ -48,13 +50,9 @@ def audit_run(context: Context, run: Run) -> history.Audited:
                 time.sleep(POLL_SECONDS)
 
     def read_frames(numbers: range) -> list[tuple[int, int, int]]:
-        return read_with_retries(
-            f"frames {numbers.start}-{numbers.stop - 1}",
-            lambda: [
-                (frame.number, history.compute_frame_digest(frame.payload), len(frame.payload))
-                for frame in run.iter_frames(numbers)
-            ],
-        )
+        digest_frames = _digest_payloads if reads_payloads else _fetch_checksums
+        subject = f"frames {numbers.start}-{numbers.stop - 1}"
+        return read_with_retries(subject, lambda: digest_frames(context, run, numbers))
 
     def read_revoked_tokens(wedge_index: int) -> list[int]:
         events = read_with_retries(f"history of wedge {wedge_index}", lambda: run.get_wedge_history(wedge_index).events)
@@ -81,6 +79,7 @@ def audit_run(context: Context, run: Run) -> history.Audited:
         tokens = [token for page in executor.map(read_revoked_tokens, wedge_indexes) for token in page]
     status, status_event = retry_call(lambda: read_status(run, None))
     page_size = max(min(PAGE_BYTES // load.frame_size, MAX_PAGE_FRAME_COUNT), 1)
+    page_size = page_size if reads_payloads else MAX_PAGE_FRAME_COUNT
     pages = [range(load.frame_count)[first : first + page_size] for first in range(0, load.frame_count, page_size)]
     with ThreadPoolExecutor(FRAME_THREAD_COUNT) as executor:
         frames = [frame for page in executor.map(read_frames, pages) for frame in page]
@@ -105,7 +104,20 @@ def audit_run(context: Context, run: Run) -> history.Audited:
         unreadable_wedges,
         final_status.lost_result_wedges,
         final_status.is_complete,
+        reads_payloads,
     )
+
+
+def _digest_payloads(_: Context, run: Run, numbers: range) -> list[tuple[int, int, int]]:
+    """Return the number, digest and size of each saved frame."""
+    frames = run.iter_frames(numbers)
+    return [(frame.number, history.compute_frame_digest(frame.payload), len(frame.payload)) for frame in frames]
+
+
+def _fetch_checksums(context: Context, run: Run, numbers: range) -> list[tuple[int, int, int]]:
+    """Like `_digest_payloads`, but from the registry's frame table."""
+    table = context.client.registry.call(GetFrameTable(run.info.run_id, numbers.start, len(numbers)), FrameTable).table
+    return [(number, checksum & history.FRAME_DIGEST_MASK, size) for number, size, checksum in unpack_rows(table)]
 
 
 def _describe_lost_result(entry: AcceptedResult) -> history.ResultRecord:

@@ -26,6 +26,7 @@ class Counts(msgspec.Struct):
     conflicting_send_count: int = 0
     unknown_send_count: int = 0
     read_back_frame_count: int = 0
+    checksum_only_frame_count: int = 0  # Only their checksums were read back, from the registry.
     gap_frame_count: int = 0
     probed_frame_count: int = 0
     excluded_frame_count: int = 0
@@ -104,8 +105,11 @@ def _create_verdict(title: str, summary: str, violations: list[str]) -> Verdict:
 
 def _describe_promises(counts: Counts) -> list[tuple[str, str]]:
     failed_count = counts.refused_send_count + counts.conflicting_send_count + counts.unknown_send_count
+    read_back = f"{counts.read_back_frame_count:,} frames read back"
+    if counts.checksum_only_frame_count:
+        read_back = f"checksums of {counts.checksum_only_frame_count:,} frames read back, not their payloads"
     return [
-        ("No saved frame is lost", f"{counts.read_back_frame_count:,} frames read back"),
+        ("No saved frame is lost", read_back),
         ("One accepted result per wedge", f"{sum(counts.refused_commits.values()):,} stale commits refused"),
         ("Every saved wedge completes", f"{counts.result_count:,} results from {counts.grant_count:,} grants"),
         ("The watermark only moves forward", f"{counts.status_read_count:,} status reads"),
@@ -144,7 +148,8 @@ def _count_events(evidence: Evidence) -> Counts:
         refused_send_count=outcomes[Outcome.REFUSED],
         conflicting_send_count=outcomes[Outcome.CONFLICT],
         unknown_send_count=outcomes[Outcome.UNKNOWN],
-        read_back_frame_count=count_numbers(audit.numbers for audit in audits),
+        read_back_frame_count=count_numbers(audit.numbers for audit in audits if audit.has_read_payloads),
+        checksum_only_frame_count=count_numbers(audit.numbers for audit in audits if not audit.has_read_payloads),
         gap_frame_count=sum(stop - start for audit in audits for start, stop in audit.status.gaps),
         probed_frame_count=len(evidence.list_events(history.FrameProbed)),
         excluded_frame_count=count_numbers(audit.excluded_frames for audit in audits),

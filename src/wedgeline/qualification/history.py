@@ -20,6 +20,7 @@ import xxhash
 from wedgeline.errors import ConfigurationError
 
 HISTORY_SUFFIX = ".history"
+FRAME_DIGEST_MASK = 0xFFFFFFFF
 _PREFIX = struct.Struct("<II")  # The size and the CRC-32 of the event that follows.
 
 
@@ -265,6 +266,7 @@ class Audited(_Event):
     unreadable_wedges: list[int] = []  # Their entries in `results` have the registry's checksum as their digest.
     lost_result_wedges: list[int] = []  # From status, as is the next.
     is_complete: bool = False
+    has_read_payloads: bool = True  # Otherwise `digests` and `sizes` are those of the registry.
 
 
 class ReceiverStarted(_Event):
@@ -381,7 +383,8 @@ def pack_numbers(values: Iterable[float], code: str = "I") -> bytes:
 
 
 def compute_frame_digest(payload: bytes | memoryview) -> int:
-    return xxhash.xxh3_64_intdigest(payload, seed=1) & 0xFFFFFFFF
+    """Return the low bits of the checksum that the registry must have for this frame."""
+    return xxhash.xxh3_64_intdigest(payload) & FRAME_DIGEST_MASK
 
 
 def digest_frames(frames: Iterable[tuple[int, bytes]]) -> tuple[bytes, bytes]:

@@ -225,6 +225,7 @@ class RandomFaults(_Section, frozen=True, kw_only=True):
 
 class Checks(_Section, frozen=True, kw_only=True):
     allow_gaps: bool = False
+    read_back: Literal["payloads", "checksums"] = "payloads"  # The latter for runs that are too large for one host.
     timeout: Seconds = Seconds(300)  # For a run to drain, and for repair to restore two copies.
 
 

@@ -102,7 +102,8 @@ def build_timeline(evidence: Evidence) -> Timeline | None:
     samples = _build_samples(evidence, sends, origin_time)
     seconds = float(sends["completion_time"][-1] - sends["send_time"].min())
     audits = [run.audit for run in evidence.runs if run.audit]
-    audit_seconds = sum(audit.end_time - audit.status.end_time for audit in audits)
+    payload_audits = [audit for audit in audits if audit.has_read_payloads]
+    audit_seconds = sum(audit.end_time - audit.status.end_time for audit in payload_audits)
     rates = Rates(
         seconds,
         len(sends) / seconds,
@@ -111,7 +112,7 @@ def build_timeline(evidence: Evidence) -> Timeline | None:
         _summarize_latencies(sends),
         max((sample.backlog_wedge_count for sample in samples), default=0),
         max((sample.worker_count for sample in samples), default=0),
-        sum(audit.byte_count for audit in audits) / audit_seconds if audit_seconds else 0.0,
+        sum(audit.byte_count for audit in payload_audits) / audit_seconds if audit_seconds else 0.0,
     )
     faults = [
         FaultMark(event.description, event.detail, event.start_time - origin_time, event.end_time - origin_time)
