@@ -128,7 +128,7 @@ def set_stripe_size(stripe_size):
 
 
 def set_stream_count(stream_count):
-    return mock.patch.object(streams, "MAX_STREAMS_PER_RECEIVER", stream_count)
+    return mock.patch.multiple(streams, MAX_STREAMS_PER_RECEIVER=stream_count, TOTAL_STREAM_COUNT=6 * stream_count)
 
 
 # Name to {variant: (measurement, settings, patch for this process)}.

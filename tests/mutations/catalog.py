@@ -71,7 +71,7 @@ MUTATIONS = {
     "accept-conflicting-duplicate": Mutation(
         "leases",
         "acknowledged with other bytes",
-        [Replacement("sender/core.py", "if row == pinned_row or is_row_lost else", "if True else")],
+        [Replacement("sender/core.py", "if row == pinned_row else", "if True else")],
     ),
     "skip-read-checksums": Mutation(
         "flipped-bits",

@@ -119,7 +119,7 @@ class Sender(Process):
                 message = data.WriteBatch(batch_id, series, batch.get_table(), forward_to, data.SenderLoad())
                 self._streams[receiver].send_message(message)
             case events.ResolveBatch(batch, error):
-                self._intake.release_batch(batch)
+                self._intake.release_batch(batch, is_saved=error is None)
                 batch.outcome.resolve_frames(batch.outcome_indexes, error)
                 for row in unpack_rows(batch.get_table()):
                     self._record_outcome(row, error)

@@ -363,12 +363,15 @@ class OpenSession(Message, frozen=True):
     within its reconnect grace period.
 
     `previous_session_id` is the sender's own last session. It is sealed first if it is still open.
+    `unreported_frames` is a roaring bitmap of every acknowledgment in that session without a confirmed report. The
+    sender takes no further one, so the seal need not wait for any other frame.
     """
 
     request_key: Key
     run_id: Identifier
     partition: Partition
     previous_session_id: Identifier | None = None
+    unreported_frames: bytes | None = None
 
 
 class SessionOpened(Message, frozen=True):

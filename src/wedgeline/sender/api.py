@@ -217,7 +217,7 @@ class Sender:
                 byte_count + repeat_usage.byte_count,
                 usage.frame_count + repeat_usage.frame_count,
                 core.ledger.acknowledged_frame_count,
-                len(core.ledger.get_unsaved_frames() | (self._intake.failed_frames - core.ledger.saved_frames)),
+                len(core.ledger.get_unsaved_frames() | self._intake.get_failed_frames()),
                 core.failover.resent_bytes,
                 core.find_problem(),
             )

@@ -251,8 +251,7 @@ class SenderCore:
             if (pinned_row := pinned_rows.get(row[0])) is None:
                 keys.append(row[0] // PAGE_FRAME_COUNT)
             else:
-                is_row_lost = pinned_row[1] == 0  # Together with its frame, so the registry accepts any bytes.
-                keys.append(_Verdict.SEND if row == pinned_row or is_row_lost else _Verdict.CONFLICT)
+                keys.append(_Verdict.SEND if row == pinned_row else _Verdict.CONFLICT)
         for key, part in self._split_batch(batch, keys).items():
             if key is _Verdict.SEND:
                 occurrences: defaultdict[int, Iterator[int]] = defaultdict(itertools.count)
@@ -427,7 +426,10 @@ class SenderCore:
         elif self.state is State.NO_SESSION and self.has_work:
             self._change_state(State.OPENING)
             key = f"{self._settings.request_key}-{self.session_id}"
-            self._call_registry(control.OpenSession(key, self._run.run_id, self._settings.partition, self.session_id))
+            frames = self.ledger.get_unreported_frames().serialize()
+            self._call_registry(
+                control.OpenSession(key, self._run.run_id, self._settings.partition, self.session_id, frames)
+            )
         elif self.state is State.NO_SESSION and self._is_closing:
             self._change_state(State.CLOSED)
 

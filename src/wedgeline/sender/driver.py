@@ -113,7 +113,8 @@ class SenderDriver:
     def handle_tick(self) -> None:
         self.drain_intake()  # Also collects a frame whose caller was interrupted before it could wake this thread.
         self.handle_event(events.Tick())
-        self.intake.delay_description = self.core.describe_delay()
+        with self.core_lock:
+            self.intake.delay_description = self.core.describe_delay()
 
     def detach(self) -> None:
         self._is_detached = True
@@ -152,7 +153,7 @@ class SenderDriver:
             case events.SendBatch():
                 self.loop.streams.send_batch(action, self._get_load)
             case events.ResolveBatch(batch, error):
-                self.intake.release_batch(batch)
+                self.intake.release_batch(batch, is_saved=error is None)
                 batch.outcome.resolve_frames(batch.outcome_indexes, error)
             case events.CallRegistry(request):
                 if isinstance(request, control.OpenSession):

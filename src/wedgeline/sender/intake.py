@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 
-from pyroaring import AbstractBitMap, BitMap
+from pyroaring import BitMap
 
 from wedgeline.errors import FrameRefusedError, InvalidRequestError, WedgelineError
 from wedgeline.protocol.placement import MAX_STRIPE_BYTES, MAX_STRIPE_SIZE, choose_stripe_size
@@ -44,7 +44,7 @@ class Intake:
         self.repeat_usage = BufferUsage(max(buffer_bytes, MIN_REPEAT_BUFFER_BYTES))
         self.is_closed = False
         self._frame_extent = 0
-        self.failed_frames = BitMap()  # Those that never entered a batch.
+        self._failed_frames = BitMap()  # Those that never entered a batch.
         self._batches: list[tuple[FrameBatch, int, float]] = []  # With the stripe's end, and the creation time.
         self._filling: dict[int, FrameBatch] = {}  # Those among `_batches` that take more frames.
         self._filling_stripe_size = 0
@@ -57,7 +57,8 @@ class Intake:
         self._space_waiters: list[queue.SimpleQueue[None]] = []
         # Set by `copy_core_state`.
         self.stripe_size: int | None = None
-        self.saved_frames: AbstractBitMap = BitMap()
+        self._session_id = 0
+        self._saved_frames = BitMap()  # A copy, because a bitmap must not be read while another thread changes it.
         self.sheddable_bytes = self.sheddable_frame_count = 0
         self.is_report_backlog_full = False
         self.delay_description = ""
@@ -84,9 +85,9 @@ class Intake:
     def add_frame(self, number: int, payload: Payload, number_limit: int = 0) -> FrameFuture:
         """The frames after `number` and below `number_limit` are valid too, so `extend_batch` may take them."""
         size = len(payload)
-        usage = self.repeat_usage if number in self.saved_frames else self.usage
         while True:
             with self._lock:
+                usage = self.repeat_usage if number in self._saved_frames else self.usage
                 if self._can_admit(usage, size, 1) or self._can_displace(usage, number, size):
                     batch, needs_driver = self._append_frames(usage, (number,), (payload,), size)
                     future = FrameFuture(batch.outcome, len(batch.numbers) - 1)
@@ -113,7 +114,7 @@ class Intake:
         with self._lock:
             if (
                 size > MAX_STRIPE_BYTES
-                or self.saved_frames.range_cardinality(numbers.start, numbers.stop)
+                or self._saved_frames.range_cardinality(numbers.start, numbers.stop)
                 or not self._can_admit(self.usage, size, len(numbers))
             ):
                 return None
@@ -124,10 +125,10 @@ class Intake:
         return map(FrameFuture, itertools.repeat(batch.outcome), indexes)
 
     def reserve_frame(self, number: int, size: int) -> Reservation:
-        usage = self.repeat_usage if number in self.saved_frames else self.usage
-        reservation = Reservation(number, size, usage)
         while True:
             with self._lock:
+                usage = self.repeat_usage if number in self._saved_frames else self.usage
+                reservation = Reservation(number, size, usage)
                 if self._can_admit(usage, size, 1) or self._can_displace(usage, number, size):
                     self._frame_extent = max(self._frame_extent, number + 1)
                     self._latest_batch = None
@@ -163,6 +164,10 @@ class Intake:
         with self._lock:
             return list(self._reservations)
 
+    def get_failed_frames(self) -> BitMap:
+        with self._lock:
+            return self._failed_frames - self._saved_frames
+
     def post_event(self, event: events.Event) -> None:
         """Give `event` to the core after every frame that was added before it."""
         with self._lock:
@@ -194,7 +199,10 @@ class Intake:
     def copy_core_state(self, core: SenderCore) -> None:
         if core.stripe_size:
             self.stripe_size = core.stripe_size
-        self.saved_frames = core.ledger.saved_frames
+        if self._session_id != core.session_id:
+            with self._lock:
+                self._session_id = core.session_id
+                self._saved_frames = core.ledger.saved_frames.copy()
         self.sheddable_bytes = core.queue.sheddable_bytes
         self.sheddable_frame_count = core.queue.sheddable_frame_count
         if self.is_report_backlog_full != core.is_report_backlog_full:
@@ -225,8 +233,10 @@ class Intake:
                 taken.append(events.SpaceRequested(*excess))
         return [events.BatchesSubmitted(batches), *taken] if batches else taken
 
-    def release_batch(self, batch: FrameBatch) -> None:
+    def release_batch(self, batch: FrameBatch, is_saved: bool) -> None:
         with self._lock:
+            if is_saved:
+                self._saved_frames |= batch.number_set
             batch.usage.byte_count -= batch.size
             batch.usage.frame_count -= len(batch.numbers)
             self.notify_space_waiters()
@@ -257,7 +267,7 @@ class Intake:
         if (
             batch.usage is usage
             and number < number_limit
-            and not self.saved_frames.range_cardinality(number, number_limit)
+            and not self._saved_frames.range_cardinality(number, number_limit)
         ):
             self._byte_allowance = min(usage.byte_limit - usage.byte_count, MAX_STRIPE_BYTES - batch.size)
             self._next_number = number
@@ -336,9 +346,9 @@ class Intake:
         return FrameFuture(outcome, 0)
 
     def _record_failure(self, number: int, error: WedgelineError) -> None:
-        self.failed_frames.add(number)
+        self._failed_frames.add(number)
         self._frame_extent = max(self._frame_extent, number + 1)
-        if number not in self.saved_frames:
+        if number not in self._saved_frames:
             self._broken_wedges.add(number // self._wedge_size)
         last = self._events[-1] if self._events else None
         if isinstance(last, events.FramesFailed) and (type(last.error), last.error.args) == (type(error), error.args):

@@ -17,10 +17,6 @@ PAGE_FRAME_COUNT = 4096
 MAX_PAGE_COUNT = 256  # 16 MiB of rows.
 
 
-def _get_numbers(table: bytearray) -> BitMap:
-    return BitMap(row[0] for row in ROW.iter_unpack(table))
-
-
 class FrameLedger:
     """A frame number is *pinned* once it is saved, or once a receiver may hold it: no other bytes may then use it."""
 
@@ -44,7 +40,7 @@ class FrameLedger:
         self._pinned_rows: dict[int, Row] = {}  # Of frames that are not saved.
         self._pinned_numbers = BitMap()
         self._pages: dict[int, bytearray] = {}  # A cache of the rows of saved frames, oldest first.
-        missing_frames = _get_numbers(self._unreported_table) - self.saved_frames
+        missing_frames = self.get_unreported_frames() - self.saved_frames
         self._unreported_table.clear()
         if missing_frames:
             self.record_failure(missing_frames, UnavailableError("both copies were lost before the report"))
@@ -56,6 +52,9 @@ class FrameLedger:
     @property
     def has_unreported_changes(self) -> bool:
         return self.reported_change_count < self.change_count
+
+    def get_unreported_frames(self) -> BitMap:
+        return BitMap(row[0] for row in ROW.iter_unpack(self._unreported_table))
 
     def has_pinned_frame(self, numbers: AbstractBitMap) -> bool:
         return numbers.intersect(self.saved_frames) or numbers.intersect(self._pinned_numbers)
@@ -162,6 +161,6 @@ class FrameLedger:
 
     def _evict_pages(self) -> None:
         """Keep the newer half of the cache, and every page with a row that the registry could not return yet."""
-        unreported_pages = {number // PAGE_FRAME_COUNT for number in _get_numbers(self._unreported_table)}
+        unreported_pages = {number // PAGE_FRAME_COUNT for number in self.get_unreported_frames()}
         for page_index in set(list(self._pages)[: -MAX_PAGE_COUNT // 2]) - unreported_pages:
             del self._pages[page_index]

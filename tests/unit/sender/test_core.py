@@ -40,7 +40,7 @@ class Harness:
                 case events.SendHeartbeats(session_id):
                     self.heartbeats.append(session_id)
                 case events.ResolveBatch(batch, error):
-                    self.intake.release_batch(batch)
+                    self.intake.release_batch(batch, is_saved=error is None)
                     batch.outcome.resolve_frames(batch.outcome_indexes, error)
         self.intake.copy_core_state(self.core)
 

@@ -120,8 +120,9 @@ class Sealer:
 
     def _is_sealing_complete(self, session: ActiveSession) -> bool:
         elapsed = self._state.clock.service - session.contact_time
-        if session.record.has_final_report and elapsed >= LAST_DOMAIN_TIMEOUT:
-            return True  # Every acknowledgment is reported, and the other frames can still be adopted later.
+        is_adopted = session.unreported_frames is not None and session.unreported_frames <= session.frame_set.saved
+        if (session.record.has_final_report or is_adopted) and elapsed >= LAST_DOMAIN_TIMEOUT:
+            return True  # Every acknowledged frame is saved, and the other frames can still be adopted later.
         if session.series in self._adoptable_frames or self._has_quarantined_frames(session):
             return False
         unanswered = self.list_unanswered_receivers(session)

@@ -44,6 +44,7 @@ class ActiveSession:
     receiver_contact_time: float = -math.inf  # When a receiver last said that it hears from the sender.
     is_disconnected: bool = False  # Its client has had no connection for the grace period, and no report since.
     report_count: int = 0  # Since `disk_loss_time`.
+    unreported_frames: BitMap | None = None  # From its sender's request for the next session.
 
     @property
     def series(self) -> Series:
@@ -97,7 +98,10 @@ class Sessions:
             if record.request_key == request.request_key:
                 return self._describe_session(frame_set, record)
         if request.previous_session_id in frame_set.active_sessions:
-            self.start_sealing(self.active[request.previous_session_id])
+            previous_session = self.active[request.previous_session_id]
+            if request.unreported_frames is not None:
+                previous_session.unreported_frames = decode_bitmap(request.unreported_frames)
+            self.start_sealing(previous_session)
         holders = [
             record for record in frame_set.active_sessions.values() if record.partition.overlaps(request.partition)
         ]
@@ -137,9 +141,13 @@ class Sessions:
         if record is None or record.state != SessionState.OPEN:
             raise SessionSealedError(f"sender session {request.session_id} has ended; open a new one")
         session = self.active[request.session_id]
-        rows = self._select_new_rows(session, parse_rows(request.table))
+        reported_rows = parse_rows(request.table)
+        rows = self._select_new_rows(session, reported_rows)
         failures = self._normalize_failures(request.failures)
         self._fix_stripe_size(session.frame_set, request.stripe_size)
+        if len(rows) < len(reported_rows):
+            repeats = bitmaps.convert_to_bitmap(np.setdiff1d(reported_rows["number"], rows["number"]))
+            self._state.locations.record_rewrite(session.series, repeats, self._state.batches.position)
         if len(rows) or failures:
             self._state.save_frames(session.frame_set, record.session_id, rows, failures)
         session.contact_time = self._state.clock.service

@@ -138,6 +138,12 @@ class Locations(ReplicaPolicy):
         self.unclaimed: Inventory = {}
         self.judgments = (self.under_replicated, self.lost, self.repairable, self.unspread_metadata, self.surplus)
 
+    def record_rewrite(self, series: Series, numbers: BitMap, position: Position) -> None:
+        """These required records were acknowledged again, so older inventories no longer show that they are lost."""
+        if numbers:
+            bitmaps.remove_numbers(self.lost, series, numbers)
+            self._record_target_change(series, numbers, position)
+
     def _record_target_change(self, series: Series, numbers: BitMap, position: Position | None) -> None:
         if position is None:
             for inventory in (*self.judgments, self.unsettled):

@@ -1,0 +1,37 @@
+# Slow receivers, and overload
+
+## The problem
+
+On capped links a cut receiver cost 17% in resent bytes, and gaps. The old rule stalled a *route* that was silent for four times the
+median latency. A receiver has six inbound routes, and TCP shares a full link unevenly, so busy routes were taken for dead. The
+resent bytes then caused the overload. A slow receiver was first given a full window and then stalled. At 110% load, refusals
+scattered over nine wedges in ten.
+
+## What changed
+
+- **Silence is judged for a receiver, not a route**, against the longest recent pause between any two answers of a typical receiver.
+  Latency grows with the queue, and a pause does not, so a dead receiver is found as fast at saturation as when idle. The minimum
+  fell from 0.2 to 0.125 s.
+- **A receiver that is behind is passed over**: if its oldest copy is three median latencies old, or it owes half as much again as the
+  least loaded one. That resends nothing. If the primary is passed over, the secondary takes its place, which is where readers ask next.
+- **A wedge with a refused frame is broken.** Its unsent frames go last, and give way to frames of intact wedges.
+- **In overload, half of the frames stay unsent.** The receivers' credit exceeds a 1 s buffer on such links, so otherwise every
+  frame would be in a socket, and none could be shed.
+- **Partitions share their gaps** through the receipts of reports. Eight senders that each shed 9% of the wedges independently would leave
+  47% whole. That figure is computed, and the remedy is tested only in unit tests.
+
+Windows of rate times a target delay were considered and not built. A fixed delay collapses on a disk whose sync takes longer, and a
+measured minimum drifts upward under saturation. Comparing receivers with each other needs neither.
+
+Shedding first took the newest sheddable frames. The oldest then lingered: the worst acknowledgment took 5.2 s at 110% load.
+
+## Measured
+
+`python -m benchmarks.scale_model --receiver-rate 40e6 --frame-size 550000 --seconds 20 --fault-seconds 6 --wedge-seconds 2
+--buffer-pool 512MiB --data-directory /dev/shm` on one busy machine, one run each. The changes were measured together, not each by itself.
+
+| Case | Before | After |
+|---|---|---|
+| `--fault cut-receiver` | 141 gaps, 17% resent (a 30 s run) | No gap, 1.3% resent, worst acknowledgment 0.77 s |
+| `--fault slow-link` | 9 to 16% resent (separate machines) | No gap, 0.6% resent, worst 1.4 s |
+| `--load 1.1` | 7 to 13% of wedges whole (separate machines) | 44 of 48 |
