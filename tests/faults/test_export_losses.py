@@ -11,10 +11,11 @@ from tests.support import run_cli, wait_until
 from tests.support.streams import format_chunk, format_header
 from wedgeline.export.losses import LostRecords
 from wedgeline.formats.wedge_file import iter_intact_frames
+from wedgeline.protocol import control
+from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE
 
 FRAMES = [bytes([number]) * 2_000_000 for number in range(12)]
-GEOMETRY = "clen = 0.1\n" * 60_000  # Results of this size are placed singly.
-RESULTS = [(format_header(GEOMETRY) + format_chunk(f"{index}.h5", 0)).encode() for index in range(6)]
+RESULTS = [(format_header("clen = 0.1\n") + format_chunk(f"{index}.h5", 0)).encode() for index in range(6)]
 ATTACHMENTS = {f"attachment-{index}": b"content %d" % index for index in range(12)}
 
 
@@ -39,6 +40,8 @@ def damaged_run(tmp_path_factory):
         for _ in RESULTS:
             lease = client.claim_wedge("processor", timeout=60)
             lease.commit(RESULTS[lease.wedge_index])
+            # Uses up one stripe of ids, so that the next result is placed on other receivers.
+            client.registry.call(control.ReserveRun("unused", OBJECT_STRIPE_SIZE - 2), control.RunReservation)
         export("frames", "frames", "--jobs", 1)
         for name, output_format in (("raw", "raw"), ("unindexed", "raw"), ("stream", "crystfel")):
             export("results", name, "--format", output_format)
