@@ -21,7 +21,7 @@ from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 from wedgeline.sender import events
-from wedgeline.sender.driver import SenderDriver
+from wedgeline.sender.driver import OutcomeCallback, SenderDriver
 from wedgeline.sender.futures import FutureList
 from wedgeline.sender.pool import is_pooled
 
@@ -173,9 +173,15 @@ class Sender:
             self._intake.post_event(events.SpaceRequested(byte_count, 0))
         return byte_count
 
-    def set_occupancy_source(self, get_occupancy: Callable[[], float]) -> None:
-        """For a caller with a buffer of its own: receivers slow background traffic as `get_occupancy` nears 1."""
+    def attach_buffer(self, get_occupancy: Callable[[], float], on_outcome: OutcomeCallback) -> None:
+        """For a caller with a buffer of its own, which decides what to drop: a send then blocks, and refuses nothing.
+
+        Receivers slow background traffic as `get_occupancy` nears 1. Each frame is in one call of `on_outcome`, which
+        runs like the callback of a future.
+        """
         self._driver.get_caller_occupancy = get_occupancy
+        self._driver.on_outcome = on_outcome
+        self._intake.is_blocking = True
 
     def flush(self) -> None:
         """Wait until each frame sent so far is acknowledged or has failed, and the registry knows it."""

@@ -18,6 +18,7 @@ from functools import partial
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
 from wedgeline.protocol import control, data
 from wedgeline.protocol.placement import Membership, Partition
+from wedgeline.protocol.records import Payload
 from wedgeline.rpc.registry_client import RegistryClient
 from wedgeline.sender import events
 from wedgeline.sender.core import SenderCore, SenderSettings, State
@@ -37,6 +38,8 @@ MEMBERSHIP_INTERVAL = 0.25
 CONNECT_WAIT = 0.5
 LINGER_SECONDS = 2.0  # How long the thread and the streams outlive the last sender.
 BATCH_COUNTER_BITS = 32  # The bits of a batch id above these name its sender.
+
+OutcomeCallback = Callable[[list[int], list[Payload], WedgelineError | None], None]  # Frame numbers, payloads, error.
 
 _loops: dict[RegistryClient, "SenderLoop"] = {}
 _loops_lock = threading.RLock()
@@ -61,6 +64,7 @@ class SenderDriver:
         self._registry, self._run_name = registry, run.name
         self._is_detached = self._is_wake_pending = False
         self.get_caller_occupancy: Callable[[], float] = float
+        self.on_outcome: OutcomeCallback | None = None
         self.core_lock = threading.RLock()
         self.intake = Intake(buffer_bytes, is_blocking, run.wedge_size, self._wake)
         membership = registry.get_membership()
@@ -155,6 +159,8 @@ class SenderDriver:
             case events.ResolveBatch(batch, error):
                 self.intake.release_batch(batch, is_saved=error is None)
                 batch.outcome.resolve_frames(batch.outcome_indexes, error)
+                if self.on_outcome:
+                    self.on_outcome(batch.numbers, batch.payloads, error)
             case events.CallRegistry(request):
                 if isinstance(request, control.OpenSession):
                     logger.info("opening a new sender session", extra={"run": self._run_name})

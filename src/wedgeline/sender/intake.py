@@ -37,7 +37,7 @@ class Intake:
     """`wake_driver` is called without the lock, when `take_events` may have something new."""
 
     def __init__(self, buffer_bytes: int, is_blocking: bool, wedge_size: int, wake_driver: Callable[[], None]) -> None:
-        self._is_blocking, self._wedge_size, self._wake_driver = is_blocking, wedge_size, wake_driver
+        self.is_blocking, self._wedge_size, self._wake_driver = is_blocking, wedge_size, wake_driver
         self._lock = threading.RLock()
         self.usage = BufferUsage(buffer_bytes)
         # Repeats of saved frames may wait for the registry, and must not take the space of new frames meanwhile.
@@ -109,7 +109,7 @@ class Intake:
 
     def add_stripe(self, numbers: range, payloads: Sequence[Payload], size: int) -> Iterable[FrameFuture] | None:
         """Add frames of one stripe, and return their futures lazily. Return None if they need `add_frame`."""
-        if self._is_blocking and size <= min(self.usage.byte_limit // 2, MAX_STRIPE_BYTES):
+        if self.is_blocking and size <= min(self.usage.byte_limit // 2, MAX_STRIPE_BYTES):
             self._wait_for_space(self.usage, size, len(numbers))
         with self._lock:
             if (
@@ -322,7 +322,7 @@ class Intake:
 
     def _handle_overflow(self, usage: BufferUsage, number: int, size: int) -> FrameFuture | None:
         """Return the future of the refused frame, or None once the frame may fit."""
-        if self._is_blocking:
+        if self.is_blocking:
             self._wait_for_space(usage, size, 1)
             return None
         error = FrameRefusedError(f"{OVERFLOW_MESSAGE}: {self.delay_description}")
