@@ -4,6 +4,7 @@ CBOR libraries copy byte strings, which here are the pixels of every image. Tags
 """
 
 import struct
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 from wedgeline.errors import ProtocolError
@@ -21,6 +22,16 @@ class Tag(NamedTuple):
     value: Any
 
 
+class OversizedItem(NamedTuple):
+    """Stands for user data that exceeds `MAX_DEPTH` or `MAX_ITEM_COUNT`."""
+
+    encoding: memoryview
+
+
+class _LimitError(Exception):
+    pass
+
+
 def read_head(view: memoryview, offset: int) -> tuple[int, int | None, int]:
     """Return the major type, the argument (None for an indefinite length) and the offset after the head."""
     major_type, argument = divmod(view[offset], 32)
@@ -34,8 +45,31 @@ def read_head(view: memoryview, offset: int) -> tuple[int, int | None, int]:
     raise ProtocolError(f"invalid CBOR: initial byte {view[offset]:#04x} at offset {offset}")
 
 
+def _skip_item(view: memoryview, offset: int) -> int:
+    """Return the offset after the item at `offset`, without recursion."""
+    remaining_count = 1  # Items until the next one that belongs directly to the innermost indefinite-length item.
+    outer_counts: list[int] = []
+    while remaining_count or outer_counts:
+        if not remaining_count and view[offset] == _BREAK:
+            remaining_count = outer_counts.pop()
+            offset += 1
+            continue
+        major_type, argument, offset = read_head(view, offset)
+        remaining_count = max(remaining_count - 1, 0)
+        if argument is None:
+            outer_counts.append(remaining_count)
+            remaining_count = 0
+        elif major_type in (BYTES, TEXT):
+            offset += argument
+        elif major_type in (ARRAY, MAP, TAG):
+            remaining_count += {ARRAY: argument, MAP: 2 * argument, TAG: 1}[major_type]
+    return offset
+
+
 class _Reader:
-    def __init__(self, view: memoryview) -> None:
+    def __init__(self, view: memoryview, user_key: str | None) -> None:
+        self.user_key = user_key
+        self.user_depth: int | None = None  # Of the value of `user_key`, while that is being read.
         self.view = view
         self.offset = 0
         self.item_count = 0
@@ -43,14 +77,13 @@ class _Reader:
     def read_item(self, depth: int) -> Any:
         self.item_count += 1
         if depth > MAX_DEPTH or self.item_count > MAX_ITEM_COUNT:
-            raise ProtocolError(f"the CBOR message exceeds a depth of {MAX_DEPTH} or {MAX_ITEM_COUNT} items")
+            raise _LimitError
         start = self.offset
         major_type, argument, self.offset = read_head(self.view, start)
         if major_type == ARRAY:
             return self._read_items(argument, depth)
         if major_type == MAP:
-            items = self._read_items(argument and 2 * argument, depth)
-            return {key: value for key, value in zip(items[::2], items[1::2], strict=True) if isinstance(key, str)}
+            return self._read_map(argument, depth)
         if argument is None:
             parts = self._read_items(None, depth)
             return "".join(parts) if major_type == TEXT else memoryview(b"".join(parts))
@@ -69,20 +102,60 @@ class _Reader:
         return _BOOLEANS.get(argument)
 
     def _read_items(self, item_count: int | None, depth: int) -> list[Any]:
-        if item_count is not None:
-            return [self.read_item(depth + 1) for _ in range(item_count)]
-        items = []
+        return [self.read_item(depth + 1) for _ in self._iter_entries(item_count)]
+
+    def _read_map(self, entry_count: int | None, depth: int) -> dict[str, Any]:
+        entries = {}
+        for _ in self._iter_entries(entry_count):
+            key = self.read_item(depth + 1)
+            if depth == self.user_depth:
+                value = self._read_or_skip_item(depth + 1)
+            elif self.user_depth is None and depth <= 1 and isinstance(key, str) and key == self.user_key:
+                value = self._read_user_data(depth + 1)
+            else:
+                value = self.read_item(depth + 1)
+            if isinstance(key, str):
+                entries[key] = value
+        return entries
+
+    def _iter_entries(self, entry_count: int | None) -> Iterable[object]:
+        return self._iter_until_break() if entry_count is None else range(entry_count)
+
+    def _iter_until_break(self) -> Iterable[None]:
         while self.view[self.offset] != _BREAK:
-            items.append(self.read_item(depth + 1))
+            yield None
         self.offset += 1
-        return items
+
+    def _read_user_data(self, depth: int) -> Any:
+        """Its items have a count of their own, so that they cannot push the other fields over the limit."""
+        item_count, self.item_count = self.item_count, 0
+        self.user_depth = depth
+        item = self._read_or_skip_item(depth)
+        self.user_depth = None
+        self.item_count = item_count
+        return item
+
+    def _read_or_skip_item(self, depth: int) -> Any:
+        start, item_count = self.offset, self.item_count
+        try:
+            return self.read_item(depth)
+        except _LimitError:
+            self.offset = _skip_item(self.view, start)
+            self.item_count = item_count
+            return OversizedItem(self.view[start : self.offset])
 
 
-def decode_cbor(view: memoryview) -> Any:
-    """Decode the one item that fills `view`. Map entries whose key is not a text string are omitted."""
-    reader = _Reader(view)
+def decode_cbor(view: memoryview, user_key: str | None = None) -> Any:
+    """Decode the one item that fills `view`. Map entries whose key is not a text string are omitted.
+
+    The limits cause no error in the value of `user_key` in the outermost map: that value, or each of its entries that
+    exceeds them, becomes an `OversizedItem`.
+    """
+    reader = _Reader(view, user_key)
     try:
         item = reader.read_item(0)
+    except _LimitError:
+        raise ProtocolError(f"the CBOR message exceeds a depth of {MAX_DEPTH} or {MAX_ITEM_COUNT} items") from None
     except (IndexError, struct.error):
         raise ProtocolError(f"invalid CBOR: truncated at {len(view)} bytes") from None
     except (TypeError, ValueError):
@@ -96,6 +169,8 @@ def convert_to_builtins(item: Any) -> Any:
     """Return a copy of a decoded `item` with `bytes` for each byte string, and the content of each tag for the tag."""
     if isinstance(item, Tag):
         return convert_to_builtins(item.value)
+    if isinstance(item, OversizedItem):
+        return bytes(item.encoding)
     if isinstance(item, dict):
         return {key: convert_to_builtins(value) for key, value in item.items()}
     if isinstance(item, list):

@@ -191,7 +191,7 @@ def _parse_start_fields(series: SeriesKey, fields: dict[str, Any]) -> StartMessa
 
 
 def parse_message(payload: Payload) -> StartMessage | ImageMessage | EndMessage:
-    fields = decode_cbor(memoryview(payload).cast("B"))
+    fields = decode_cbor(memoryview(payload).cast("B"), "user_data")
     if isinstance(fields, Tag) and fields.number == SELF_DESCRIBED_TAG:
         fields = fields.value
     if not isinstance(fields, dict):

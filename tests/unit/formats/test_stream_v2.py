@@ -133,3 +133,20 @@ def test_block_size_can_exceed_the_image_size(compression):
     chunk = bytes(parse_image(series.encode_image(0)).get_channel().chunk)
     payload = encode_with_chunk(chunk[:8] + (2**31 - 16).to_bytes(4) + chunk[12:], compression)
     np.testing.assert_array_equal(decode_image(payload), series.compute_image(0))
+
+
+@pytest.mark.parametrize(
+    "encoding",
+    [
+        cbor2.dumps([0] * 300_000),
+        b"\x81" * 5000 + b"\x00",
+        b"\x9f\xc1\xa1\x61k" * 100 + b"\x7f\x61a\xff" + b"\x41\xff\xff" * 100,
+    ],
+    ids=["long", "deep", "indefinite"],
+)
+def test_user_data_past_the_limits_costs_no_other_field(encoding):
+    template = create_series(3).encode_image(2, user_data={"large": "PLACEHOLDER", "small": 1}, last_field=7)
+    image = parse_message(template.replace(cbor2.dumps("PLACEHOLDER"), encoding))
+    assert (image.image_id, image.fields["last_field"], image.metadata) == (2, 7, {"large": encoding, "small": 1})
+    with pytest.raises(ProtocolError):
+        parse_message(template.replace(cbor2.dumps("PLACEHOLDER"), encoding[:-1]))
