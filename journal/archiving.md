@@ -53,6 +53,25 @@ exported results still name that frame, so such wedges are now kept whole, unles
 
 A reader with a table from before a release would have waited 30 s and failed. It now asks again after one pass over the receivers.
 
+## Measurements
+
+`benchmarks/shift.py`, with runs of 7 s at 44 MB/s, leaves the free half of the receivers under 2 s of stream, less than a
+killed archiver needs to start again. Three shifts at load averages of 22, 30 and 65 had no gap, and the fullest receiver
+reached 71%, 85% and 99%. That rate is far below the disk's roofline: it tests the control loop, not bandwidth.
+
+`benchmarks/export.py` first showed 12 core-s/GB, against 3.4 before. The guess was the new fencing. A profile of one warm
+process gave 1.5 core-s/GB, and the rest was the start of eight processes for only 1.4 GB: importing NumPy took 2.2 CPU
+seconds, and 0.4 without OpenBLAS's threads. The commands now switch those off. With them off for both versions, alternately,
+1.8 GB in 8 wedges at a load average of 32:
+
+| Version | Verified copy, GB/s | Export | core-s/GB | Archive |
+|---|---|---|---|---|
+| Locks | 1.47, 1.52 | 0.73, 0.83 | 5.9, 4.5 | |
+| Fencing | 1.21, 2.09 | 0.66, 0.81 | 7.1, 5.7 | 1.00, 1.30 |
+
+The aim for the archive was 90% of the verified copy. **It was missed: 53% to 82% in five runs.** Each slot did one wedge, so
+its first page faults count in full. The higher CPU cost of the export is not explained.
+
 ## Known limits
 
 - A file that is damaged after its release is found only by a read, `verify` or an export. Nothing scrubs the archive.
