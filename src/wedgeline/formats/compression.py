@@ -7,6 +7,7 @@ The codec is the bitshuffle C library in hdf5plugin's wheels, called through its
 without the GIL, into the caller's buffer. journal/images.md compares the alternatives.
 """
 
+import contextlib
 import ctypes
 import functools
 import struct
@@ -77,41 +78,32 @@ def compress_array(array: "NDArray[Any]", output: memoryview) -> int:
     return CHUNK_HEADER.size + size
 
 
-def list_block_offsets(chunk: memoryview, compression: Compression, element_size: int) -> list[int]:
-    """Return the offset of each block's header, and of the end of the last block.
-
-    Raises `ProtocolError` unless every block lies inside `chunk`, which the codec and the HDF5 filters assume.
-    """
+def validate_blocks(chunk: memoryview, compression: Compression, element_size: int) -> None:
+    """Check that every block is nonempty and lies inside `chunk`, which the codec and the HDF5 filters assume."""
     size, block_size = CHUNK_HEADER.unpack_from(chunk)
     group_size = 1 if compression == "lz4" else 8 * element_size
     if not 0 < block_size <= MAX_BLOCK_SIZE or block_size % group_size:
         raise ProtocolError(f"the {compression} data of the image has an invalid block size of {block_size}")
     remainder = size % group_size
-    offset = CHUNK_HEADER.size
-    offsets = [offset]
-    unpack_header = _BLOCK_HEADER.unpack_from
-    try:
+    offset, chunk_size = CHUNK_HEADER.size, len(chunk)
+    unpack_header, header_size = _BLOCK_HEADER.unpack_from, _BLOCK_HEADER.size  # A detector's image has 1,000 blocks.
+    with contextlib.suppress(struct.error):
         for _ in range(0, size - remainder, block_size):
-            (compressed_size,) = unpack_header(chunk, offset)
-            if not compressed_size:
-                raise ProtocolError(f"the {compression} data of the image has an empty block at offset {offset}")
-            offsets.append(offset := offset + _BLOCK_HEADER.size + compressed_size)
-    except struct.error:
-        offset = len(chunk) + 1
-    if offset + remainder > len(chunk):
-        raise ProtocolError(f"the {compression} data of the image is truncated")
-    return offsets
+            offset += header_size + (unpack_header(chunk, offset)[0] or chunk_size)
+        if offset + remainder <= chunk_size:
+            return
+    raise ProtocolError(f"the {compression} data of the image is truncated, or has an empty block")
 
 
 def decompress_chunk(
     chunk: memoryview, compression: Compression, shape: tuple[int, ...], dtype: np.dtype[Any]
 ) -> "NDArray[Any]":
     """Return a new array. The caller has checked that the size in the chunk's header is that of `shape` and `dtype`."""
-    offsets = list_block_offsets(chunk, compression, dtype.itemsize)
+    validate_blocks(chunk, compression, dtype.itemsize)
     block_size = CHUNK_HEADER.unpack_from(chunk)[1]
     array = np.empty(shape, dtype)
     if compression == "lz4":
-        is_valid = _decompress_lz4_blocks(chunk, offsets, block_size, array.reshape(-1).view("u1").data)
+        is_valid = _decompress_lz4_blocks(chunk, block_size, array.reshape(-1).view("u1").data)
     else:
         library = load_codec()
         decompress = library.bshuf_decompress_lz4 if compression == "bslz4" else library.bshuf_decompress_zstd
@@ -122,11 +114,13 @@ def decompress_chunk(
     return array
 
 
-def _decompress_lz4_blocks(chunk: memoryview, offsets: list[int], block_size: int, output: memoryview) -> bool:
+def _decompress_lz4_blocks(chunk: memoryview, block_size: int, output: memoryview) -> bool:
     decompress = load_codec().LZ4_decompress_safe
-    for index, end_offset in enumerate(offsets[1:]):
-        source = chunk[offsets[index] + _BLOCK_HEADER.size : end_offset]
-        target = output[index * block_size : (index + 1) * block_size]
+    end_offset = CHUNK_HEADER.size
+    for output_offset in range(0, len(output), block_size):
+        start_offset = end_offset + _BLOCK_HEADER.size
+        end_offset = start_offset + _BLOCK_HEADER.unpack_from(chunk, end_offset)[0]
+        source, target = chunk[start_offset:end_offset], output[output_offset : output_offset + block_size]
         if len(source) == len(target):  # The filter stores an incompressible block unchanged.
             target[:] = source
         elif decompress(get_address(source), get_address(target), len(source), len(target)) != len(target):

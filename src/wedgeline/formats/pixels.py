@@ -9,7 +9,7 @@ from cbor2 import CBORTag
 
 from wedgeline.errors import ProtocolError
 from wedgeline.formats.cbor import Tag
-from wedgeline.formats.compression import CHUNK_HEADER, Compression, decompress_chunk, list_block_offsets
+from wedgeline.formats.compression import CHUNK_HEADER, Compression, decompress_chunk, validate_blocks
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -42,7 +42,7 @@ class PixelData:
     def validate_chunk(self) -> None:
         """Check that every compressed block lies inside `chunk`, which the HDF5 filters assume."""
         if self.compression is not None:
-            list_block_offsets(self.chunk, self.compression, self.dtype.itemsize)
+            validate_blocks(self.chunk, self.compression, self.dtype.itemsize)
 
 
 def is_unsigned(item: object) -> TypeGuard[int]:
