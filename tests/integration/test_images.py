@@ -2,6 +2,7 @@
 
 import secrets
 import threading
+from concurrent.futures import wait
 
 import h5py
 import numpy as np
@@ -39,7 +40,9 @@ def resume_encoding(monkeypatch):
     return event
 
 
-@pytest.mark.parametrize(("shape", "compression"), [(SHAPE, "bslz4"), (SHAPE, None), ((5, 7), "bslz4")])
+@pytest.mark.parametrize(
+    ("shape", "compression"), [(SHAPE, "bslz4"), ((1501, 1400), "bslz4"), (SHAPE, None), ((5, 7), "bslz4")]
+)
 def test_images_from_a_reused_array_reach_readers_and_the_export(client, shared_cluster, tmp_path, shape, compression):
     image_format = ImageFormat(shape, "uint16", compression, create_image(99, shape) > 1)
     run = client.get_run(create_run(client, image_format).name)
@@ -52,7 +55,7 @@ def test_images_from_a_reused_array_reach_readers_and_the_export(client, shared_
     frames = list(run.iter_frames(range(10)))
     np.testing.assert_array_equal([frame.to_array() for frame in frames], images)
     assert ([frame.metadata for frame in frames], run.image_format) == (metadata, image_format)
-    assert (len(frames[0].payload) < array.nbytes / 4) == ((shape, compression) == (SHAPE, "bslz4"))
+    assert (len(frames[0].payload) < array.nbytes / 4) == (compression == "bslz4" and shape != (5, 7))
     run_cli("export", "frames", run.name, tmp_path, "--jobs", 1, cluster=shared_cluster)
     with h5py.File(tmp_path / f"{run.name}_master.h5") as file:
         np.testing.assert_array_equal(file["/entry/data/data"], images)
@@ -97,7 +100,7 @@ def test_first_image_with_a_number_wins_and_a_repeat_is_acknowledged(client, res
     run, first_image = create_run(client), np.full(SHAPE, 9, "uint16")
     with pytest.raises(wedgeline.UnsavedFramesError, match="different bytes"), run.open_sender() as sender:
         futures = [sender.send_image(0, image) for image in (first_image, create_image(1), first_image)]
-        sender.send_image(1, create_image(1)).result(120)
+        assert not wait(futures, timeout=0.2).done
         resume_encoding.set()
     assert [type(future.exception()) for future in futures] == [type(None), wedgeline.FrameConflictError, type(None)]
     with client.get_run(run.name).open_sender() as sender:

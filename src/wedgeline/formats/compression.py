@@ -57,6 +57,7 @@ def get_address(buffer: bytes | memoryview) -> int:
     return np.frombuffer(buffer, "u1").ctypes.data
 
 
+@functools.lru_cache
 def get_max_chunk_size(element_count: int, element_size: int) -> int:
     """Return the size of the output buffer that `compress_array` requires."""
     size: int = load_codec().bshuf_compress_lz4_bound(element_count, element_size, BLOCK_SIZE // element_size)

@@ -247,7 +247,7 @@ class Sender:
             if self._intake.is_closed:
                 raise InvalidRequestError("the sender is closed")
             if self._image_pipeline is None:
-                self._image_pipeline = ImagePipeline(image_format, self._intake, self._driver.loop.pool)
+                self._image_pipeline = ImagePipeline(image_format, self._driver)
             return self._image_pipeline
 
     def _validate_frame(self, number: int, size: int) -> int:

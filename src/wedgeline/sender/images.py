@@ -2,6 +2,9 @@
 
 An image counts against the sender's buffer with its full size until it is encoded, then with its encoded size.
 The buffer's limit and overflow policy therefore also bound the queue of this module.
+
+Images reach the intake in the order of submission, so that of two with one number the first wins. Those of one stripe
+arrive together and form one batch, because the rate is limited by GIL handovers (journal/images.md).
 """
 
 import os
@@ -9,38 +12,43 @@ import queue
 import threading
 from collections import deque
 from concurrent.futures import Future
-from typing import Any, NamedTuple
+from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wedgeline.errors import FrameRefusedError
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
-from wedgeline.sender.intake import Intake, Reservation
-from wedgeline.sender.pool import FramePool
+from wedgeline.protocol.placement import choose_stripe_size
+from wedgeline.protocol.records import Payload
+from wedgeline.sender.array_copier import ArrayCopier
+from wedgeline.sender.driver import SenderDriver
+from wedgeline.sender.intake import Reservation
 
 MAX_THREAD_COUNT = 16  # Each compresses about 1.3 GB/s.
 MIN_THREADED_SIZE = 64 << 10  # A smaller image is compressed in less time than a thread switch takes.
-MAX_IDLE_BYTES = 512 << 20  # In arrays that are kept for the next copies.
+MAX_BATCHED_SIZE = 2 << 20  # Up to this size, copying a payload costs less than a GIL handover.
+MIN_STRIPE_SIZE = 8  # For such payloads.
 
 
-class _Job(NamedTuple):
+@dataclass(slots=True)
+class _Job:
     reservation: Reservation
     header: bytes
-    array: NDArray[Any]
+    array: NDArray[Any] | None  # None once it is encoded, or has failed.
     is_copy: bool
+    payload: Payload | None = None
 
 
 class ImagePipeline:
-    def __init__(self, image_format: ImageFormat, intake: Intake, pool: FramePool) -> None:
+    def __init__(self, image_format: ImageFormat, driver: SenderDriver) -> None:
         self.encoder = ImageEncoder(image_format)
-        self._intake, self._pool = intake, pool
-        self._idle_arrays: deque[NDArray[Any]] = deque(maxlen=MAX_IDLE_BYTES // self.encoder.image_size)
-        self._lock = threading.Lock()
+        self._driver, self._intake, self._pool = driver, driver.intake, driver.loop.pool
+        self._copier = ArrayCopier(self.encoder.image_size)
+        self._lock = threading.RLock()
         self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
-        # By frame number, for each job in progress: later jobs with that number, which must reach the intake after it.
-        self._duplicate_jobs: dict[int, deque[_Job]] = {}
-        self._dequeue_lock = threading.Lock()
+        self._undelivered_jobs: deque[_Job] = deque()
         is_threaded = self.encoder.is_compressed and self.encoder.image_size >= MIN_THREADED_SIZE
         for _ in range(min(MAX_THREAD_COUNT, len(os.sched_getaffinity(0))) if is_threaded else 0):
             threading.Thread(target=self._run_jobs, name="image-encoder", daemon=True).start()
@@ -56,7 +64,11 @@ class ImagePipeline:
         reservation = self._intake.reserve_frame(frame_number, message_size)
         try:
             if not reservation.future.done():
-                self._jobs.put(_Job(reservation, header, self._copy_array(array) if copy else array, copy))
+                job = _Job(reservation, header, self._copier.copy_array(array) if copy else array, copy)
+                try:
+                    self._undelivered_jobs.append(job)
+                finally:
+                    self._jobs.put(job)  # Also after `KeyboardInterrupt`, since later jobs wait for this one.
         except BaseException as error:
             self._fail_image(reservation, error)
             raise
@@ -65,51 +77,56 @@ class ImagePipeline:
     def close(self) -> None:
         """End the threads once the queue is empty."""
         self._jobs.put(None)
-        self._idle_arrays = deque(maxlen=0)
-
-    def _copy_array(self, array: NDArray[Any]) -> NDArray[Any]:
-        try:
-            target = self._idle_arrays.pop()
-        except IndexError:
-            target = np.empty(array.shape, array.dtype)
-        np.copyto(target, array)
-        return target
+        self._copier.close()
 
     def _run_jobs(self) -> None:
         scratch = np.empty(self.encoder.max_message_size, np.uint8).data  # Only the pages that are written take memory.
-        while job := self._take_job():
-            number = job.reservation.number
-            while job:
-                self._encode_image(job, scratch)
-                job = self._take_duplicate_job(number)
+        while job := self._jobs.get():
+            self._encode_image(job, scratch)
+            del job  # An idle thread must not keep a payload from returning to the pool.
+            self._deliver_payloads()
         self._jobs.put(None)
 
-    def _take_job(self) -> _Job | None:
-        with self._dequeue_lock:
-            while job := self._jobs.get():
-                with self._lock:
-                    if (duplicates := self._duplicate_jobs.get(job.reservation.number)) is None:
-                        self._duplicate_jobs[job.reservation.number] = deque()
-                        break
-                    duplicates.append(job)
-        return job
-
-    def _take_duplicate_job(self, number: int) -> _Job | None:
-        with self._lock:
-            if self._duplicate_jobs[number]:
-                return self._duplicate_jobs[number].popleft()
-            del self._duplicate_jobs[number]
-        return None
-
     def _encode_image(self, job: _Job, scratch: memoryview) -> None:
+        assert job.array is not None
         try:
             if not job.reservation.future.done():  # An overflow may have displaced it.
                 size = self.encoder.write_message(job.header, job.array, scratch)
-                self._intake.complete_reservation(job.reservation, self._pool.copy_payload(scratch[:size]))
+                job.payload = self._store_message(scratch[:size])
         except Exception as error:
             self._fail_image(job.reservation, error)
         if job.is_copy:
-            self._idle_arrays.append(job.array)
+            self._copier.release_array(job.array)
+        job.array = None
+
+    def _store_message(self, message: memoryview) -> Payload:
+        if len(message) > MAX_BATCHED_SIZE:
+            return self._pool.copy_payload(message)
+        if self._intake.stripe_size is None:
+            with self._driver.core_lock:
+                core = self._driver.core
+                core.stripe_size = core.stripe_size or max(choose_stripe_size(len(message)), MIN_STRIPE_SIZE)
+                self._intake.stripe_size = core.stripe_size
+        # A read-only view is copied under the GIL, and is sent with the rest of its batch in one system call.
+        payload = self._pool.copy_payload(message.toreadonly())
+        return payload.toreadonly() if isinstance(payload, memoryview) else payload
+
+    def _deliver_payloads(self) -> None:
+        with self._lock:
+            while job_count := self._count_deliverable_jobs():
+                for job in [self._undelivered_jobs.popleft() for _ in range(job_count)]:
+                    if job.payload is not None:
+                        self._intake.complete_reservation(job.reservation, job.payload)
+
+    def _count_deliverable_jobs(self) -> int:
+        """Return the number of leading jobs that share a stripe, or 0 unless all of them are encoded."""
+        jobs, stripe_size = self._undelivered_jobs, self._intake.stripe_size or 1
+        for index in range(job_count := min(len(jobs), stripe_size)):
+            if jobs[index].reservation.number // stripe_size != jobs[0].reservation.number // stripe_size:
+                return index
+            if jobs[index].array is not None:
+                return 0
+        return job_count
 
     def _fail_image(self, reservation: Reservation, cause: BaseException) -> None:
         self._intake.fail_reservation(reservation, FrameRefusedError(f"the image could not be encoded: {cause!r}"))
