@@ -242,7 +242,8 @@ class StateMachine:
 
     def restart_timers(self) -> None:
         """Give every lease, session and receiver a full term, because the registry could not be reached."""
-        self._grace_deadlines = dict.fromkeys(self._grace_deadlines, self.state.clock.service + OUTAGE_RECONNECT_GRACE)
+        deadline = self.state.clock.service + OUTAGE_RECONNECT_GRACE + self.scheduler.reconnect_seconds
+        self._grace_deadlines = dict.fromkeys(self._grace_deadlines, deadline)
         self.scheduler.restart_timers()
         self._archive.restart_timers()
         self.sessions.restart_timers()

@@ -240,3 +240,15 @@ def test_recovery_clears_the_halt_and_adopts_frames_of_forgotten_sessions(harnes
     assert (grant.table, grant.token >> 32) == (forgotten.table, 51)
     with pytest.raises(StaleTokenError):
         admin.commit_result(forgotten)
+
+
+def test_many_leases_get_time_for_their_holders_to_reconnect(harness, admin):
+    run = admin.create_run("many", wedge_size=1)
+    admin.save_frames(run, range(800))
+    grants = [admin.claim_wedge(duration=1) for _ in range(800)]
+    harness.restart_coordinator()
+    admin.renew_lease(grants[0])
+    harness.advance_time(2)
+    assert admin.get_status(run).leased_wedge_count == 799  # A renewal starts an ordinary term.
+    harness.advance_time(1.2)
+    assert admin.get_status(run).leased_wedge_count == 0

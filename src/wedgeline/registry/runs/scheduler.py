@@ -30,6 +30,7 @@ from wedgeline.registry.state import State
 
 INITIAL_BACKOFF = 0.5
 MAX_BACKOFF = 30.0
+MIN_RECONNECTS_PER_SECOND = 400  # What a coordinator accepts on a busy host, beside the calls of those that are back.
 MAX_SUSPECT_COUNT = 20_000
 FIRST_EVENT_COUNT = 4
 MAX_EVENT_COUNT = 24
@@ -71,7 +72,7 @@ class Scheduler:
     def __init__(self, state: State) -> None:
         self._state = state
         self.leases: dict[int, Lease] = {}  # By token.
-        self._earliest_deadline = math.inf  # No lease expires before it, because a deadline only moves later.
+        self._earliest_deadline = math.inf  # No lease expires before it.
         self._leases_by_client: dict[str, dict[str, Lease]] = {}  # Then by request key.
         self._suspect_worker_ids: dict[str, None] = {}  # Oldest first.
         self._credits: dict[str, dict[int, int]] = {}  # By processor, then by run id.
@@ -83,7 +84,7 @@ class Scheduler:
             "lease_duration", request.lease_duration, limits.MIN_LEASE_DURATION, limits.MAX_LEASE_DURATION
         )
         if lease := self._leases_by_client.get(call.client_id, {}).get(request.request_key):
-            lease.deadline = self._state.clock.service + lease.terms.duration
+            self._start_term(lease, self._state.clock.service)
             return self._describe_grant(request, lease, lease.run.get_wedge_table(lease.wedge.wedge_index))
         self._is_table_awaited = False
         is_suspect = request.worker_id in self._suspect_worker_ids
@@ -183,7 +184,7 @@ class Scheduler:
 
     def renew_lease(self, _: PendingCall, request: control.RenewLease) -> control.Reply:
         if lease := self._find_lease(request.run_id, request.wedge_index, request.token):
-            lease.deadline = self._state.clock.service + lease.terms.duration
+            self._start_term(lease, self._state.clock.service)
         else:
             self._get_winning_result(request.run_id, request.wedge_index, request.token)
         return control.Done()
@@ -371,8 +372,18 @@ class Scheduler:
         self._earliest_deadline = min((lease.deadline for lease in self.leases.values()), default=math.inf)
 
     def restart_timers(self) -> None:
+        start_time = self._state.clock.service + self.reconnect_seconds
         for lease in self.leases.values():
-            lease.deadline = self._state.clock.service + lease.terms.duration
+            self._start_term(lease, start_time)
+
+    @property
+    def reconnect_seconds(self) -> float:
+        """How long it may take for the holders of all leases to connect again."""
+        return len(self.leases) / MIN_RECONNECTS_PER_SECOND
+
+    def _start_term(self, lease: Lease, start_time: float) -> None:
+        lease.deadline = start_time + lease.terms.duration
+        self._earliest_deadline = min(self._earliest_deadline, lease.deadline)
 
     def revoke_client_leases(self, client_id: str) -> None:
         for lease in list(self._leases_by_client.get(client_id, {}).values()):
