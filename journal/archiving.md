@@ -75,5 +75,5 @@ its first page faults count in full. The higher CPU cost of the export is not ex
 ## Known limits
 
 - A file that is damaged after its release is found only by a read, `verify` or an export. Nothing scrubs the archive.
-- A released frame that is sent again is acknowledged and dropped, so it does not repair such a file.
+- Only a sender that opens after the release can repair such a file by sending its frames again.
 - The results file is rewritten whole, at most a tenth of one slot's time for each run.
