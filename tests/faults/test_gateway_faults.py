@@ -1,6 +1,7 @@
 """The gateway while the cluster fails."""
 
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -113,12 +114,51 @@ def test_overflow_becomes_gaps_and_memory_stays_bounded(cluster, start_gateway, 
         runs = gateway.wait_for_finished_runs(client, 2)
         status = runs["1"].get_status()
         assert 40 < status.saved_frame_count < 64 and status.frame_count == 1000
-        assert list_gaps(runs["1"]) == [(status.saved_frame_count, 999)]
-        assert "buffer was full" in status.gaps[0].reason
-        assert_images(runs["1"], series, range(status.saved_frame_count))
+        assert all(re.search("buffer (is|was) full", gap.reason) for gap in status.gaps)
+        missing_ids = {image_id for first, last in list_gaps(runs["1"]) for image_id in range(first, last + 1)}
+        assert_images(runs["1"], series, set(range(1000)) - missing_ids)
         assert runs["2"].metadata["start_message"] == "start.cbor"
     gateway.stop(expected_status=3)
     assert sum(event["frame_count"] for event in gateway.list_events("overflow")) == status.missing_frame_count
+
+
+@pytest.mark.parametrize("role", ["receiver", "coordinator"])
+def test_overflow_gives_up_a_broken_wedge_to_keep_the_next_one_whole(cluster, start_gateway, detector, role):
+    gateway = start_gateway(cluster, "--buffer", "32MiB", "--wedge-size", 20, "--exclude-gaps")  # 47 images fit.
+    series, receiver_names = create_series(100, **LARGE_IMAGES), [entry.name for entry in cluster.config.receivers]
+    if role == "coordinator":
+        signal_nodes(cluster, role, signal.SIGSTOP)
+    detector.send_messages(series.encode_start(pixel_mask=None))
+    if role == "receiver":
+        gateway.wait_for_events("run_created")
+        signal_nodes(cluster, role, signal.SIGKILL)
+    detector.send_messages(*map(series.encode_image, [*range(20), *range(60, 70), *range(20, 40)]), b"malformed")
+    gateway.wait_for_events("rejected_message")
+    gateway.wait_for_events("stalled", len(gateway.list_events("stalled")) + 1)
+    detector.send_messages(*map(series.encode_image, range(70, 80)), series.encode_end(), b"malformed")
+    gateway.wait_for_events("rejected_message", 2)
+    signal_nodes(cluster, "coordinator", signal.SIGCONT)
+    for name in receiver_names if role == "receiver" else ():
+        cluster.start_node(name)
+    with wedgeline.connect(cluster.config_path) as client:
+        run = gateway.wait_for_finished_runs(client, 1)["1"]
+        missing_ids = {image_id for first, last in list_gaps(run) for image_id in range(first, last + 1)}
+        assert missing_ids <= set(range(20, 60)) and len(missing_ids) == 80 - 47
+        assert_images(run, series, set(range(80)) - missing_ids)
+        assert run.get_status().blocking_frame_count == 0
+    gateway.stop(expected_status=3)
+    assert gateway.list_events("stopped")[0]["gateway_dropped_frames_total"] == 60 - 47
+    assert gateway.list_events("stopped")[0]["gateway_buffered_bytes"] == 0
+
+
+def test_second_interrupt_ends_the_wait_for_the_cluster(cluster, start_gateway, detector):
+    gateway = start_gateway(cluster)
+    signal_nodes(cluster, "coordinator", signal.SIGSTOP)
+    detector.send_series(create_series(12))
+    gateway.wait_for_events("stalled")
+    wait_until(lambda: gateway.list_events("unsaved") or gateway.process.send_signal(signal.SIGINT))
+    signal_nodes(cluster, "coordinator", signal.SIGCONT)
+    assert gateway.list_events("unsaved")[0]["image_ids"] == "0-11"
 
 
 def test_no_gap_when_a_receiver_and_the_coordinator_are_killed(cluster, start_gateway, detector):

@@ -1,7 +1,9 @@
 """The gateway as a process, between a scripted detector and a real cluster."""
 
+import fcntl
 import itertools
 import secrets
+import signal
 import socket
 import time
 import urllib.request
@@ -259,6 +261,103 @@ def test_restart_finishes_a_run_whose_series_ended_meanwhile(start_gateway, dete
     )
     assert not other_run.get_status().is_finished
     assert len(gateway.list_events("run_finished")) == 1
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_exclude_gaps_lets_the_wedge_of_a_missing_image_complete(start_gateway, detector, client, is_restarted):
+    gateway, series = start_gateway("--exclude-gaps"), create_series(10)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, [0, 1, 3, 4, 5, 6, 8, 9]))
+    run = wait_for_saved_frames(gateway, client, 8)
+    if is_restarted:
+        gateway.kill()
+        run.reprocess(f"{run.name}-again", processor="another")
+        gateway = start_gateway("--exclude-gaps", "--silence-timeout", "1s", prefix=gateway.prefix)
+    else:
+        detector.send_messages(series.encode_end())
+    gateway.wait_for_events("run_finished")
+    client.claim_wedge(run.processor, timeout=60).commit(b"result")
+    assert run.wait_until_complete(timeout=60).watermark == 1
+    assert run.get_result(0).excluded_frames == [2, 7]
+
+
+def test_user_data_becomes_metadata_and_can_mark_a_series_store_only(start_gateway, detector, client):
+    gateway = start_gateway()
+    cases = [
+        ({"sample": "lysozyme", "part": 7}, {"sample": "lysozyme", "part": 7}, gateway.prefix),
+        ('{"store_only": true}', {"store_only": True}, None),
+        ({"trace": [0] * 300_000, "note": "x" * 100_000, "store_only": True}, {"store_only": True}, None),
+    ]
+    series_list = [create_series(3, series_id=index) for index in range(len(cases))]
+    for series, (user_data, _, _) in zip(series_list, cases, strict=True):
+        detector.send_messages(series.encode_start(user_data=user_data), series.encode_image(0), series.encode_end())
+    runs = gateway.wait_for_finished_runs(client, len(cases))
+    for series, (user_data, expected_value, expected_processor) in zip(series_list, cases, strict=True):
+        run = runs[str(series.series_id)]
+        assert_images(run, series, [0])
+        assert (run.metadata["user_data"], run.processor) == (expected_value, expected_processor)
+        assert run.attachments[START_ATTACHMENT] == series.encode_start(user_data=user_data)
+    detector.send_messages(series_list[1].encode_image(1), series_list[1].encode_end())
+    gateway.wait_for_events("run_finished", len(cases) + 1)
+    assert client.get_run(f"{gateway.prefix}-1-part2").processor is None
+
+
+def test_restart_waits_for_the_session_of_its_predecessor(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(20)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
+    run = wait_for_saved_frames(gateway, client, 10)
+    gateway.kill()
+    wait_until(lambda: not run.get_status().sender_count)
+    with run.open_sender():  # The registry sees the same after the power loss of a gateway's host.
+        gateway = start_gateway(prefix=gateway.prefix)
+        detector.send_messages(*map(series.encode_image, range(10, 20)), series.encode_end())
+        gateway.wait_for_events("retry")
+    assert list(gateway.wait_for_finished_runs(client, 1)) == ["1"]
+    assert_images(run, series, range(20))
+
+
+def test_restart_finishes_an_open_run_whose_ids_the_next_series_reuses(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(20)
+    detector.send_messages(series.encode_start(), series.encode_image(0))
+    run = wait_for_saved_frames(gateway, client, 1)
+    gateway.kill()
+    gateway = start_gateway(prefix=gateway.prefix)
+    detector.send_messages(series.encode_start())
+    assert gateway.wait_for_events("run_finished")[0]["run"] == run.name
+
+
+@pytest.mark.parametrize("evidence", ["endpoint", "armed count", "repeated image"])
+def test_images_with_reused_ids_and_no_date_do_not_join_an_earlier_run(
+    shared_cluster, tmp_path, detector, client, evidence
+):
+    series_id = secrets.randbits(40)
+    old, new = (create_series(5, series_id=series_id, series_unique_id=None, seed=seed) for seed in (1, 2))
+    image_ids = {"endpoint": [1], "armed count": [5, 6], "repeated image": [1, 2, 3]}[evidence]
+    with manage_gateways(tmp_path) as start, Detector() as other:
+        gateway = start(shared_cluster, detector.endpoint)
+        images = [old.encode_image(image_id, series_date=None) for image_id in (0, 2, 4)]
+        detector.send_messages(old.encode_start(), *images, old.encode_end())
+        (old_run,) = gateway.wait_for_finished_runs(client, 1).values()
+        gateway.stop()
+        source = other if evidence == "endpoint" else detector
+        gateway = start(shared_cluster, source.endpoint)
+        source.send_messages(*(new.encode_image(index, series_date=None) for index in image_ids), new.encode_end())
+        (new_run,) = gateway.wait_for_finished_runs(client, 1).values()
+    assert (new_run.metadata["start_message"], new_run.get_status().saved_frame_count) == ("missing", len(image_ids))
+    assert old_run.get_status().saved_frame_count == 3
+
+
+def test_blocked_attachment_file_is_omitted_before_the_buffer_overflows(start_gateway, detector, client, tmp_path):
+    (path := tmp_path / "detector.geom").write_bytes(b"clen = 0.1")
+    gateway, series = start_gateway("--attach", f"geometry={path}", "--buffer", "1MiB"), create_series(200)
+    previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
+    with path.open("r+b") as file:
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # Another process now blocks in `open`.
+        detector.send_series(series)
+        run = gateway.wait_for_finished_runs(client, 1)["1"]
+        gateway.stop()
+    signal.signal(signal.SIGIO, previous_handler)
+    assert_images(run, series, range(200))
+    assert "geometry" not in run.attachments and str(path) in gateway.list_events("missing_attachment")[0]["error"]
 
 
 def test_restart_keeps_an_armed_run_open_past_the_silence_timeout(start_gateway, detector, client):

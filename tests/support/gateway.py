@@ -85,7 +85,7 @@ class GatewayProcess:
         self.process.wait()
 
     def list_runs(self, client):
-        return [run for run in client.list_runs() if run.processor == self.prefix]
+        return [run for run in client.list_runs() if (run.processor or run.name.rpartition("-")[0]) == self.prefix]
 
     def wait_for_finished_runs(self, client, run_count):
         """Return the runs by their name without the prefix."""

@@ -4,6 +4,7 @@ import re
 
 from wedgeline.formats import cbor
 from wedgeline.formats.stream_v2 import ImageMessage, SeriesKey
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
 
 MAX_PATTERN_SIZE = 4096
@@ -33,19 +34,24 @@ class ImageLayout:
         self._match_first, *self._other_matchers = [re.compile(segment, re.DOTALL).match for segment in segments]
         self._match_trailer = re.compile(trailer, re.DOTALL).fullmatch
 
-    def find_image_id(self, payload: Payload) -> int | None:
-        match = self._match_first(payload)
-        if match is None:
-            return None
-        id_head, size_head = match.groups()
-        offset = match.end() + (int.from_bytes(size_head[1:]) if len(size_head) > 1 else size_head[0] & 31)
-        for match_segment in self._other_matchers:
-            if offset > len(payload) or (match := match_segment(payload, offset)) is None:
-                return None
-            offset = match.end() + (int.from_bytes(match[1][1:]) if len(match[1]) > 1 else match[1][0] & 31)
-        if offset > len(payload) or self._match_trailer(payload, offset) is None:
-            return None
-        return int.from_bytes(id_head[1:]) if len(id_head) > 1 else id_head[0]
+    def find_image_ids(self, payloads: list[Payload], first_index: int) -> list[int]:
+        """Return the valid ids of the payloads from `first_index` on, up to the first that does not match."""
+        image_ids: list[int] = []
+        match_first, match_trailer, decode = self._match_first, self._match_trailer, int.from_bytes
+        for index in range(first_index, len(payloads)):
+            if (match := match_first(payload := payloads[index])) is None:
+                break
+            id_head, size_head = match.groups()
+            offset = match.end() + (decode(size_head[1:]) if len(size_head) > 1 else size_head[0] & 31)
+            for match_segment in self._other_matchers:
+                if offset > len(payload) or (match := match_segment(payload, offset)) is None:
+                    return image_ids
+                offset = match.end() + (decode(match[1][1:]) if len(match[1]) > 1 else match[1][0] & 31)
+            image_id = decode(id_head[1:]) if len(id_head) > 1 else id_head[0]
+            if offset > len(payload) or match_trailer(payload, offset) is None or image_id >= MAX_FRAME_COUNT:
+                break
+            image_ids.append(image_id)
+        return image_ids
 
 
 def create_layout(payload: Payload, image: ImageMessage) -> ImageLayout | None:

@@ -9,27 +9,43 @@ import contextlib
 import itertools
 import logging
 import secrets
+import time
+from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
-from pyroaring import AbstractBitMap, BitMap
+from pyroaring import AbstractBitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.errors import ProtocolError, RunExistsError, UnavailableError, WedgelineError
-from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image
-from wedgeline.gateway.series import DetectorSeries, Image
+from wedgeline.errors import (
+    InvalidRequestError,
+    PreconditionError,
+    RunExistsError,
+    RunNotFoundError,
+    UnavailableError,
+    WedgelineError,
+)
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.gateway.attachments import log_missing_attachment
+from wedgeline.gateway.buffer import ImageBatch, ImageBuffer
+from wedgeline.gateway.earlier_runs import NO_TIMEOUT, SOURCE, find_earlier_runs, is_same_series
+from wedgeline.gateway.series import DetectorSeries
 from wedgeline.gateway.settings import GatewaySettings, format_run_name
+from wedgeline.gateway.user_data import describe_user_data, is_store_only
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
 from wedgeline.sender.api import Sender
 
 logger = logging.getLogger(__name__)
 
-SOURCE = "stream-v2"
-NO_TIMEOUT = 1e9  # A detector never resends, so a buffered frame waits out any outage.
-EVIDENCE_TIMEOUT = 2.0
+# Images can be saved without an attachment, or in a new run. They wait for the better outcome within these limits.
+FALLBACK_TIMEOUT = 30.0
+FALLBACK_OCCUPANCY = 0.5
+ATTACHMENT_POLL_INTERVAL = 1.0
+EXCLUSION_REASON = "the gateway did not save the image, and a detector cannot resend"
 
 
 @dataclass(slots=True)
@@ -49,27 +65,28 @@ class SeriesRuns:
     """Used by one thread. Every method blocks for as long as the registry is down."""
 
     def __init__(
-        self, client: Client, settings: GatewaySettings, series: DetectorSeries, attachments: Future[dict[str, bytes]]
+        self,
+        client: Client,
+        settings: GatewaySettings,
+        buffer: ImageBuffer,
+        series: DetectorSeries,
+        attachments: Future[dict[str, bytes]],
+        on_outcome: Callable[[ImageBatch, WedgelineError | None], None],
     ) -> None:
-        self._client, self._settings, self._series = client, settings, series
+        self._client, self._settings, self._buffer, self._series = client, settings, buffer, series
         self._attachments = attachments
+        self._on_outcome = on_outcome
         self.parts: list[RunPart] = []
 
-    def find_earlier_runs(self, images: list[Image]) -> None:
-        """Adopt the newest chain of runs with the ids of this series, unless `images` show that the ids were reused."""
-        identity = {"source": SOURCE, **self._series.key._asdict()}
-        originals: dict[int, Run] = {}  # A run that reprocesses another inherits its metadata and frame set.
-        for run in self._client.list_runs(NO_TIMEOUT):
-            if identity.items() <= run.metadata.items():
-                originals.setdefault(run.info.frame_set_id, run)
-        runs = list(originals.values())
-        runs = [run for run in runs if run.metadata.get("chain_id") == runs[-1].metadata.get("chain_id")]
-        if [run.metadata.get("part") for run in runs] != list(range(1, len(runs) + 1)):
-            return  # A part was deleted.
-        self.parts = [RunPart(run, run.metadata["first_image_id"]) for run in runs]
-        self.refresh_frame_counts()
-        if images and not all(_is_same_series(part, images) for part in self.parts):
-            self.parts = []
+    def adopt_earlier_runs(self) -> None:
+        """Continue the newest chain of runs with the ids of this series, unless its images show that they differ."""
+        runs = find_earlier_runs(self._client, self._settings, self._series.key)
+        images = self._buffer.list_images(self._series.queue) if runs else []
+        if not images or all(is_same_series(run, images) for run in runs):
+            self.parts = [RunPart(run, run.metadata["first_image_id"]) for run in runs]
+
+    def is_fallback_due(self, start_time: float) -> bool:
+        return time.monotonic() - start_time > FALLBACK_TIMEOUT or self._buffer.get_occupancy() > FALLBACK_OCCUPANCY
 
     def refresh_frame_counts(self) -> bool:
         """Return whether a run has been finished since the last call."""
@@ -84,7 +101,10 @@ class SeriesRuns:
         """Return the run for `image_id`, which is created if necessary, and its sender."""
         part = next((part for part in self.parts if image_id in part.image_ids), None) or self._create_part()
         if part.sender is None:
-            part.sender = part.run.open_sender(self._settings.buffer_bytes, "block", timeout=NO_TIMEOUT)
+            part.sender = part.run.open_sender(self._settings.buffer_bytes, "refuse", timeout=NO_TIMEOUT)
+            part.sender.attach_buffer(self._buffer.get_occupancy, partial(self._forward_outcome, part.first_image_id))
+            self._series.queue.wedge_size = self.parts[-1].run.wedge_size
+            self._series.queue.first_image_id = self.parts[-1].first_image_id
         return part, part.sender
 
     def report_gaps(self, image_ids: AbstractBitMap, reason: str) -> None:
@@ -95,34 +115,68 @@ class SeriesRuns:
             image_ids = image_ids[count:]
 
     def close_senders(self, only_finished_runs: bool = False) -> None:
-        """Wait until every frame is acknowledged or has failed. Failures are on the futures of the frames."""
+        """Wait until every frame is acknowledged or has failed. Failures go to `on_outcome`."""
         for part in self.parts:
             if part.sender is not None and not (only_finished_runs and part.frame_count is None):
                 with contextlib.suppress(WedgelineError):
                     part.sender.close()
                 part.sender = None
 
-    def finish_open_run(self, reason: str) -> None:
-        if self.parts and self.parts[-1].frame_count is None:
-            finish_run(self.parts[-1].run, reason)
+    def finish_runs(self, reason: str) -> None:
+        for part in self.parts:
+            with contextlib.suppress(RunNotFoundError):
+                if part.frame_count is None:
+                    finish_run(part.run, reason, self._settings)
+                else:
+                    _exclude_gaps(part.run, self._settings)
+
+    def _forward_outcome(
+        self, first_image_id: int, frame_numbers: list[int], payloads: list[Payload], error: WedgelineError | None
+    ) -> None:
+        self._on_outcome(ImageBatch([first_image_id + number for number in frame_numbers], payloads), error)
+
+    def _wait_for_attachment_files(self) -> dict[str, Payload]:
+        start_time = time.monotonic()
+        while True:
+            with contextlib.suppress(TimeoutError):
+                return dict(self._attachments.result(ATTACHMENT_POLL_INTERVAL))
+            if self.is_fallback_due(start_time):
+                paths = ", ".join(map(str, self._settings.attachment_paths.values()))
+                log_missing_attachment(f"reading {paths} has blocked for {time.monotonic() - start_time:.0f} s")
+                return {}
+
+    def _copy_attachments(self, run: Run) -> dict[str, Payload]:
+        """Omit an attachment that is lost, since it would block the frames of the continuation for ever."""
+        attachments: dict[str, Payload] = {}
+        start_time = time.monotonic()
+        for name, pointer in run.info.attachments.items():
+            timeout = ATTACHMENT_POLL_INTERVAL
+            while name not in attachments:
+                try:
+                    attachments[name] = self._client.records.read_object(pointer, run.info.primaries, timeout)
+                except UnavailableError as error:
+                    if self.is_fallback_due(start_time):
+                        log_missing_attachment(f"attachment {name} of run {run.name} has no reachable copy: {error}")
+                        break
+                    timeout += ATTACHMENT_POLL_INTERVAL
+        return attachments
 
     def _create_part(self) -> RunPart:
-        attachments: dict[str, Payload]
         metadata: dict[str, Any]
         if self.parts:
             first_run, first_image_id = self.parts[0].run, self.parts[-1].image_ids.stop
             base_name = f"{first_run.name.encode()[:112].decode(errors='ignore')}-part{len(self.parts) + 1}"
-            processor, wedge_size, attachments = first_run.processor, first_run.wedge_size, _read_attachments(first_run)
             metadata = first_run.metadata | {"continues": self.parts[-1].run.name}
+            processor = first_run.processor
+            wedge_size = first_run.wedge_size
+            attachments = self._copy_attachments(first_run)
         else:
             series, settings, first_image_id = self._series, self._settings, 0
             base_name = format_run_name(settings.name_template, series.key, series.start, series.arrival_time)
-            processor, wedge_size, attachments = (
-                settings.processor,
-                settings.wedge_size,
-                dict(self._attachments.result()),
-            )
             metadata = _describe_series(series) | {"endpoints": list(settings.endpoints)}
+            processor = None if is_store_only(metadata) else settings.processor
+            wedge_size = settings.wedge_size
+            attachments = self._wait_for_attachment_files()
             if series.start_payload is not None:
                 attachments[START_ATTACHMENT] = series.start_payload
         metadata |= {"part": len(self.parts) + 1, "first_image_id": first_image_id}
@@ -137,12 +191,22 @@ class SeriesRuns:
                     name, processor, wedge_size, metadata, attachments, expected_count, timeout=NO_TIMEOUT
                 )
                 break
-        logger.info("created a run", extra={"event": "run_created", "run": run.name, **metadata})
+        fields = {key: value for key, value in metadata.items() if key != "user_data"}
+        logger.info("created a run", extra={"event": "run_created", "run": run.name, "processor": processor, **fields})
         self.parts.append(RunPart(run, first_image_id))
         return self.parts[-1]
 
 
-def finish_run(run: Run, reason: str) -> None:
+def _exclude_gaps(run: Run, settings: GatewaySettings) -> None:
+    try:
+        if settings.excludes_gaps:
+            run.exclude_gaps(EXCLUSION_REASON, timeout=None)
+    except (InvalidRequestError, PreconditionError) as error:  # A retry would fail too, and block the series.
+        fields = {"event": "exclusion_failed", "run": run.name, "error": str(error)}
+        logger.error("the gaps of the run were not excluded; use `wedgeline run exclude`", extra=fields)
+
+
+def finish_run(run: Run, reason: str, settings: GatewaySettings) -> None:
     """Finish at the highest image that arrived. The images after it were either lost or never taken."""
     saved_count, expected_count = run.get_status(0, NO_TIMEOUT).saved_frame_count, run.info.expected_frame_count
     if expected_count is None:
@@ -151,7 +215,9 @@ def finish_run(run: Run, reason: str) -> None:
         reason += f"; saved {saved_count} of {expected_count} expected frames"
     if START_ATTACHMENT not in run.attachments:
         reason += "; the start message is missing"
+    _exclude_gaps(run, settings)  # First, because a gateway that restarts examines only open runs.
     run.finish(reason=reason, timeout=None, stopped_early=True)
+    _exclude_gaps(run, settings)  # The frame count also covers the frames in the buffer of a killed gateway.
     status = run.get_status(0, NO_TIMEOUT)
     logger.log(
         logging.WARNING if status.missing_frame_count or saved_count != expected_count else logging.INFO,
@@ -174,58 +240,5 @@ def _describe_series(series: DetectorSeries) -> dict[str, Any]:
         "chain_id": secrets.token_hex(8),
         "start_message": "missing" if series.start is None else START_ATTACHMENT,
         "number_of_images": series.start and series.start.number_of_images,
+        **describe_user_data(series.start and series.start.fields.get("user_data")),
     }
-
-
-def _read_attachments(run: Run) -> dict[str, Payload]:
-    """Omit an attachment that is lost, since it would block the frames of the continuation for ever."""
-    attachments: dict[str, Payload] = {}
-    for name in run.attachments:
-        try:
-            attachments[name] = run.attachments[name]
-        except UnavailableError as error:
-            if not run.get_status(0, NO_TIMEOUT).lost_object_count:
-                raise
-            fields = {"event": "missing_attachment", "run": run.name, "error": f"attachment {name}: {error}"}
-            logger.error("the continuation of the run lacks an attachment that has no reachable copy", extra=fields)
-    return attachments
-
-
-def _get_series_date(payload: Payload) -> object:
-    try:
-        return parse_image(payload).fields.get("series_date")
-    except ProtocolError:
-        return None
-
-
-def _read_frame_if_reachable(run: Run, frame_number: int) -> bytes | None:
-    """A lost frame is no evidence, and must not block the images that are still buffered."""
-    with contextlib.suppress(UnavailableError):
-        return run.read_frame(frame_number, EVIDENCE_TIMEOUT)
-    run.get_status(0, NO_TIMEOUT)  # If the registry was the cause, this waits for it.
-    with contextlib.suppress(UnavailableError):
-        return run.read_frame(frame_number, EVIDENCE_TIMEOUT)
-    return None
-
-
-def _is_same_series(part: RunPart, images: list[Image]) -> bool:
-    """`images` have the series ids of `part`. Return False only on evidence that the detector has reused those ids.
-
-    A saved frame with the same number and other bytes is evidence. So is another `series_date`, unless that field
-    varies within one series, as it does with some detector software.
-    """
-    status = part.run.get_status(None, NO_TIMEOUT)
-    readable_frames = BitMap(range(status.saved_frame_count + status.missing_frame_count))
-    for gap in (*status.gaps, *status.lost_frames):
-        readable_frames.remove_range(gap.first_frame, gap.last_frame + 1)
-    for image_id, payload in images:
-        is_saved = image_id in part.image_ids and image_id - part.first_image_id in readable_frames
-        if is_saved and (saved_payload := _read_frame_if_reachable(part.run, image_id - part.first_image_id)):
-            return saved_payload == bytes(payload)
-    sample_numbers = {readable_frames.min(), readable_frames.max()} if readable_frames else ()
-    saved_payloads = filter(None, (_read_frame_if_reachable(part.run, number) for number in sample_numbers))
-    saved_dates = [_get_series_date(payload) for payload in saved_payloads]
-    new_dates = [_get_series_date(payload) for _, payload in images]
-    if not saved_dates or saved_dates[0] != saved_dates[-1] or new_dates[0] != new_dates[-1]:
-        return True
-    return saved_dates[0] == new_dates[0]

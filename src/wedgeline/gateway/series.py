@@ -9,7 +9,6 @@ Rules:
 - A series holds each image id once. A repeated id opens a separate series.
 """
 
-from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -18,9 +17,9 @@ from pyroaring import BitMap
 
 from wedgeline.errors import ProtocolError
 from wedgeline.formats.stream_v2 import SeriesKey, StartMessage
-from wedgeline.gateway.buffer import BufferBudget
+from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImageQueue
 from wedgeline.gateway.settings import GatewaySettings
-from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_FRAME_SIZE, MAX_OBJECT_SIZE
+from wedgeline.protocol.limits import MAX_OBJECT_SIZE
 from wedgeline.protocol.records import Payload
 from wedgeline.units import format_duration
 
@@ -30,23 +29,21 @@ END_REASON = "the detector sent the end message"
 NEW_START_REASON = "another series started before the end message"
 STOP_REASON = "the gateway was stopped"
 
-Image = tuple[int, Payload]
-
 
 @dataclass(eq=False, slots=True)
 class DetectorSeries:
-    """Once `is_ready`, a writer thread takes from `images` and reads the other fields. Only the tracker sets them."""
+    """Once `is_ready`, a writer thread takes from `queue` and reads the other fields. Only the tracker sets them."""
 
     key: SeriesKey
     first_message_time: float
     last_message_time: float
     is_independent: bool  # It continues no earlier run: it repeats ids, or its start message was dropped.
+    queue: ImageQueue
     arrival_time: datetime = field(default_factory=datetime.now)
     start: StartMessage | None = None
     start_payload: Payload | None = None
-    images: deque[Image] = field(default_factory=deque)
     received_ids: BitMap = field(default_factory=BitMap)
-    dropped_ids: BitMap = field(default_factory=BitMap)
+    received_bytes: int = 0
     endpoints: set[str] = field(default_factory=set)
     started_endpoints: set[str] = field(default_factory=set)
     ended_endpoints: set[str] = field(default_factory=set)
@@ -59,36 +56,34 @@ class SeriesTracker:
     """Calls `on_ready` once for each series. The `add_*` methods raise `ProtocolError` for a message that is lost."""
 
     def __init__(
-        self, settings: GatewaySettings, budget: BufferBudget, on_ready: Callable[[DetectorSeries], None]
+        self, settings: GatewaySettings, buffer: ImageBuffer, on_ready: Callable[[DetectorSeries], None]
     ) -> None:
-        self._settings, self._budget, self._on_ready = settings, budget, on_ready
+        self._settings, self._buffer, self._on_ready = settings, buffer, on_ready
         self._open: dict[SeriesKey, list[DetectorSeries]] = {}
         self.series_count = 0  # The caller decrements it when a series is saved.
-        self.received_frame_count = self.received_bytes = self.dropped_frame_count = self.orphan_frame_count = 0
+        self.received_frame_count = self.received_bytes = self.orphan_frame_count = 0
+        self.refused_frame_count = 0  # Images for which no series could be opened.
 
     def list_open_series(self) -> list[DetectorSeries]:
         return [series for candidates in self._open.values() for series in candidates]
 
-    def add_image(self, endpoint: str, key: SeriesKey, image_id: int, payload: Payload, now: float) -> None:
-        if image_id >= MAX_FRAME_COUNT:
-            raise ProtocolError(f"image_id is {image_id}, expected less than {MAX_FRAME_COUNT}")
-        for series in self._open.get(key, ()):
-            if endpoint in series.endpoints and image_id not in series.received_ids:
-                break
-        else:
-            series = self._find_other_series(endpoint, key, image_id, now)
-        series.received_ids.add(image_id)
-        series.last_message_time = now
-        size = len(payload)
-        self.received_frame_count += 1
-        self.received_bytes += size
-        if series.start is None and series.is_ready:
-            self.orphan_frame_count += 1
-        if size <= MAX_FRAME_SIZE and self._budget.reserve_image(size):
-            series.images.append((image_id, payload))
-        else:
-            series.dropped_ids.add(image_id)
-            self.dropped_frame_count += 1
+    def add_images(self, endpoint: str, key: SeriesKey, batch: ImageBatch, now: float) -> None:
+        image_ids = BitMap(batch.image_ids)
+        series = next((other for other in self._open.get(key, ()) if endpoint in other.endpoints), None)
+        if series and len(image_ids) == len(batch.image_ids) and not series.received_ids.intersect(image_ids):
+            self._store_images(series, batch, now)
+            return
+        refusal = None
+        for image_id, payload in zip(*batch, strict=True):
+            try:
+                series = self._find_series(endpoint, key, image_id, now)
+            except ProtocolError as error:
+                refusal = str(error)
+                self.refused_frame_count += 1
+            else:
+                self._store_images(series, ImageBatch([image_id], [payload]), now)
+        if refusal:
+            raise ProtocolError(refusal)
 
     def add_start(self, endpoint: str, start: StartMessage, payload: Payload, now: float) -> None:
         series = next(
@@ -108,7 +103,7 @@ class SeriesTracker:
         series.ending_reason = END_REASON if len(series.ended_endpoints) >= len(series.started_endpoints) else None
         if series.is_ready:
             return
-        is_stored = len(payload) <= MAX_OBJECT_SIZE and self._budget.reserve_start(len(payload))
+        is_stored = len(payload) <= MAX_OBJECT_SIZE and self._buffer.reserve_start(payload)
         if is_stored:
             series.start, series.start_payload = start, payload
         else:
@@ -132,7 +127,7 @@ class SeriesTracker:
         for series in self.list_open_series():
             if not series.is_ready and (
                 now - series.first_message_time >= settings.reorder_timeout
-                or sum(len(payload) for _, payload in series.images) > self._budget.capacity // 4
+                or series.received_bytes > self._buffer.capacity // 4
             ):
                 self._mark_ready(series)
             silent_seconds = now - series.last_message_time
@@ -145,6 +140,23 @@ class SeriesTracker:
     def close_all(self) -> None:
         for series in self.list_open_series():
             self._close_series(series, series.ending_reason or STOP_REASON)
+
+    def _store_images(self, series: DetectorSeries, batch: ImageBatch, now: float) -> None:
+        size = sum(map(len, batch.payloads))
+        series.received_ids.update(batch.image_ids)
+        series.received_bytes += size
+        series.last_message_time = now
+        self.received_frame_count += len(batch.image_ids)
+        self.received_bytes += size
+        if series.start is None and series.is_ready:
+            self.orphan_frame_count += len(batch.image_ids)
+        self._buffer.add_images(series.queue, batch)
+
+    def _find_series(self, endpoint: str, key: SeriesKey, image_id: int, now: float) -> DetectorSeries:
+        for series in self._open.get(key, ()):
+            if endpoint in series.endpoints and image_id not in series.received_ids:
+                return series
+        return self._find_other_series(endpoint, key, image_id, now)
 
     def _find_other_series(self, endpoint: str, key: SeriesKey, image_id: int | None, now: float) -> DetectorSeries:
         """Return a series that this endpoint joins, or a new one."""
@@ -165,7 +177,9 @@ class SeriesTracker:
         if self.series_count >= MAX_UNSAVED_SERIES_COUNT:
             raise ProtocolError(f"{MAX_UNSAVED_SERIES_COUNT} series are not saved yet, which is the limit")
         self.series_count += 1
-        series = DetectorSeries(key, now, now, is_independent=key in self._open)
+        series = DetectorSeries(
+            key, now, now, is_independent=key in self._open, queue=ImageQueue(self._settings.wedge_size)
+        )
         self._open.setdefault(key, []).append(series)
         return series
 

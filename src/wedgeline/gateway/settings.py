@@ -12,12 +12,13 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, StartMessage
 from wedgeline.protocol import limits
 from wedgeline.protocol.limits import validate_name, validate_range
+from wedgeline.sender.api import DEFAULT_FRAME_TIMEOUT
 
 DEFAULT_NAME_TEMPLATE = "{date}-series-{series_id}"
 DEFAULT_BUFFER_BYTES = 4 << 30
 DEFAULT_REORDER_TIMEOUT = 1.0
 DEFAULT_SILENCE_TIMEOUT = 300.0
-DEFAULT_SHUTDOWN_TIMEOUT = 60.0
+DEFAULT_SHUTDOWN_TIMEOUT = DEFAULT_FRAME_TIMEOUT
 MAX_ENDPOINT_COUNT = 64
 MAX_BASE_NAME_LENGTH = limits.MAX_NAME_LENGTH - 24  # The rest is for the suffixes that make a name unique.
 NAME_FIELDS = ("date", "time", "series_id", "series_unique_id", "detector", "user_data")
@@ -30,6 +31,7 @@ class GatewaySettings:
     name_template: str = DEFAULT_NAME_TEMPLATE
     wedge_size: int = DEFAULT_WEDGE_SIZE
     attachment_paths: Mapping[str, Path] = field(default_factory=dict)
+    excludes_gaps: bool = False
     buffer_bytes: int = DEFAULT_BUFFER_BYTES
     reorder_timeout: float = DEFAULT_REORDER_TIMEOUT
     silence_timeout: float = DEFAULT_SILENCE_TIMEOUT

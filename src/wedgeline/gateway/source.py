@@ -1,105 +1,186 @@
-"""One ZeroMQ PULL connection to a detector."""
+"""The connection to one ZeroMQ PUSH socket of a detector, read by a thread of its own.
 
+The kernel copies a large message straight into the buffer from which it is sent, with the GIL released once. Small
+messages share one system call. libzmq allows neither; see journal/gateway-receive-path.md.
+"""
+
+import contextlib
 import logging
-import time
-from collections.abc import Iterator
+import mmap
+import re
+import socket
+import threading
+from collections.abc import Callable
 
-from wedgeline.errors import ConfigurationError, InvalidRequestError
+from wedgeline.errors import InvalidRequestError, ProtocolError
+from wedgeline.gateway import zmtp
+from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import Payload
-
-try:
-    import zmq
-    from zmq.utils.monitor import recv_monitor_message
-except ImportError:
-    raise ConfigurationError("pyzmq is not installed: run pip install 'wedgeline[gateway]'") from None
+from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
 
 logger = logging.getLogger(__name__)
 
-MAX_COPIED_SIZE = 32 << 10  # Below this, a copy is cheaper than a view, which can also pin a larger buffer.
-RECONNECT_TIMEOUT = 1.0  # ZeroMQ announces its own retry at once after a disconnection.
-_NO_WAIT = int(zmq.NOBLOCK)
+READ_SIZE = 1 << 20
+MAX_MESSAGE_SIZE = 1 << 30  # An image between `MAX_FRAME_SIZE` and this is read only to record its gap.
+CONNECT_TIMEOUT = 2.0
+HANDSHAKE_TIMEOUT = 30.0
+RECONNECT_DELAY = 0.1
+PROTOCOL_ERROR_DELAY = 1.0
+MAX_SOCKET_PATH_SIZE = 107
+_TCP_ENDPOINT = re.compile(r"tcp://(?:\[([\w:.%-]+)\]|((?:[\w-]{1,63}\.)*[\w-]{1,63}\.?)):(\d{1,5})", re.ASCII)
 
 
-class Source:
-    def __init__(self, context: "zmq.Context[zmq.Socket[bytes]]", endpoint: str, queue_length: int) -> None:
+def parse_endpoint(endpoint: str) -> tuple[str, int] | str:
+    """Return the host and the port, or the address of a Unix socket."""
+    if (match := _TCP_ENDPOINT.fullmatch(endpoint)) and 0 < int(match[3]) < 1 << 16:
+        return match[1] or match[2], int(match[3])
+    scheme, _, path = endpoint.partition("://")
+    if scheme == "ipc" and 0 < len(path.encode(errors="replace")) <= MAX_SOCKET_PATH_SIZE:
+        return re.sub("^@", "\0", path)
+    raise InvalidRequestError(f"endpoint {endpoint!r} is invalid: use tcp://HOST:PORT")
+
+
+class Source(threading.Thread):
+    """Reconnects until `close`. `on_loss` gets the size of a message that could not be read, and the cause."""
+
+    def __init__(
+        self,
+        endpoint: str,
+        pool: FramePool,
+        on_messages: Callable[[list[Payload]], None],
+        on_loss: Callable[[int, str], None],
+    ) -> None:
+        super().__init__(name="wedgeline-endpoint", daemon=True)
         self.endpoint = endpoint
         self.is_connected = False
-        self.socket = context.socket(zmq.PULL)
-        self.socket.rcvhwm = queue_length
-        # A PULL socket never sends, so only keepalive detects a detector that was switched off.
-        self.socket.tcp_keepalive, self.socket.tcp_keepalive_cnt = 1, 5
-        self.socket.tcp_keepalive_idle = self.socket.tcp_keepalive_intvl = 2
-        self.socket.ipv6 = "[" in endpoint
-        self.monitor = self.socket.get_monitor_socket(
-            zmq.EVENT_HANDSHAKE_SUCCEEDED | zmq.EVENT_DISCONNECTED | zmq.EVENT_CONNECT_RETRIED
-        )
-        self._reconnect_time: float | None = None
-        self._previous_size = 0
-        try:
-            self.socket.connect(endpoint)
-        except zmq.ZMQError:
-            raise InvalidRequestError(f"endpoint {endpoint!r} is invalid: use tcp://HOST:PORT") from None
-
-    def iter_messages(self, max_count: int, max_bytes: int) -> Iterator[Payload]:
-        """Yield the messages that have arrived, until either limit is reached."""
-        receive = self.socket.recv
-        payload: Payload
-        for _ in range(max_count):
-            try:
-                if self._previous_size < MAX_COPIED_SIZE:
-                    payload = receive(_NO_WAIT)
-                else:
-                    payload = receive(_NO_WAIT, False).buffer
-            except zmq.Again:
-                return
-            self._previous_size = len(payload)
-            yield payload
-            if (max_bytes := max_bytes - self._previous_size) <= 0:
-                return
-
-    def handle_connection_event(self) -> None:
-        event = recv_monitor_message(self.monitor)["event"]
-        self._reconnect_time = time.monotonic() + RECONNECT_TIMEOUT if event == zmq.EVENT_DISCONNECTED else None
-        is_connected = event == zmq.EVENT_HANDSHAKE_SUCCEEDED
-        if is_connected:
-            logger.info("connected to the detector", extra={"event": "connected", "endpoint": self.endpoint})
-        elif self.is_connected:
-            logger.warning("the detector disconnected", extra={"event": "disconnected", "endpoint": self.endpoint})
-        self.is_connected = is_connected
-
-    def reconnect_if_abandoned(self) -> None:
-        """ZeroMQ never reconnects after a protocol error. Call only with an empty queue, which this would discard."""
-        if self._reconnect_time is not None and time.monotonic() > self._reconnect_time:
-            self._reconnect_time = None
-            logger.error(
-                "the endpoint did not answer as a ZeroMQ PUSH socket; check its port",
-                extra={"event": "protocol_error", "endpoint": self.endpoint},
-            )
-            self.socket.disconnect(self.endpoint)
-            self.socket.connect(self.endpoint)
-
-
-class SourceGroup:
-    def __init__(self, endpoints: list[str], queue_length: int) -> None:
-        self._context = zmq.Context(io_threads=len(endpoints))
-        self._poller = zmq.Poller()
-        try:
-            self.sources = [Source(self._context, endpoint, queue_length) for endpoint in endpoints]
-        except InvalidRequestError:
-            self.close()
-            raise
-        for source in self.sources:
-            self._poller.register(source.socket, zmq.POLLIN)
-            self._poller.register(source.monitor, zmq.POLLIN)
-
-    def wait_for_messages(self, timeout: float) -> list[Source]:
-        ready_sockets = dict(self._poller.poll(round(timeout * 1000)))
-        for source in self.sources:
-            if source.monitor in ready_sockets:
-                source.handle_connection_event()
-            elif source.socket not in ready_sockets:
-                source.reconnect_if_abandoned()
-        return [source for source in self.sources if source.socket in ready_sockets]
+        self.is_idle = True  # It waits for the first byte of a message.
+        self.read_count = 0
+        self._address = parse_endpoint(endpoint)
+        self._pool, self._on_messages, self._on_loss = pool, on_messages, on_loss
+        self._socket: socket.socket | None = None
+        self._is_closed = threading.Event()
 
     def close(self) -> None:
-        self._context.destroy(linger=0)
+        """The thread still passes on the whole messages that the kernel has received."""
+        self._is_closed.set()
+        if self._socket is not None:
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
+
+    def run(self) -> None:
+        delay = 0.0
+        while not self._is_closed.wait(delay):
+            delay = RECONNECT_DELAY
+            try:
+                with contextlib.suppress(OSError), self._connect() as self._socket:
+                    if not self._is_closed.is_set():
+                        _perform_handshake(self._socket)
+                        self.is_connected = True
+                        self._log_event(logging.INFO, "connected", "connected to the detector")
+                        self._receive_messages(self._socket)
+            except ProtocolError as error:
+                message = "the endpoint did not answer as a ZeroMQ PUSH socket; check its port"
+                self._log_event(logging.ERROR, "protocol_error", message, error=str(error))
+                delay = PROTOCOL_ERROR_DELAY
+            if self.is_connected and not self._is_closed.is_set():
+                self._log_event(logging.WARNING, "disconnected", "the detector disconnected")
+            self.is_connected = False
+            self.is_idle = True
+
+    def _log_event(self, level: int, event: str, message: str, **fields: str) -> None:
+        logger.log(level, message, extra={"event": event, "endpoint": self.endpoint, **fields})
+
+    def _connect(self) -> socket.socket:
+        if isinstance(self._address, str):
+            with contextlib.ExitStack() as stack:
+                connection = stack.enter_context(socket.socket(socket.AF_UNIX))
+                connection.connect(self._address)
+                stack.pop_all()
+            return connection
+        connection = socket.create_connection(self._address, CONNECT_TIMEOUT)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # A PULL socket sends nothing, so only keepalive detects a detector that was switched off.
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option, value in ((socket.TCP_KEEPIDLE, 2), (socket.TCP_KEEPINTVL, 2), (socket.TCP_KEEPCNT, 5)):
+            connection.setsockopt(socket.IPPROTO_TCP, option, value)
+        return connection
+
+    def _receive_messages(self, connection: socket.socket) -> None:
+        data = mmap.mmap(-1, READ_SIZE, mmap.MAP_PRIVATE)  # Unlike that of a bytearray, its slice is `bytes`.
+        view = memoryview(data)
+        end = 0
+        read_limit = READ_SIZE
+        while size := connection.recv_into(view[end:read_limit]):
+            self.is_idle = False
+            self.read_count += 1
+            end += size
+            offset = 0
+            read_limit = READ_SIZE
+            while True:
+                messages, commands, offset, large_size = zmtp.parse_frames(data, offset, end, MIN_POOLED_SIZE)
+                if reply := b"".join(map(zmtp.create_reply, commands)):
+                    with contextlib.suppress(OSError):  # Messages that have arrived can still be read.
+                        connection.sendall(reply)
+                if messages:
+                    self._on_messages(messages)
+                if not large_size:
+                    break
+                prefix = view[offset : min(offset + large_size, end)]
+                self._receive_large_message(connection, large_size, prefix)
+                offset += len(prefix)
+                if offset == end:
+                    read_limit = zmtp.MAX_HEADER_SIZE  # The next body is probably large, and should not be copied.
+            data.move(0, offset, end := end - offset)
+            self.is_idle = not end
+        if end:
+            self._on_loss(end, "the connection ended within the message")
+
+    def _receive_large_message(self, connection: socket.socket, size: int, prefix: memoryview) -> None:
+        try:
+            payload = self._allocate_message(size)
+        except (MemoryError, OSError) as error:
+            self._on_loss(size, f"cannot allocate the message: {error}")
+            discarded = memoryview(bytearray(READ_SIZE))
+            for remaining_size in range(size - len(prefix), 0, -READ_SIZE):
+                _fill_buffer(connection, discarded[:remaining_size])
+            return
+        payload[: len(prefix)] = prefix
+        try:
+            _fill_buffer(connection, payload[len(prefix) :])
+        except OSError:
+            self._on_loss(size, "the connection ended within the message")
+            raise
+        self._on_messages([payload])
+
+    def _allocate_message(self, size: int) -> memoryview:
+        if size > MAX_MESSAGE_SIZE:
+            raise MemoryError(f"it has {size} bytes, expected at most {MAX_FRAME_SIZE}")
+        return self._pool.allocate_buffer(size) if size <= MAX_FRAME_SIZE else memoryview(mmap.mmap(-1, size))
+
+
+def _fill_buffer(connection: socket.socket, buffer: memoryview) -> None:
+    while buffer:
+        if not (size := connection.recv_into(buffer, 0, socket.MSG_WAITALL)):
+            raise ConnectionResetError("the peer closed the connection")
+        buffer = buffer[size:]
+
+
+def _receive_bytes(connection: socket.socket, size: int) -> bytes:
+    _fill_buffer(connection, buffer := memoryview(bytearray(size)))
+    return bytes(buffer)
+
+
+def _perform_handshake(connection: socket.socket) -> None:
+    connection.settimeout(HANDSHAKE_TIMEOUT)
+    try:
+        connection.sendall(zmtp.GREETING)
+        zmtp.validate_version(greeting := _receive_bytes(connection, zmtp.VERSION_END))
+        zmtp.validate_mechanism(greeting + _receive_bytes(connection, len(zmtp.GREETING) - zmtp.VERSION_END))
+        connection.sendall(zmtp.READY)
+        data = b""  # Read byte by byte, so that the first message stays in the socket.
+        while not (frames := zmtp.parse_frames(data, 0, len(data), 1)).offset:
+            data += _receive_bytes(connection, 1)
+        zmtp.validate_ready(frames)
+    except OSError as error:
+        raise ProtocolError(f"the handshake failed: {error}") from None
+    connection.settimeout(None)

@@ -7,7 +7,6 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from functools import partial
 
 from pyroaring import BitMap
 
@@ -20,18 +19,19 @@ from wedgeline.errors import (
     UnavailableError,
     WedgelineError,
 )
-from wedgeline.gateway.buffer import BufferBudget
+from wedgeline.gateway.buffer import ImageBatch, ImageBuffer
 from wedgeline.gateway.runs import SeriesRuns
-from wedgeline.gateway.series import DetectorSeries, Image
+from wedgeline.gateway.series import DetectorSeries
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
+from wedgeline.sender.core import OVERFLOW_MESSAGE
 from wedgeline.units import format_size
 
 logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL = 0.5
-HANDOFF_TIMEOUT = 0.02
 RETRY_DELAY = 1.0
+PARTITION_RETRY_DELAY = 0.25
 STATUS_TIMEOUT = 1.0
 ASSUMED_BYTES_PER_PIXEL = 0.25  # After compression. Used until the first image arrives.
 OVERFLOW_REASON = f"the gateway's buffer was full, or the image was larger than {MAX_FRAME_SIZE >> 20} MiB"
@@ -44,36 +44,39 @@ class SeriesWriter:
         self,
         client: Client,
         settings: GatewaySettings,
-        budget: BufferBudget,
+        buffer: ImageBuffer,
         series: DetectorSeries,
         attachments: Future[dict[str, bytes]],
         predecessors: Sequence["SeriesWriter"],
     ) -> None:
         self.series = series
-        self._has_work, self._is_idle = threading.Event(), threading.Event()
+        self._has_work = threading.Event()
         self.is_saved = False
-        self.has_crashed = False
         self.is_too_large = False
         self.saved_ids = BitMap()
-        self._client, self._budget, self._predecessors = client, budget, list(predecessors)
-        self._runs = SeriesRuns(client, settings, series, attachments)
+        self._client, self._buffer, self._predecessors = client, buffer, list(predecessors)
+        self._runs = SeriesRuns(client, settings, buffer, series, attachments, self._record_outcome)
         self._needs_arming = series.start is not None
         self._needs_lookup = series.start is None and not series.is_independent
-        self._failures: deque[tuple[Image, BaseException]] = deque()
+        self._failures: deque[tuple[ImageBatch, WedgelineError]] = deque()
         self._reported_drops = BitMap()
         self._free_bytes: int | None = None  # At arming. None once it has been compared with a real image.
-        self._error: WedgelineError | None = None
+        self._error: str | None = None
+        self._partition_wait_start: float | None = None
 
-    def notify_and_wait(self) -> None:
-        """Wake the thread. If it was idle, wait briefly until it has passed the new images to the sender.
+    def wake_if_needed(self) -> None:
+        series = self.series
+        if not self._has_work.is_set() and (series.queue.has_images or series.close_reason or self._has_new_drops()):
+            self._has_work.set()
 
-        Each ZeroMQ call releases the GIL, so two threads that run at once switch for every frame (journal/gateway.md).
-        """
-        was_idle = self._is_idle.is_set()
-        self._is_idle.clear()
-        self._has_work.set()
-        if was_idle and self.series.images:
-            self._is_idle.wait(HANDOFF_TIMEOUT)
+    def shed_frames(self, byte_count: int) -> int:
+        """As `Sender.shed_frames`. Thread-safe."""
+        senders = [sender for part in self._runs.parts if (sender := part.sender)]
+        return senders[-1].shed_frames(byte_count) if senders else 0
+
+    def may_write_chain(self, chain_id: object) -> bool:
+        """Tell whether this series has, or may yet get, runs of the chain, given that their ids match. Thread-safe."""
+        return all(part.run.metadata.get("chain_id") == chain_id for part in self._runs.parts)
 
     def get_log_fields(self) -> dict[str, object]:
         names = [part.run.name for part in self._runs.parts]
@@ -82,38 +85,39 @@ class SeriesWriter:
     def is_waiting(self) -> bool:
         """Tell whether the cluster owes this series an acknowledgment, a run or its finish. Thread-safe."""
         series = self.series
-        has_unsaved_images = len(self.saved_ids) + len(series.dropped_ids) < len(series.received_ids)
+        has_unsaved_images = len(self.saved_ids) + len(series.queue.dropped_ids) < len(series.received_ids)
         return has_unsaved_images or self._needs_arming or series.close_reason is not None
 
     def is_runnable(self) -> bool:
         """Tell whether `save_series` has work that it may do now. Only while it is not running."""
-        self._predecessors = [writer for writer in self._predecessors if not (writer.is_saved or writer.has_crashed)]
-        has_unreported_drops = len(self.series.dropped_ids) > len(self._reported_drops)
-        return not self._predecessors and (self.is_waiting() or has_unreported_drops)
+        self._predecessors = [writer for writer in self._predecessors if not writer.is_saved]
+        return not self._predecessors and (self.is_waiting() or self._has_new_drops())
 
     def describe_problem(self) -> str:
         """Say why frames wait. Thread-safe."""
         for part in self._runs.parts:
             if (sender := part.sender) and (problem := sender.get_status().problem):
                 return problem
-        return str(
+        return (
             self._error
             or f"waiting for the cluster ({self._client.registry.describe_problems()}); see `wedgeline status`"
         )
 
     def save_series(self, is_thread_needed: Callable[[], bool]) -> None:
         """Return when the series is saved, or with no sender open when it is idle and `is_thread_needed`."""
-        self.has_crashed = True
         while not self.is_saved:
             try:
                 self._save_available_images(is_thread_needed)
                 if not self.is_runnable():
                     break
-            except WedgelineError as error:
+            except Exception as error:  # Even a defect or a lack of memory must not give up the buffered images.
                 self._recover_from_error(error)
         if self.is_saved and self.series.start_payload is not None:
-            self._budget.release(len(self.series.start_payload))
-        self.has_crashed = False
+            self._buffer.release_messages([self.series.start_payload])
+            self.series.start = self.series.start_payload = None  # A reference cycle keeps this writer alive.
+
+    def _has_new_drops(self) -> bool:
+        return len(self.series.queue.dropped_ids) > len(self._reported_drops)
 
     def _save_available_images(self, is_thread_needed: Callable[[], bool]) -> None:
         series, runs = self.series, self._runs
@@ -126,31 +130,27 @@ class SeriesWriter:
             self._check_space_at_arming()
         self._error = None
         while True:
+            self._has_work.clear()
             close_reason = series.close_reason  # Read first: no image is added after it is set.
             self._send_images()
-            self._report_drops()
             if close_reason is not None:
                 break
-            self._is_idle.set()
             if not self._has_work.wait(IDLE_INTERVAL):
                 if is_thread_needed():
-                    self._is_idle.clear()
                     runs.close_senders()
                     self._raise_failure()
                     return
                 runs.close_senders(only_finished_runs=True)  # An open sender keeps a finished run from draining.
-            self._has_work.clear()
         runs.close_senders()
         self._raise_failure()
-        if runs.refresh_frame_counts() and series.dropped_ids:  # Gaps past its frame count were not recorded.
+        if runs.refresh_frame_counts() and series.queue.dropped_ids:  # Gaps past its frame count were not recorded.
             self._reported_drops.clear()
             return
-        runs.finish_open_run(close_reason)
+        runs.finish_runs(close_reason)
         self.is_saved = True
 
     def _find_earlier_runs(self) -> None:
-        images = self.series.images
-        self._runs.find_earlier_runs([images[0], images[-1]] if images else [])
+        self._runs.adopt_earlier_runs()
         self._needs_lookup = False
         if self.series.received_ids:
             if self._runs.parts:
@@ -160,28 +160,42 @@ class SeriesWriter:
             logger.warning(message, extra={"event": event, **self.get_log_fields()})
 
     def _send_images(self) -> None:
-        images, record_outcome = self.series.images, self._record_outcome
-        if images and self._free_bytes is not None:
-            self._check_space(len(images[0][1]), "the size of the first image")
-            self._free_bytes = None
-        image_ids = range(0)
-        for _ in range(len(images)):
-            image_id, payload = image = images[0]
-            if image_id not in image_ids:
-                part, sender = self._runs.open_part(image_id)
-                image_ids, first_image_id = part.image_ids, part.first_image_id
-            sender.send_frame(image_id - first_image_id, payload, False).add_done_callback(
-                partial(record_outcome, image)
-            )
-            images.popleft()
+        while not self._failures and (batch := self._buffer.take_batch(self.series.queue)):
+            self._send_batch(batch)
+            self._report_drops()  # At once, because the sender sheds only wedges whose gap it knows.
+            if self._free_bytes is not None:
+                self._check_space(len(batch.payloads[0]), "the size of the first image")
+                self._free_bytes = None
         self._raise_failure()
+        self._report_drops()
 
-    def _record_outcome(self, image: Image, future: Future[None]) -> None:
-        if (error := future.exception()) is None:
-            self.saved_ids.add(image[0])
-            self._budget.release(len(image[1]))
+    def _send_batch(self, batch: ImageBatch) -> None:
+        image_ids, payloads = batch
+        sent_count = 0
+        try:
+            part, sender = self._runs.open_part(image_ids[0])
+            part_ids = part.image_ids
+            if image_ids[-1] in part_ids and image_ids == list(range(image_ids[0], image_ids[0] + len(image_ids))):
+                sender.send_frames(image_ids[0] - part_ids.start, payloads, copy=False)
+                return
+            for image_id, payload in zip(image_ids, payloads, strict=True):
+                if image_id not in part_ids:
+                    part, sender = self._runs.open_part(image_id)
+                    part_ids = part.image_ids
+                sender.send_frame(image_id - part_ids.start, payload, copy=False)
+                sent_count += 1
+        except Exception:
+            self._buffer.return_batch(self.series.queue, ImageBatch(image_ids[sent_count:], payloads[sent_count:]))
+            raise
+
+    def _record_outcome(self, batch: ImageBatch, error: WedgelineError | None) -> None:
+        if error is None:
+            self.saved_ids.update(batch.image_ids)
+            self._buffer.release_messages(batch.payloads)
+        elif isinstance(error, FrameRefusedError) and str(error).startswith(OVERFLOW_MESSAGE):
+            self._buffer.drop_batch(self.series.queue, batch)
         else:
-            self._failures.append((image, error))
+            self._failures.append((batch, error))
             self._has_work.set()
 
     def _raise_failure(self) -> None:
@@ -189,23 +203,32 @@ class SeriesWriter:
             raise self._failures[0][1]
 
     def _report_drops(self) -> None:
-        if len(self.series.dropped_ids) > len(self._reported_drops):
-            image_ids = self.series.dropped_ids - self._reported_drops
+        if self._has_new_drops():
+            image_ids = self.series.queue.dropped_ids - self._reported_drops
             self._runs.report_gaps(image_ids, OVERFLOW_REASON)
             self._reported_drops |= image_ids
 
-    def _recover_from_error(self, error: WedgelineError) -> None:
+    def _recover_from_error(self, error: Exception) -> None:
         """Take back the frames that failed. If the runs can no longer take them, start a new chain of runs."""
-        self._error = error
-        logger.warning(
-            "saving failed and is retried", extra={"event": "retry", "error": str(error), **self.get_log_fields()}
-        )
+        self._error = str(error)
+        fields = {"event": "retry", "error": self._error, **self.get_log_fields()}
+        logger.warning("saving failed and is retried", extra=fields, exc_info=not isinstance(error, WedgelineError))
         self._runs.close_senders()
         while self._failures:
-            self.series.images.appendleft(self._failures.pop()[0])
+            self._buffer.return_batch(self.series.queue, self._failures.pop()[0])
         self._reported_drops.clear()
+        if isinstance(error, PartitionHeldError):
+            # The session of a gateway whose host has failed stays open until the registry notices its silence.
+            self._partition_wait_start = self._partition_wait_start or time.monotonic()
+            if not self._runs.is_fallback_due(self._partition_wait_start):
+                time.sleep(PARTITION_RETRY_DELAY)
+                return
         if isinstance(error, RunNotFoundError | FrameConflictError | PartitionHeldError):
+            if isinstance(error, FrameConflictError):
+                with contextlib.suppress(WedgelineError):
+                    self._runs.finish_runs("another series reused its ids")
             self._runs.parts = []
+            self._partition_wait_start = None
         elif not isinstance(error, FrameRefusedError):  # That one means that somebody finished the run.
             time.sleep(RETRY_DELAY)
 

@@ -11,7 +11,7 @@ from wedgeline.gateway.writer import SeriesWriter
 
 
 class WriterPool:
-    """`list_writers` is thread-safe. The other methods belong to the thread that reads the endpoints."""
+    """`list_writers` is thread-safe. The other methods need the gateway's lock."""
 
     def __init__(self, max_thread_count: int) -> None:
         self._max_thread_count = max_thread_count
@@ -44,9 +44,6 @@ class WriterPool:
         saved_writers: list[SeriesWriter] = []
         for writer in [writer for writer, thread in self.running.items() if not thread.is_alive()]:
             del self.running[writer]
-            if writer.has_crashed:
-                del self._writers[writer]
-                raise RuntimeError(f"the writer of {writer.series.key} failed; its traceback is above")
             if writer.is_saved:
                 del self._writers[writer]
             (saved_writers if writer.is_saved else self._parked).append(writer)

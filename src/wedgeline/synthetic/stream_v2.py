@@ -23,8 +23,8 @@ from wedgeline.protocol.limits import validate_range
 
 try:
     import zmq
-except ImportError as error:
-    raise ConfigurationError(f"{error.name} is not installed: run pip install 'wedgeline[gateway]'") from None
+except ImportError:
+    raise ConfigurationError("pyzmq is not installed: run pip install 'wedgeline[gateway]'") from None
 
 DEFAULT_ENDPOINT = "tcp://127.0.0.1:31001"
 VARIANT_COUNT = 16  # Distinct blank images, and distinct hit images. Computing one takes longer than sending it.

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from tests.support.gateway import create_series
 from wedgeline.errors import ProtocolError
 from wedgeline.formats.stream_v2 import SeriesKey, parse_image, parse_message, parse_start
-from wedgeline.gateway.buffer import MESSAGE_OVERHEAD, BufferBudget
+from wedgeline.gateway.buffer import ImageBatch, ImageBuffer
 from wedgeline.gateway.layout import create_layout
 from wedgeline.gateway.series import END_REASON, MAX_OPEN_SERIES_COUNT, SeriesTracker
 from wedgeline.gateway.settings import GatewaySettings, format_run_name
@@ -19,16 +19,38 @@ KEY = START.series
 
 
 def create_tracker(capacity=1 << 30):
-    ready_series, budget = [], BufferBudget(capacity, 2)
-    options = GatewaySettings(endpoints=["a", "b"], processor="p", reorder_timeout=1, silence_timeout=10)
-    return SeriesTracker(options, budget, ready_series.append), ready_series, budget
+    ready_series, buffer = [], ImageBuffer(capacity, lambda _: 0)
+    options = GatewaySettings(
+        endpoints=["a", "b"], processor="p", wedge_size=200, reorder_timeout=1, silence_timeout=10
+    )
+    return SeriesTracker(options, buffer, ready_series.append), ready_series, buffer
+
+
+def add_image(tracker, endpoint, key, image_id, payload, now):
+    tracker.add_images(endpoint, key, ImageBatch([image_id], [payload]), now)
+
+
+def list_images(series):
+    return ImageBuffer(1, int).list_images(series.queue)
+
+
+def find_image_id(payload):
+    return next(iter(LAYOUT.find_image_ids([payload], 0)), None)
+
+
+def test_repeated_image_id_within_one_batch_is_kept_in_a_separate_series():
+    tracker, ready_series, _ = create_tracker()
+    tracker.add_start("a", START, b"start", 0)
+    tracker.add_images("a", KEY, ImageBatch([0, 0, 1], [b"first", b"repeated", b"second"]), 0)
+    tracker.close_all()
+    assert list(map(list_images, ready_series)) == [[(0, b"first"), (1, b"second")], [(0, b"repeated")]]
 
 
 def test_armed_series_waits_for_its_first_image_without_a_timeout():
     tracker, ready_series, _ = create_tracker()
     tracker.add_start("a", START, b"start", 0)
     tracker.expire_timers(5000)
-    tracker.add_image("a", KEY, 0, b"image", 5000)
+    add_image(tracker, "a", KEY, 0, b"image", 5000)
     tracker.expire_timers(5009)
     assert [series.close_reason for series in ready_series] == [None]
     tracker.expire_timers(5010)
@@ -41,7 +63,7 @@ def test_split_series_stays_open_until_every_endpoint_has_ended():
         tracker.add_start(endpoint, START, b"start", 0)
     tracker.add_end("a", KEY, 0)
     tracker.expire_timers(5)
-    tracker.add_image("b", KEY, 0, b"image", 5)
+    add_image(tracker, "b", KEY, 0, b"image", 5)
     tracker.add_end("b", KEY, 5)
     tracker.expire_timers(6)
     assert [(series.close_reason, list(series.received_ids)) for series in ready_series] == [(END_REASON, [0])]
@@ -52,54 +74,49 @@ def test_two_detectors_with_the_same_ids_are_not_mixed():
     tracker.add_start("a", START, b"start", 0)
     tracker.add_start("b", parse_start(SERIES.encode_start(detector_serial_number="other")), b"start", 0)
     for endpoint, image_id in [("b", 0), ("a", 1), ("a", 0)]:
-        tracker.add_image(endpoint, KEY, image_id, endpoint.encode(), 0)
-    assert [list(series.images) for series in ready_series] == [[(1, b"a"), (0, b"a")], [(0, b"b")]]
+        add_image(tracker, endpoint, KEY, image_id, endpoint.encode(), 0)
+    assert [list_images(series) for series in ready_series] == [[(1, b"a"), (0, b"a")], [(0, b"b")]]
 
 
 def test_repeated_image_id_is_kept_in_a_separate_series():
     tracker, ready_series, _ = create_tracker()
     tracker.add_start("a", START, b"start", 0)
     for image_id, payload in [(0, b"first"), (0, b"repeated"), (1, b"second")]:
-        tracker.add_image("a", KEY, image_id, payload, 0)
+        add_image(tracker, "a", KEY, image_id, payload, 0)
     tracker.close_all()
-    assert [list(series.images) for series in ready_series] == [[(0, b"first"), (1, b"second")], [(0, b"repeated")]]
+    assert [list_images(series) for series in ready_series] == [[(0, b"first"), (1, b"second")], [(0, b"repeated")]]
     assert ready_series[1].is_independent
 
 
-def test_overflow_leaves_space_for_the_queue_and_the_next_start_message():
-    tracker, ready_series, budget = create_tracker(capacity=1 << 20)
+def test_overflow_leaves_space_for_the_next_start_message():
+    tracker, ready_series, buffer = create_tracker(capacity=1 << 20)
     tracker.add_start("a", START, b"start", 0)
     for image_id in range(200):
-        tracker.add_image("a", KEY, image_id, bytes(10_000), 0)
+        add_image(tracker, "a", KEY, image_id, bytes(10_000), 0)
     tracker.add_start("a", parse_start(create_series(1).encode_start()), bytes(50_000), 0)
-    assert budget.used_bytes + 2 * (budget.queue_length + 1) * 10_000 <= 1 << 20
-    assert list(ready_series[0].dropped_ids) == list(range(len(ready_series[0].images), 200))
+    assert buffer.used_bytes <= 1 << 20
+    assert list(ready_series[0].queue.dropped_ids) == list(range(len(list_images(ready_series[0])), 200))
     assert ready_series[1].start is not None
     with pytest.raises(ProtocolError, match="raise --buffer"):
         tracker.add_start("a", parse_start(create_series(1).encode_start()), bytes(50_000), 0)
     assert ready_series[2].start is None
 
 
-def test_empty_messages_are_bounded_in_count():
-    budget = BufferBudget(1 << 20, 1)
-    assert sum(budget.reserve_image(0) for _ in range(1000)) < (1 << 20) // MESSAGE_OVERHEAD
-
-
 def test_series_count_is_bounded():
     tracker, _, _ = create_tracker()
     for series_id in range(MAX_OPEN_SERIES_COUNT):
-        tracker.add_image("a", SeriesKey("id", series_id), 0, b"image", 0)
+        add_image(tracker, "a", SeriesKey("id", series_id), 0, b"image", 0)
     with pytest.raises(ProtocolError, match="which is the limit"):
-        tracker.add_image("a", KEY, 0, b"image", 0)
+        add_image(tracker, "a", KEY, 0, b"image", 0)
 
 
 def test_closed_series_do_not_count_against_the_limit_on_open_series():
     tracker, ready_series, _ = create_tracker()
     for series_id in range(4 * MAX_OPEN_SERIES_COUNT):
-        tracker.add_image("a", SeriesKey("id", series_id), 0, b"image", series_id)
+        add_image(tracker, "a", SeriesKey("id", series_id), 0, b"image", series_id)
         tracker.add_end("a", SeriesKey("id", series_id), series_id)
         tracker.expire_timers(series_id + 1)
-    assert sum(len(series.images) for series in ready_series) == 4 * MAX_OPEN_SERIES_COUNT
+    assert sum(len(list_images(series)) for series in ready_series) == 4 * MAX_OPEN_SERIES_COUNT
 
 
 STARTS = [parse_start(create_series(3, series_id=index, series_unique_id="id").encode_start()) for index in range(2)]
@@ -123,13 +140,15 @@ def test_every_image_ends_in_exactly_one_series_of_its_own_key(events):
             tracker.add_end(endpoint, start.series, now)
         elif kind == "image":
             expected_images.append((start.series, number, bytes([index])))
-            tracker.add_image(endpoint, *expected_images[-1], now)
+            add_image(tracker, endpoint, *expected_images[-1], now)
         else:
             now += number**3 / 2
             tracker.expire_timers(now)
     tracker.close_all()
-    assert sorted((series.key, *image) for series in ready_series for image in series.images) == sorted(expected_images)
-    assert all(series.close_reason and len(series.images) == len(series.received_ids) for series in ready_series)
+    assert sorted((series.key, *image) for series in ready_series for image in list_images(series)) == sorted(
+        expected_images
+    )
+    assert all(series.close_reason and len(list_images(series)) == len(series.received_ids) for series in ready_series)
 
 
 @settings(derandomize=True, deadline=None)
@@ -145,10 +164,10 @@ EXAMPLE = SERIES.encode_image(0)
 LAYOUT = create_layout(EXAMPLE, parse_image(EXAMPLE))
 
 
-@pytest.mark.parametrize("image_id", [0, 1, 23, 24, 255, 256, 65_535, 65_536, 1 << 32])
+@pytest.mark.parametrize("image_id", [0, 1, 23, 24, 255, 256, 65_535, 65_536, (1 << 28) - 1])
 def test_layout_matches_the_images_of_its_series(image_id):
-    assert LAYOUT.find_image_id(memoryview(SERIES.encode_image(image_id))) == image_id
-    assert LAYOUT.find_image_id(SERIES.encode_image(image_id, series_id=2)) is None
+    assert find_image_id(memoryview(SERIES.encode_image(image_id))) == image_id
+    assert find_image_id(SERIES.encode_image(image_id, series_id=2)) is None
 
 
 def test_layout_never_disagrees_with_the_parser():
@@ -157,7 +176,7 @@ def test_layout_never_disagrees_with_the_parser():
     variants += [
         message[:index] + bytes([value]) + message[index + 1 :] for index in range(300) for value in range(256)
     ]
-    matches = [(variant, image_id) for variant in variants if (image_id := LAYOUT.find_image_id(variant)) is not None]
+    matches = [(variant, image_id) for variant in variants if (image_id := find_image_id(variant)) is not None]
     assert matches
     for variant, image_id in matches[::7]:
         image = parse_message(variant)
@@ -173,6 +192,6 @@ def test_series_stops_waiting_for_its_start_message_before_the_buffer_overflows(
     tracker, ready_series, _ = create_tracker(capacity=1 << 20)
     for image_id in range(30):
         assert not ready_series or image_id > 26
-        tracker.add_image("a", KEY, image_id, bytes(10_000), 0)
+        add_image(tracker, "a", KEY, image_id, bytes(10_000), 0)
         tracker.expire_timers(0)
-    assert len(ready_series) == 1 and not ready_series[0].dropped_ids
+    assert len(ready_series) == 1 and not ready_series[0].queue.dropped_ids

@@ -1,0 +1,94 @@
+"""Finds the runs of a series whose start message this gateway did not see, or which it has already closed.
+
+Detectors reuse series ids. To mix two series in one run is worse than to split one, so any evidence of reuse wins.
+"""
+
+import contextlib
+
+from pyroaring import BitMap
+
+from wedgeline.client.client import Client
+from wedgeline.client.run import Run
+from wedgeline.errors import ProtocolError, WedgelineError
+from wedgeline.formats.stream_v2 import SeriesKey, parse_image
+from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.protocol.records import Payload
+
+SOURCE = "stream-v2"
+NO_TIMEOUT = 1e9  # A detector never resends, so a buffered frame waits out any outage.
+EVIDENCE_TIMEOUT = 2.0
+
+Image = tuple[int, Payload]
+
+
+def list_gateway_runs(client: Client) -> list[Run]:
+    """Return the runs that any gateway created, oldest first."""
+    originals: dict[int, Run] = {}  # A run that reprocesses another inherits its metadata and frame set.
+    for run in client.list_runs(NO_TIMEOUT):
+        if run.metadata.get("source") == SOURCE:
+            originals.setdefault(run.info.frame_set_id, run)
+    return list(originals.values())
+
+
+def get_series_key(run: Run) -> SeriesKey:
+    return SeriesKey(run.metadata.get("series_unique_id"), run.metadata.get("series_id"))
+
+
+def shares_endpoint(run: Run, settings: GatewaySettings) -> bool:
+    endpoints = run.metadata.get("endpoints")
+    return isinstance(endpoints, list) and any(endpoint in endpoints for endpoint in settings.endpoints)
+
+
+def find_earlier_runs(client: Client, settings: GatewaySettings, key: SeriesKey) -> list[Run]:
+    """Return the newest chain of runs with the ids `key`, or no run if a part of it was deleted."""
+    runs = [run for run in list_gateway_runs(client) if get_series_key(run) == key]
+    # Every detector counts `series_id` from 1, so only a unique id identifies a series on another endpoint.
+    runs = [run for run in runs if shares_endpoint(run, settings)] or (runs if key.series_unique_id else [])
+    runs = [run for run in runs if run.metadata.get("chain_id") == runs[-1].metadata.get("chain_id")]
+    return runs if [run.metadata.get("part") for run in runs] == list(range(1, len(runs) + 1)) else []
+
+
+def is_same_series(run: Run, images: list[Image]) -> bool:
+    """`images` have the series ids of `run`. Return False only on evidence that the detector has reused those ids.
+
+    A saved frame with the same number and other bytes is evidence. So is another `series_date`, unless that field
+    varies within one series, as it does with some detector software. Without either, an image id that the series was
+    not armed for is.
+    """
+    status, first_image_id = run.get_status(None, NO_TIMEOUT), run.metadata["first_image_id"]
+    frame_extent = status.saved_frame_count + status.missing_frame_count
+    readable_frames = BitMap(range(frame_extent))
+    for gap in (*status.gaps, *status.lost_frames):
+        readable_frames.remove_range(gap.first_frame, gap.last_frame + 1)
+    readable_frames -= BitMap(run.get_discarded_frames(NO_TIMEOUT) if status.discarded_frame_count else ())
+    readable_ids = readable_frames.shift(first_image_id)
+    repeat = next((image for image in images if image[0] in readable_ids), None)
+    if repeat and (saved_payload := _read_frame_if_reachable(run, repeat[0] - first_image_id)):
+        return saved_payload == bytes(repeat[1])
+    sample_numbers = {readable_frames.min(), readable_frames.max()} if readable_frames else ()
+    saved_payloads = filter(None, (_read_frame_if_reachable(run, number) for number in sample_numbers))
+    saved_dates = [_get_series_date(payload) for payload in saved_payloads]
+    new_dates = [_get_series_date(payload) for _, payload in (images[0], images[-1])]
+    is_date_constant = saved_dates and saved_dates[0] == saved_dates[-1] and new_dates[0] == new_dates[-1]
+    if is_date_constant and (saved_dates[0] or new_dates[0]):
+        return saved_dates[0] == new_dates[0]
+    armed_count: int = run.metadata.get("number_of_images") or 0
+    is_count_reliable = armed_count and first_image_id + frame_extent <= armed_count
+    return not is_count_reliable or min(image_id for image_id, _ in images) < armed_count
+
+
+def _get_series_date(payload: Payload) -> object:
+    try:
+        return parse_image(payload).fields.get("series_date")
+    except ProtocolError:
+        return None
+
+
+def _read_frame_if_reachable(run: Run, frame_number: int) -> bytes | None:
+    """A lost frame is no evidence, and must not block the images that are still buffered."""
+    with contextlib.suppress(WedgelineError):
+        return run.read_frame(frame_number, EVIDENCE_TIMEOUT)
+    run.get_status(0, NO_TIMEOUT)  # If the registry was the cause, this waits for it.
+    with contextlib.suppress(WedgelineError):
+        return run.read_frame(frame_number, EVIDENCE_TIMEOUT)
+    return None
