@@ -253,7 +253,7 @@ class FrameSet:
         """Gaps are derived from the saved frames. Reports only supply their reasons."""
         if self._gap_classes[0] != self.version:
             missing = bitmaps.create_range(0, self.extent) - self.saved
-            groups = [(reason, False, missing & frames) for reason, frames in self.failures.items()]
+            groups = [(reason, False, missing & self.failures[reason]) for reason in sorted(self.failures)]
             missing -= bitmaps.compute_union(self.failures.values())
             pending = bitmaps.compute_union(
                 bitmaps.select_partition(missing, session.partition) for session in self.active_sessions.values()
