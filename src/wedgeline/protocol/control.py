@@ -84,6 +84,7 @@ class RunInfo(Message, frozen=True):
     metadata_json: bytes
     attachments: dict[str, ObjectPointer]
     expected_frame_count: int | None = None
+    original_run: tuple[str, int] | None = None  # Name and wedge size of the run that stored the frames, if another.
 
 
 class ReserveRun(Message, frozen=True):

@@ -35,12 +35,15 @@ class Catalog:
         if request.run_id in state.tombstones:
             raise RunNotFoundError(f"run {request.name!r:.200} was deleted")
         self._validate_new_run(request)
+        original_run = None
         if request.source_run_id is None:
             record = schema.FrameSetRecord(state.allocate_id(), state.list_active_receivers())
             frame_set = state.add_frame_set(record)
             state.batches.put_record(record)
         else:
-            frame_set = state.get_run(request.source_run_id).frame_set
+            source = state.get_run(request.source_run_id)
+            frame_set = source.frame_set
+            original_run = source.info.original_run or (source.info.name, source.info.wedge_size)
         info = control.RunInfo(
             request.run_id,
             frame_set.frame_set_id,
@@ -51,6 +54,7 @@ class Catalog:
             request.metadata_json,
             request.attachments,
             request.expected_frame_count,
+            original_run,
         )
         state.batches.put_record(state.add_run(schema.RunRecord(request.run_id, info, state.clock.wall)).record)
         return info
