@@ -1,0 +1,59 @@
+# Checkpoints, and lost parts
+
+## The problem
+
+Only a finished, drained run was packed ([packing.md](packing.md)). With 24 M frames in an open run, a takeover took 8 to
+12 s, the coordinator held 740 MB and etcd 530 MB. One failing wedge kept a whole run in etcd for ever. And a packed frame
+table had two copies, so losing two receivers made frames unreadable that had good copies elsewhere.
+
+## Options for the summary
+
+| Option | Verdict |
+|---|---|
+| Rewrite the one summary of a collection at each checkpoint | Rejected on paper. Two interleaved senders cost 6 MB of bitmaps at 24 M frames, over the 4 MiB of a transaction's group, and the bytes written grow with the square of the run |
+| A snapshot of the whole coordinator on the receivers | Rejected on paper: a takeover would need receivers |
+| One immutable summary for each part | Built. The summary of format 1 is simply the first of them, so nothing is migrated |
+
+A job used to be abandoned when its run changed. That was also a bug: an exclusion made a drained run live again without
+changing the version that the job compared, and the summary then erased a new result (1 simulation seed in 1,000). A job now
+takes a fixed prefix of immutable entries, so nothing can invalidate it. The simulation packs parts of 1 to 6 entries, so
+most of its seeds checkpoint while frames and results arrive.
+
+Three things had to change with it. A written part goes into the cache, because workers are seldom far behind. A claim
+with no wait now outlasts the read of a part; before, `while lease := claim_wedge(timeout=0)` ended early on a packed
+frame set. And the cache fell from 128 to 24 MiB, so a call pins its parts while it waits: frames sent in random order
+spread one page over every part, and the reads would otherwise evict each other for ever.
+
+## Figures
+
+`python -m benchmarks.scale.state_machine takeover N`: the real state machine, with no etcd and no inventories, once each,
+on a busy machine.
+
+| Frames in the open run | Keys | Their values | CPU time to load | Memory that loading adds | Whole process that served the run |
+|---|---|---|---|---|---|
+| 24 M | 1,404 | 0.2 MB | 0.04 s | 2 MB | 122 MB |
+| 200 M | 4,338 | 1.5 MB | 0.09 s | 6 MB | 128 MB |
+
+## A part that cannot be read
+
+| Option | Verdict |
+|---|---|
+| Rebuild the whole part from the receivers' descriptions, and cache it under the old pointer | Rejected on paper: the result is wrong as soon as a receiver returns |
+| Ask receivers for the rows that a call needs, and append them to the frame log like a report | Built. The next checkpoint packs them again |
+
+A frame that is lost together with its row gets a row of size 0, which is never stored. Two first guesses were wrong:
+
+- Such rows were given out only if every receiver was up. One frame on a receiver that was down then failed the read of its
+  whole page, and blocked every later grant of its run. Only a sender needs that caution, because it takes size 0 to allow
+  any bytes.
+- A part was given up when every receiver was up and none listed it. The simulation showed read errors on all copies that
+  later ended. It is now given up only when each of its rows is stored again.
+
+The part of a run cannot be rebuilt, because a receiver does not know the wedge of a result. Its wedges are listed as lost
+results.
+
+## Limits
+
+- A part has up to five copies of 16 bytes a frame, which matters for frames of under a kilobyte.
+- Interleaved partitions cost the coordinator one bit for each frame of the run and each session.
+- A takeover still loads a few keys for each run that is kept, and one for each wedge that has failed and has no result.
