@@ -106,7 +106,7 @@ class EtcdConfig(_Section, frozen=True, kw_only=True):
 class ClusterConfig(_Section, frozen=True, kw_only=True):
     credential_file: Path
     repair_delay: Seconds = Seconds(10)  # How long a receiver is down before its copies are made again.
-    pack_delay: Seconds = Seconds(60)  # How long a finished run is idle before it is packed.
+    pack_delay: Seconds = Seconds(60)  # How long a run is idle before its tail is packed.
     etcd: EtcdConfig = EtcdConfig()
     registry_nodes: Annotated[list[RegistryNodeConfig], msgspec.Meta(min_length=1)] = msgspec.field(name="registry")
     receivers: list[ReceiverConfig] = msgspec.field(name="receiver", default_factory=list)
