@@ -4,14 +4,17 @@ import logging
 import queue
 import threading
 from collections.abc import Callable
+from functools import partial
 from typing import Protocol
 
 from wedgeline.config import Credential
 from wedgeline.errors import ProtocolError, UnavailableError
 from wedgeline.protocol import data
+from wedgeline.protocol.codec import MessageParser
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
+from wedgeline.transport.poller import RECEIVE_SIZE, Poller
 
 logger = logging.getLogger(__name__)
 
@@ -81,21 +84,28 @@ class WriteStream:
         writer = threading.Thread(target=self._send_batches, args=(connection,), name=name, daemon=True)
         writer.start()
         try:
-            while not self._closed.is_set():
-                replies = []
-                for reply in connection.receive_available_messages(data.data_reply_decoder):
-                    if isinstance(reply, data.Queued):
-                        raise UnavailableError("it has reached its limit of write streams; use fewer senders")
-                    if not isinstance(reply, data.Credit | data.CopyOutcome):
-                        raise reply.to_error() if isinstance(reply, Failure) else ProtocolError("unexpected reply")
-                    replies.append(reply)
-                self._on_replies(replies)
+            self._receive_replies(connection, MessageParser(data.data_reply_decoder))
         finally:
             connection.shutdown()
             self._queue.put(None)
             writer.join()
             self._connection = None
             connection.close()
+
+    def _receive_replies(self, connection: Connection, parser: MessageParser[data.DataReply]) -> None:
+        while not self._closed.is_set():
+            self._deliver_replies(parser, connection.socket.recv(RECEIVE_SIZE))
+
+    def _deliver_replies(self, parser: MessageParser[data.DataReply], chunk: bytes) -> None:
+        parser.feed_bytes(chunk)
+        replies = []
+        for reply in parser:
+            if isinstance(reply, data.Queued):
+                raise UnavailableError("it has reached its limit of write streams; use fewer senders")
+            if not isinstance(reply, data.Credit | data.CopyOutcome):
+                raise reply.to_error() if isinstance(reply, Failure) else ProtocolError("unexpected reply")
+            replies.append(reply)
+        self._on_replies(replies)
 
     def _send_batches(self, connection: Connection) -> None:
         try:
@@ -112,3 +122,47 @@ class WriteStream:
             logger.debug("send failed", extra={"receiver": self.receiver.name, "error": describe_error(error)})
         finally:
             connection.shutdown()
+
+
+class PolledWriteStream(WriteStream):
+    """The thread of `poller` reads it and runs `on_replies`, and only that thread may call `close`."""
+
+    def __init__(
+        self,
+        receiver: ReceiverInfo,
+        credential: Credential,
+        poller: Poller,
+        on_replies: Callable[[list[data.Credit | data.CopyOutcome]], None],
+        on_disconnect: Callable[[str], None],
+    ) -> None:
+        self._poller = poller
+        self._polled_connection: Connection | None = None
+        self._errors: queue.SimpleQueue[Exception] = queue.SimpleQueue()  # One ends each connection.
+        super().__init__(receiver, credential, False, on_replies, on_disconnect)
+
+    def close(self) -> None:
+        super().close()
+        self._stop_polling(UnavailableError("the stream is closed"))
+
+    def _receive_replies(self, connection: Connection, parser: MessageParser[data.DataReply]) -> None:
+        self._poller.call_soon(partial(self._start_polling, connection, parser))
+        raise self._errors.get()
+
+    def _start_polling(self, connection: Connection, parser: MessageParser[data.DataReply]) -> None:
+        if not self._closed.is_set():
+            self._poller.add_reader(connection.socket, partial(self._handle_read, parser))
+            self._polled_connection = connection
+
+    def _handle_read(self, parser: MessageParser[data.DataReply], chunk: bytes | OSError) -> None:
+        try:
+            if isinstance(chunk, OSError):
+                raise chunk
+            self._deliver_replies(parser, chunk)
+        except CONNECTION_ERRORS as error:
+            self._stop_polling(error)
+
+    def _stop_polling(self, error: Exception) -> None:
+        if self._polled_connection:
+            self._poller.remove_reader(self._polled_connection.socket)
+            self._polled_connection = None
+        self._errors.put(error)

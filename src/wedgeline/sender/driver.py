@@ -26,6 +26,7 @@ from wedgeline.sender.failover import FailoverSettings
 from wedgeline.sender.intake import Intake
 from wedgeline.sender.pool import FramePool
 from wedgeline.sender.streams import StreamSet
+from wedgeline.transport.poller import Poller
 
 logger = logging.getLogger(__name__)
 
@@ -180,15 +181,15 @@ class SenderLoop:
 
     def __init__(self, registry: RegistryClient, membership: Membership) -> None:
         self._registry, self._membership = registry, membership
-        self._calls: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        self._poller = Poller()
         self._drivers: dict[int, SenderDriver] = {}
         self._stopped = threading.Event()
         self._monotonic_time = time.monotonic()
         self.now = 0.0  # Counts only time in which this process ran.
-        self.call_soon: Callable[[Callable[[], None]], None] = self._calls.put
+        self.call_soon = self._poller.call_soon
         self.sender_ids = itertools.count()
         self.pool = FramePool()
-        self.streams = StreamSet(registry.credential, self.call_soon, self._route_event)
+        self.streams = StreamSet(registry.credential, self._poller, self._route_event)
         self._thread = threading.Thread(target=self._run_thread, name="wedgeline-senders", daemon=True)
         self._thread.start()
         _loops[registry] = self
@@ -240,9 +241,9 @@ class SenderLoop:
             if _loops.get(self._registry) is self:
                 del _loops[self._registry]
         self._stopped.set()
-        for _ in range(self._calls.qsize()):  # Among them may be the addition of a sender.
+        while self._poller.has_queued_calls:  # Among them may be the addition of a sender.
             with contextlib.suppress(Exception):
-                self._calls.get()()
+                self._poller.run_work([])
         for driver in self._drivers.values():
             driver.handle_event(events.Aborted(error))
             driver.detach()
@@ -271,22 +272,19 @@ class SenderLoop:
                     self._drivers.pop(driver.sender_id).detach()
             if self.now > active_time + LINGER_SECONDS:
                 with _loops_lock:
-                    if self._calls.empty():
+                    if not self._poller.has_queued_calls:
                         if _loops.get(self._registry) is self:
                             del _loops[self._registry]
                         return
 
     def _run_queued_calls(self, timeout: float) -> None:
-        """Run all that were queued when the clock was read, so that a tick does not take queued replies for silence."""
-        try:
-            calls = [self._calls.get(timeout=timeout)]
-        except queue.Empty:
-            calls = []
+        """Read the clock before the work, so that a tick does not take unread replies for silence."""
+        descriptors = self._poller.wait_for_work(timeout)
         previous_time, self._monotonic_time = self._monotonic_time, time.monotonic()
         self.now += min(self._monotonic_time - previous_time, MAX_CLOCK_STEP)
-        calls += [self._calls.get() for _ in range(self._calls.qsize())]
-        for call in calls:
-            call()
+        self._poller.run_work(descriptors)
+        if self._monotonic_time - previous_time > 2 * TICK_INTERVAL:  # More may have come while it waited for the GIL.
+            self._poller.run_work(self._poller.wait_for_work(0))
 
 
 def _describe_internal_error(cause: Exception) -> UnavailableError:

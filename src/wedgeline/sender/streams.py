@@ -8,15 +8,18 @@ from functools import partial
 
 from wedgeline.config import Credential
 from wedgeline.protocol import data
+from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
-from wedgeline.rpc.data_channel import OutgoingBatch, WriteStream
+from wedgeline.rpc.data_channel import OutgoingBatch, PolledWriteStream, WriteStream
 from wedgeline.sender import events
-from wedgeline.sender.pool import MIN_POOLED_SIZE, locate_payload
+from wedgeline.sender.pool import locate_payload
 from wedgeline.transport.connection import Connection
+from wedgeline.transport.poller import Poller, send_header
 
 # One stream checksums and sends 1 to 2 GB/s. See journal/tcp-tuning.md.
 TOTAL_STREAM_COUNT = 18
 MAX_STREAMS_PER_RECEIVER = 3
+MIN_SENDFILE_SIZE = 2 << 20  # For a batch of smaller frames, one copying call is faster than a call for each.
 
 Replies = list[data.Credit | data.CopyOutcome]
 
@@ -32,10 +35,10 @@ class _Transmission:
             return
         batch_id, batch, series, _, forward_to = self.content
         message = data.WriteBatch(batch_id, series, batch.get_table(), forward_to, self.get_load())
-        if batch.size < len(batch.payloads) * MIN_POOLED_SIZE or locate_payload(batch.payloads[0]) is None:
+        if batch.size < (len(batch.payloads) - 1) * MIN_SENDFILE_SIZE or locate_payload(batch.payloads[0]) is None:
             connection.send_message(message, batch.payloads)
             return
-        connection.send_message(message)
+        send_header(connection.socket, encode_message(message))
         for payload in batch.payloads:
             if (location := locate_payload(payload)) is None:
                 connection.socket.sendall(payload)
@@ -57,15 +60,15 @@ class _ReceiverStreams:
 
 
 class StreamSet:
-    """One thread calls every method. `call_soon` queues a function for that thread, on which `on_event` is called."""
+    """The thread of `poller` calls every method, and runs `on_event`."""
 
     def __init__(
         self,
         credential: Credential,
-        call_soon: Callable[[Callable[[], None]], None],
+        poller: Poller,
         on_event: Callable[[events.RepliesReceived | events.StreamLost], None],
     ) -> None:
-        self._credential, self._call_soon, self._on_event = credential, call_soon, on_event
+        self._credential, self._poller, self._on_event = credential, poller, on_event
         self._receivers: dict[str, _ReceiverStreams] = {}
         self.connecting_streams: set[tuple[str, int]] = set()  # Those whose first attempt has not ended.
 
@@ -108,12 +111,12 @@ class StreamSet:
     def _open_stream(self, receiver: ReceiverInfo, index: int) -> WriteStream:
         name = receiver.name
         self.connecting_streams.add((name, index))
-        return WriteStream(
+        return PolledWriteStream(
             receiver,
             self._credential,
-            False,
-            lambda replies: self._call_soon(partial(self._handle_replies, name, index, replies)),
-            lambda reason: self._call_soon(partial(self._handle_disconnect, name, index, reason)),
+            self._poller,
+            partial(self._handle_replies, name, index),
+            lambda reason: self._poller.call_soon(partial(self._handle_disconnect, name, index, reason)),
         )
 
     def _handle_replies(self, name: str, index: int, replies: Replies) -> None:

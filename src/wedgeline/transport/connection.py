@@ -9,7 +9,7 @@ import socket
 import struct
 import time
 from collections.abc import Sequence
-from typing import Any, Protocol, TypeVar
+from typing import Protocol, TypeVar
 
 import msgspec
 
@@ -61,7 +61,6 @@ class Connection:
 
     def __init__(self, tcp_socket: socket.socket) -> None:
         self.socket = tcp_socket
-        self._stream_parser: MessageParser[Any] | None = None
 
     @classmethod
     def open(cls, endpoint: Endpoint, credential: Credential, timeout: float = CONNECT_TIMEOUT) -> "Connection":
@@ -106,12 +105,6 @@ class Connection:
         while size := parser.missing_size:
             parser.feed_bytes(self.socket.recv(size, socket.MSG_WAITALL))
         return next(parser)
-
-    def receive_available_messages(self, decoder: "msgspec.msgpack.Decoder[_Message]") -> list[_Message]:
-        """Make one system call, and return the messages that it completes. For streams without payloads."""
-        self._stream_parser = self._stream_parser or MessageParser(decoder)
-        self._stream_parser.feed_bytes(self.socket.recv(1 << 16))
-        return list(self._stream_parser)
 
     def receive_bytes(self, size: int) -> bytes:
         chunks = []
