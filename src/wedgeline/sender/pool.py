@@ -21,6 +21,7 @@ MAX_IDLE_BYTES = 256 << 20  # In free buffers of other sizes, when the pool must
 SIZE_CLASS_BITS = 2  # Four capacities for each power of two.
 HUGE_PAGE_SIZE = 2 << 20
 
+_MFD_CLOEXEC = 1
 _MAP_FIXED = 0x10
 _MADV_COLLAPSE = 25  # Linux 6.1. Unlike `MADV_HUGEPAGE`, it works under the default `shmem_enabled=never`.
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -37,7 +38,9 @@ class _Arena:
     """Its pages take memory only from `take_bytes` on."""
 
     def __init__(self) -> None:
-        self.descriptor = os.memfd_create("wedgeline-frames")
+        self.descriptor: int = _libc.memfd_create(b"wedgeline-frames", _MFD_CLOEXEC)  # Conda's `os` lacks it.
+        if self.descriptor < 0:
+            raise OSError(ctypes.get_errno(), f"cannot create memory for frames: {os.strerror(ctypes.get_errno())}")
         weakref.finalize(self, os.close, self.descriptor).atexit = False
         os.ftruncate(self.descriptor, ARENA_SIZE)
         # Huge pages need an aligned address, so the file is mapped over a part of a larger mapping, which owns it.
