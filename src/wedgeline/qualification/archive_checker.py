@@ -10,7 +10,8 @@ from wedgeline.qualification.final_state import FinalState
 
 
 def check_archive(run: RunEvidence, state: FinalState) -> Iterator[str]:
-    non_hits = BitMap()
+    # A run that reprocesses another excludes the frames that were discarded and released before it began.
+    non_hits = state.excluded_frames & state.released_frames if run.source else BitMap()
     for index, result in state.results.items():
         if result.hit_frames is not None:
             non_hits |= state.get_included_frames(index) - BitMap(result.hit_frames)

@@ -74,7 +74,7 @@ def audit_run(context: Context, run: Run) -> history.Audited:
         return sorted(results, key=lambda result: result.cursor) if unreadable_wedges else results
 
     wait_until_solved(lambda: None if run.get_status(0).is_drained else "the run is not drained", timeout)
-    wedge_indexes = range(math.ceil(load.frame_count / load.wedge_size))
+    wedge_indexes = range(math.ceil(load.frame_count / run.wedge_size))
     with ThreadPoolExecutor(HISTORY_THREAD_COUNT) as executor:
         tokens = [token for page in executor.map(read_revoked_tokens, wedge_indexes) for token in page]
     status, status_event = retry_call(lambda: read_status(run, None))

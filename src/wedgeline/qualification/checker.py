@@ -21,6 +21,7 @@ class Counts(msgspec.Struct):
     """What the history exercised."""
 
     run_count: int = 0
+    reprocessed_run_count: int = 0
     acknowledged_send_count: int = 0
     refused_send_count: int = 0
     conflicting_send_count: int = 0
@@ -130,7 +131,7 @@ def _check_tokens(evidence: Evidence, clock_uncertainty: float) -> Iterator[str]
 
 
 def _count_events(evidence: Evidence) -> Counts:
-    audits = [run.audit for run in evidence.runs if run.audit]
+    audits = [run.audit for run in evidence.runs if run.audit and not run.source]
     outcomes: collections.Counter[Outcome] = collections.Counter()
     for event in evidence.list_events(history.SendsCompleted):
         outcomes[event.outcome] += len(unpack_numbers(event.send_indexes))
@@ -144,6 +145,7 @@ def _count_events(evidence: Evidence) -> Counts:
 
     return Counts(
         run_count=len(audits),
+        reprocessed_run_count=sum(bool(run.audit and run.source) for run in evidence.runs),
         acknowledged_send_count=outcomes[Outcome.OK],
         refused_send_count=outcomes[Outcome.REFUSED],
         conflicting_send_count=outcomes[Outcome.CONFLICT],

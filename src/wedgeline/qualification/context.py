@@ -4,7 +4,7 @@ The roles may run on different hosts and may be restarted, so they coordinate th
 
 - The empty run NAME holds the origin time. The driver creates it first and finishes it last.
 - The empty run NAME.sender-I says that sender I has started.
-- The run NAME.K holds the frames of run K, and its start time.
+- The run NAME.K holds the frames of run K, and its start time. NAME.K.again reprocesses it.
 - The empty run NAME.K.sender-I says that sender I has ended its work on run K.
 """
 
@@ -19,7 +19,7 @@ from typing import Any, TypeVar
 from pyroaring import BitMap
 
 from wedgeline import Client, Result, Run, RunExistsError, RunNotFoundError, RunStatus, UnavailableError
-from wedgeline.protocol.status import Gap
+from wedgeline.protocol.status import Gap, Health
 from wedgeline.qualification import history
 from wedgeline.qualification.scenario import Scenario
 
@@ -70,6 +70,7 @@ def describe_result(result: Result) -> history.ResultRecord:
 def read_status(run: Run, gap_limit: int | None) -> tuple[RunStatus, history.StatusRead]:
     start_time = time.time()
     status = run.get_status(gap_limit)
+    damage_count = status.lost_frame_count + status.lost_result_count + status.blocking_frame_count
     return status, history.StatusRead(
         run.name,
         start_time,
@@ -81,6 +82,7 @@ def read_status(run: Run, gap_limit: int | None) -> tuple[RunStatus, history.Sta
         status.worker_count,
         [(gap.first_frame, gap.last_frame + 1) for gap in status.gaps],
         [(gap.first_frame, gap.last_frame + 1) for gap in status.gaps if not gap.is_pending],
+        damage_count if status.health == Health.OK else 0,
     )
 
 

@@ -6,10 +6,12 @@ from collections.abc import Callable
 
 import msgspec
 
-from wedgeline import Run, UnavailableError
+from wedgeline import Run, RunNotFoundError, UnavailableError
+from wedgeline.client.run import PAGE_SIZE
 from wedgeline.client.verification import VerificationReport
 from wedgeline.cluster.local import WEDGELINE_COMMAND
 from wedgeline.config import load_config
+from wedgeline.protocol.control import FrameTable, GetFrameTable
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.qualification import history
 from wedgeline.qualification.archive_audit import get_removed_frames
@@ -38,7 +40,17 @@ def wait_for_two_copies(context: Context, is_live: bool) -> str | None:
 
     With `is_live`, frames are still arriving, so status always has some records that it has not counted yet.
     """
-    return wait_until_solved(lambda: _find_missing_copies(context, is_live), context.scenario.checks.timeout)
+    timeout = context.scenario.checks.timeout
+    problem = wait_until_solved(lambda: _wait_for_reports(context), timeout) if is_live else None
+    return problem or wait_until_solved(lambda: _find_missing_copies(context, is_live), timeout)
+
+
+def _wait_for_reports(context: Context) -> None:
+    """`verify` covers only the frames that the registry knows. A read of unsaved frames waits until it knows all."""
+    for run in context.list_data_runs():
+        for first_frame in range(0, context.scenario.load.frame_count, PAGE_SIZE):
+            with contextlib.suppress(RunNotFoundError):
+                context.client.registry.call(GetFrameTable(run.info.run_id, first_frame, PAGE_SIZE), FrameTable)
 
 
 def _find_missing_copies(context: Context, is_live: bool) -> str | None:

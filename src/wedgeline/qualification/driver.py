@@ -1,10 +1,11 @@
 """The driver role: creates, finishes, reads back and deletes the runs. One driver serves a qualification."""
 
+import contextlib
 import functools
 import threading
 import time
 
-from wedgeline import ConfigurationError, Run, UnavailableError
+from wedgeline import ConfigurationError, Run, RunExistsError, UnavailableError
 from wedgeline.qualification import history
 from wedgeline.qualification.archive_audit import delete_run
 from wedgeline.qualification.audit import audit_run
@@ -14,6 +15,7 @@ from wedgeline.qualification.processor import PROCESSOR_NAME
 from wedgeline.synthetic.images import create_image_format
 
 LEAD_SECONDS = 2.0  # From the creation of a run to its first frame, so that every sender has a session by then.
+REPROCESSED_SUFFIX = ".again"
 
 
 class Driver:
@@ -80,6 +82,7 @@ class Driver:
             "archived_frame_count": scenario.archivers.count,
             "released_frame_count": scenario.archivers.release,
             "discarded_frame_count": scenario.archivers.keep == "hits",
+            "reprocessed_run_count": scenario.load.reprocess,
             "lost_frame_count": scenario.has_double_losses,
         }
         self._record(
@@ -120,15 +123,30 @@ class Driver:
         self._record_creation(run)
         return run
 
-    def _record_creation(self, run: Run) -> None:
+    def _record_creation(self, run: Run, source_name: str | None = None) -> None:
         frame_count = self._scenario.load.frame_count
         ids = run.info.run_id, run.info.frame_set_id
-        self._record(history.RunCreated(run.name, frame_count, run.wedge_size, *ids, self._scenario.archivers.release))
+        self._record(
+            history.RunCreated(
+                run.name, frame_count, run.wedge_size, *ids, self._scenario.archivers.release, source_name
+            )
+        )
 
     def _finish_run(self, run: Run) -> None:
         sleep_until(run.metadata["start_time"] + self._scenario.load.run_seconds)
         self._wait_for_senders(run.name)
         retry_call(lambda: run.finish(self._scenario.load.frame_count))
+        if self._scenario.readers.exclusion_fraction:
+            self._exclude_gaps(run)
+        if self._scenario.load.reprocess:
+            self._reprocess_run(run)
+
+    def _reprocess_run(self, source: Run) -> None:
+        name = source.name + REPROCESSED_SUFFIX
+        with contextlib.suppress(RunExistsError):
+            retry_call(lambda: source.reprocess(name, None, source.wedge_size * 2 // 3 + 1, {"qualification": None}))
+        run = retry_call(lambda: self._context.client.get_run(name))
+        self._record_creation(run, source.name)
         if self._scenario.readers.exclusion_fraction:
             self._exclude_gaps(run)
 
@@ -155,6 +173,11 @@ class Driver:
             time.sleep(POLL_SECONDS)
 
     def _audit_run(self, run: Run) -> history.Audited:
+        """A run that reprocesses `run` is read back first, and deleted."""
+        if reprocessed_run := self._context.find_run(run.name + REPROCESSED_SUFFIX):
+            self._record(audit_run(self._context, reprocessed_run))
+            self._record(history.RunDeleting(reprocessed_run.name, time.time()))
+            retry_call(lambda: reprocessed_run.delete(force=True))
         audit = audit_run(self._context, run)
         self._record(audit)
         return audit

@@ -76,6 +76,7 @@ class RunEvidence(EventIndex):
     name: str = ""
     senders: list[SenderEvidence] = field(default_factory=list)
     audit: history.Audited | None = None  # The latest.
+    source: "RunEvidence | None" = None  # The run that this one reprocesses.
 
     def get_sends(self) -> Sends:
         return np.concatenate([np.empty(0, SEND_FIELDS), *(sender.sends for sender in self.senders)])
@@ -103,6 +104,8 @@ class Evidence(EventIndex):
         for run_name, run in runs.items():
             run.name = run_name
         self.runs = [run for run in runs.values() if run.list_events(history.RunCreated)]
+        for created in self.list_events(history.RunCreated):
+            runs[created.run].source = runs[created.source_run] if created.source_run else None
 
     def _iter_senders(self) -> Iterator[tuple[str, SenderEvidence]]:
         batches, completions = collections.defaultdict(list), collections.defaultdict(list)

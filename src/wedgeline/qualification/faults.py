@@ -118,6 +118,8 @@ class FaultInjector:
             if time.time() < origin_time + fault.at + settings.mean_interval:  # Else the last recovery took its turn.
                 generator = random.Random(f"{self._scenario.seed}/faults/{sequence_index}/{index}")
                 self._inject_fault(fault, origin_time, generator)
+                if fault.action == Action.DOUBLE_LOSS:  # It has blocked the driver.
+                    self._sleep(settings.mean_interval / 2)
 
     def _list_candidates(self, fault: Fault, generator: random.Random) -> list[Node]:
         """Return the nodes of this host that the fault selects. For "leader", any node of the target."""

@@ -68,6 +68,7 @@ class RunCreated(_Event):
     run_id: int = 0
     frame_set_id: int = 0
     may_be_released: bool = False
+    source_run: str | None = None  # The run that this one reprocesses.
 
 
 class RunDeleting(_Event):
@@ -176,6 +177,7 @@ class StatusRead(_Event):
     worker_count: int
     gaps: list[tuple[int, int]]  # (start, stop). Only the first few, except in an audit.
     final_gaps: list[tuple[int, int]] = []  # Those of `gaps` that are not pending.
+    concealed_count: int = 0  # If the health is "ok": the lost frames, lost results and frames that block a wedge.
 
 
 class ResultRead(_Event):

@@ -34,7 +34,7 @@ class RunChecker:
         self._ledger = ledger
         self._created = created = run.list_events(history.RunCreated)[0]
         self._frame_count = created.frame_count
-        self._sends = run.get_sends()
+        self._sends = (run.source or run).get_sends()
         self._acknowledged = self._sends[self._sends["outcome"] == Outcome.OK]
         self._state = state = FinalState(created, audit, self._sends)
         self._saved_frames = state.saved_frames
@@ -74,7 +74,7 @@ class RunChecker:
         yield from self._check_denials()
         yield from self._check_losses()
         yield from check_archive(self._run, self._state)
-        if self._ledger.is_recorded:
+        if self._ledger.is_recorded and not self._run.source:
             yield from self._check_copies()
 
     def _check_copies(self) -> Iterator[str]:
@@ -231,6 +231,8 @@ class RunChecker:
                 yield from report_numbers("frames {} were excluded, but are not listed", frames)
             else:
                 request_counts.subtract(exclusion.frames)
+        if self._run.source:  # A new run excludes the frames that no longer exist.
+            request_counts.update(state.released_frames & state.discarded_frames)
         yield from report_numbers(
             "saved frames {} are excluded without an accepted request",
             (state.excluded_frames & self._saved_frames) - BitMap(+request_counts),
@@ -323,6 +325,8 @@ class RunChecker:
         np.minimum.at(send_times, self._sends["number"], self._sends["send_time"])
         send_times.sort()
         for status in statuses:
+            if status.concealed_count:
+                yield f"status was ok at {status.end_time:.3f}, with {status.concealed_count} records lost or missing"
             if status.saved_frame_count > np.searchsorted(
                 send_times, status.end_time + self._clock_uncertainty, "right"
             ):

@@ -111,6 +111,7 @@ class Load(_Section, frozen=True, kw_only=True):
     run_count: PositiveCount = 1
     run_pause: Seconds = Seconds(1)
     stored_run_count: Annotated[int, Meta(ge=2)] = 3  # Older runs are read back, then deleted.
+    reprocess: bool = False  # Each run is processed again when it is finished, with another wedge size.
 
     def __post_init__(self) -> None:
         self.create_frame_settings(0, 0)
@@ -134,6 +135,7 @@ class Senders(_Section, frozen=True, kw_only=True):
     block_size: PositiveCount = 1
     buffer_size: ByteCount = ByteCount(512 << 20)
     on_overflow: Literal["block", "refuse"] = "block"
+    mix_buffers: bool = False  # Also send lists, mutable buffers and those of `allocate_frame`, at the cost of a copy.
     skip_fraction: Fraction = 0.0  # Frames that are left out at first, which makes gaps.
     duplicate_fraction: Fraction = 0.0  # Acknowledged frames that are sent again with the same bytes.
     conflict_fraction: Fraction = 0.0  # Acknowledged frames that are sent again with other bytes.

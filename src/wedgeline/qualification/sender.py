@@ -52,6 +52,7 @@ class RecordingSender:
         self._completions: collections.deque[tuple[Outcome, int, float, float]] = collections.deque()
         self._is_closed = threading.Event()
         settings = context.scenario.senders
+        self._mixes_buffers = settings.mix_buffers
         while True:
             try:
                 self._sender = run.open_sender(settings.buffer_size, settings.on_overflow, partition)
@@ -75,8 +76,24 @@ class RecordingSender:
             if isinstance(self._source, ImageSource) and not math.isnan(emission_time):
                 future = self._source.send_frame(self._sender, number)  # `send_image` must store exactly `payload`.
             else:
-                future = self._sender.send_frame(number, payload)
+                future = self._send_payload(number, payload)
             future.add_done_callback(callback)
+
+    def _send_payload(self, number: int, payload: bytes | memoryview) -> Future[None]:
+        """Use each way to pass a payload. A pooled buffer that is reused too early then stores the wrong bytes."""
+        match random.choice(["view", "list", "copy", "pool"]) if self._mixes_buffers else "view":
+            case "list":
+                return self._sender.send_frames(number, [bytes(payload)])[0]
+            case "copy":
+                buffer = bytearray(payload)
+                future = self._sender.send_frame(number, buffer)
+                buffer[0] ^= 1
+                return future
+            case "pool":
+                view = self._sender.allocate_frame(len(payload))
+                view[:] = payload
+                return self._sender.send_frame(number, view)
+        return self._sender.send_frame(number, payload)
 
     def close(self) -> None:
         is_flushed, unsaved_ranges = True, []

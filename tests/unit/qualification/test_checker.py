@@ -243,6 +243,7 @@ VIOLATIONS = [
     (5, "frames 4 are neither saved nor reported", change_final_status(gaps=[])),
     (5, "frames 5 are reported as gaps", change_final_status(gaps=[(4, 6)])),
     (5, "the scenario allows none", {("runner", "plan"): {"allow_gaps": False}}),
+    (5, "status was ok", {("reader-0", "status"): {"concealed_count": 1}}),
     (5, "counts 7 frames", change_final_status(saved_frame_count=7)),
     (5, "neither an acknowledgment nor an error", {("sender", "refuse"): None}),
     (5, "closing the sender did not say so", {("sender", "close"): {"unsaved_ranges": []}}),
