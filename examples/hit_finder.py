@@ -6,7 +6,7 @@ As a Python processor, from the root of the repository:
 
 As an external program:
 
-    wedgeline worker --processor hit-finder --command 'python examples/hit_finder.py {input_list} {output}'
+    wedgeline worker --processor hit-finder --command 'python examples/hit_finder.py {input_list} {output} {report}'
 
 As a processor, it takes `signal_to_noise`, `min_counts` and `min_peaks` from the run's metadata.
 """
@@ -79,7 +79,7 @@ def find_valid_pixels(image, detector):
     return is_valid
 
 
-def process_list_file(list_path, output_path):
+def process_list_file(list_path, output_path, report_path=None):
     import h5py
     import hdf5plugin  # noqa: F401  Registers the compression filters.
 
@@ -92,6 +92,9 @@ def process_list_file(list_path, output_path):
             is_valid = find_valid_pixels(image, file["/entry/instrument/detector"])
         records.append(describe_frame(frame_number, image, is_valid, DEFAULT_SETTINGS))
     Path(output_path).write_bytes(encode_lines(records))
+    if report_path:
+        hit_frames = [record["frame"] for record in records if record["is_hit"]]
+        Path(report_path).write_text(json.dumps({"counters": {"hits": len(hit_frames)}, "hit_frames": hit_frames}))
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shlex
+import signal
 import subprocess
 import sys
 import uuid
@@ -90,3 +91,41 @@ def test_killed_attempt_leaves_no_program_and_no_files(workers, tmp_path):
     assert run.get_result(0).payload == b"done\n"
     wait_until(lambda: not is_running(int(pid_path.read_text())))
     wait_until(lambda: not list(scratch_directory.rglob("*.h5")))
+
+
+@pytest.mark.parametrize("victim", ["program", "slot", "worker"])
+def test_killed_attempt_leaves_only_other_files_in_shared_memory(workers, tmp_path, victim):
+    paths = [Path(f"/dev/shm/wedgeline-test-{uuid.uuid4().hex}") for _ in range(4)]
+    own_path, old_path, foreign_path, shared_path = paths
+    redirections = f"3>{own_path} 4<{old_path} 5>{shared_path}"
+    script = f"if [ ! -e pids ]; then exec {redirections}; echo $$ $PPID >pids; exec sleep 600; fi"
+    options = "--command", shlex.join(["sh", "-c", script]), "--scratch", tmp_path / "scratch"
+    run = workers.create_run(1)
+    try:
+        old_path.touch()
+        worker = workers.start_worker(*options)
+        pids = wait_until(lambda: (tmp_path / "pids").exists() and (tmp_path / "pids").read_text().split())
+        foreign_path.touch()
+        wait_until(lambda: list(tmp_path.rglob("shared-memory.json")))
+        with shared_path.open():
+            os.kill({"program": int(pids[0]), "slot": int(pids[1]), "worker": worker.pid}[victim], signal.SIGKILL)
+            if victim == "worker":
+                worker.wait()
+                workers.start_worker(*options)
+            run.wait_until_complete(timeout=120)
+        assert [path.exists() for path in paths] == [False, True, True, True]
+    finally:
+        for path in paths:
+            path.unlink(missing_ok=True)
+
+
+def test_transform_is_imported_and_is_part_of_the_fingerprint(workers, client, tmp_path):
+    (tmp_path / "blanking.py").write_text("__version__ = 3\ndef clear(frame, wedge): return frame.to_array() * 0")
+    run = create_run(client, workers.processor)
+    command = (
+        shlex.join([sys.executable, str(REPOSITORY / "examples/hit_finder.py")]) + " {input_list} {output} {report}"
+    )
+    workers.run_worker("--command", command, "--transform", "blanking:clear", "--exit-when-idle")
+    status = run.wait_until_complete(timeout=120)
+    assert (status.counters, run.get_result(0).hit_frames) == ({"hits": 0}, [])
+    assert status.fingerprint.endswith("(transform blanking:clear (version 3))")

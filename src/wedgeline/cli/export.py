@@ -47,6 +47,7 @@ def write_results(
         The output file. An existing one is replaced, unless that would remove the last copy of a result.
     format
         raw: the results one after another, unchanged. crystfel: one stream with one header and each chunk once.
+        dials: the results of `worker --format dials` as one tar archive.
     follow
         Append each result as it arrives. Once the run is drained, sort the file by wedge and exit.
     allow_incomplete

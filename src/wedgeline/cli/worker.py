@@ -26,6 +26,8 @@ from wedgeline.worker.settings import (
 from wedgeline.worker.supervisor import supervise_worker
 from wedgeline.worker.trial import try_wedge
 
+FUNCTION_PATTERN = re.compile(r"\w+(\.\w+)*:\w+")
+
 
 def run_worker(
     *,
@@ -33,7 +35,8 @@ def run_worker(
     slots: int = 1,
     processor_version: str | None = None,
     command: str | None = None,
-    output_format: Annotated[Literal["crystfel"] | None, Parameter(name="--format")] = None,
+    output_format: Annotated[Literal["crystfel", "dials"] | None, Parameter(name="--format")] = None,
+    transform: str | None = None,
     scratch: Annotated[Path, Parameter(env_var="TMPDIR")] = Path("/tmp"),
     prefetch: Annotated[int | None, SIZE] = None,
     try_target: Annotated[str | None, Parameter(name="--try")] = None,
@@ -61,6 +64,8 @@ def run_worker(
         An external program, with {input_list} and {output} among its arguments. It runs without a shell.
     output_format
         Check the output of --command, and make it name the exported files.
+    transform
+        `package.module:function`. It gets each frame and its wedge, and returns the image that --command reads.
     scratch
         The directory for the input and output files of --command.
     prefetch
@@ -83,7 +88,7 @@ def run_worker(
     settings = WorkerSettings(
         name=name or f"{socket.gethostname()}:{os.getpid()}",
         processor_name=processor,
-        processor=_select_processor(processor, processor_version, command, output_format),
+        processor=_select_processor(processor, processor_version, command, output_format, transform),
         scratch_directory=scratch,
         slot_count=slots,
         lease_duration=lease_duration,
@@ -101,17 +106,21 @@ def run_worker(
 
 
 def _select_processor(
-    name: str, version: str | None, command: str | None, output_format: str | None
+    name: str, version: str | None, command: str | None, output_format: str | None, transform: str | None
 ) -> messages.ProcessorSettings:
+    if transform is not None and command is None:
+        raise InvalidRequestError("--transform applies only to the input of --command; a Python processor can call it")
+    if transform is not None and not FUNCTION_PATTERN.fullmatch(transform):
+        raise InvalidRequestError(f"--transform is {transform!r}, expected package.module:function")
     if command is not None:
-        return messages.CommandProcessor(command, output_format, version)
+        return messages.CommandProcessor(command, output_format, version, transform)
     if output_format is not None:
         raise InvalidRequestError("--format applies only to the output of --command")
     if name == SYNTHETIC_PROCESSOR:
         if version is not None:
             raise InvalidRequestError("--processor-version does not apply to the synthetic processor")
         return messages.FunctionProcessor("wedgeline.synthetic.integration:integrate_wedge", fingerprint=name)
-    if not re.fullmatch(r"\w+(\.\w+)*:\w+", name):
+    if not FUNCTION_PATTERN.fullmatch(name):
         raise InvalidRequestError(
             f"--processor is {name!r}, expected synthetic or package.module:function; "
             "any other name is a label and needs --command"

@@ -33,6 +33,7 @@ from wedgeline.errors import (
 from wedgeline.export.intervals import format_intervals, get_gap_frames, list_intervals, list_unexcluded_gaps
 from wedgeline.export.losses import LostRecords, iter_readable
 from wedgeline.formats.crystfel import BEGIN_CHUNK, InvalidStreamError, StreamJoiner
+from wedgeline.formats.dials import InvalidDialsOutputError, validate_archive
 from wedgeline.formats.result_file import (
     ExportedResult,
     ResultFile,
@@ -127,7 +128,7 @@ class ResultExporter:
                 elif status.is_drained or status.completed_wedge_count > len(self._index.results):
                     update_file(self._path, self._append_results)
                     self._record_location()
-                elif self._format == "raw" and not self._inode:
+                elif self._format != "crystfel" and not self._inode:
                     self.replace_file()
                 if status.is_drained:
                     wedge_indexes = [part.wedge_index for part in self._index.results]
@@ -211,7 +212,7 @@ class ResultExporter:
         # Only the first part of a stream has a header, so the stream cannot give back the bytes of a raw result.
         first_wedges = [part.wedge_index for part in old_file.index.results[:1]]
         first_parts = [old_file.read_part(entry) for entry in self._entries if entry.wedge_index in first_wedges]
-        if self._format == "raw" or not (first_parts and first_parts[0]):
+        if self._format != "crystfel" or not (first_parts and first_parts[0]):
             return lambda _: None
         header = first_parts[0].partition(BEGIN_CHUNK)[0]
         return lambda entry: None if (part := old_file.read_part(entry)) is None else header + part.removeprefix(header)
@@ -229,10 +230,13 @@ class ResultExporter:
         index = self._index
         for entry, payload in results:
             try:
+                if self._format == "dials":
+                    validate_archive(payload)
                 data = self._joiner.add_stream(payload) if self._format == "crystfel" else payload
-            except InvalidStreamError as error:
-                raise InvalidStreamError(
-                    f"the result of wedge {entry.wedge_index} cannot be part of the CrystFEL stream {self._path}: "
+            except (InvalidStreamError, InvalidDialsOutputError) as error:
+                kind = "DIALS archive" if self._format == "dials" else "CrystFEL stream"
+                raise type(error)(
+                    f"the result of wedge {entry.wedge_index} cannot be part of the {kind} {self._path}: "
                     f"{error}; reprocess the run, or export it with --format raw"
                 ) from None
             index.results.append(

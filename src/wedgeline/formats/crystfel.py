@@ -50,9 +50,10 @@ class Chunk:
     def describe_image(self) -> str:
         return repr((self.file_name + b" " + self.event).strip().decode(errors="replace")[-300:])
 
-    def relabel(self, file_name: bytes, serial_number: int) -> bytes:
-        """Return the text with another image file name and serial number."""
+    def relabel(self, file_name: bytes, serial_number: int, event: bytes | None = None) -> bytes:
+        """Return the text with another image file name, serial number and event."""
         text = _FILE_NAME.sub(lambda _: b"\nImage filename: " + file_name, self.text, count=1)
+        text = _EVENT.sub(lambda _: b"\nEvent: " + (event or self.event), text, count=1)
         return _SERIAL_NUMBER.sub(b"\nImage serial number: %d" % serial_number, text, count=1)
 
 

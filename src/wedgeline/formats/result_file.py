@@ -10,7 +10,7 @@ from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum
 from wedgeline.protocol.status import Gap
 
 INDEX_SUFFIX = ".index.json"
-ResultFormat = Literal["raw", "crystfel"]
+ResultFormat = Literal["raw", "crystfel", "dials"]
 
 
 class ExportedResult(msgspec.Struct, frozen=True):

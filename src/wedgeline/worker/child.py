@@ -8,8 +8,9 @@ import signal
 import socket
 import sys
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -34,20 +35,29 @@ def load_processor(setup: messages.Setup) -> tuple[Processor, str]:
     """Return the processor and its fingerprint."""
     settings = setup.processor
     if isinstance(settings, messages.CommandProcessor):
-        from wedgeline.worker.command import create_command_processor  # Needs the optional dependencies.
+        from wedgeline.worker.command import create_command_processor  # Imports h5py, which takes 0.1 s.
 
         scratch_directory = Path(os.fsdecode(setup.scratch_directory)) if setup.scratch_directory else None
-        processor = create_command_processor(settings.command, settings.output_format, scratch_directory)
         name = f"{settings.command} (format {settings.output_format})" if settings.output_format else settings.command
+        transform = None
+        if settings.transform is not None:
+            transform, transform_version = _import_function(settings.transform)
+            name += f" (transform {_add_version(settings.transform, transform_version)})"
+        processor = create_command_processor(settings.command, settings.output_format, scratch_directory, transform)
         return processor, _add_version(name, settings.version)
-    module_name, _, function_name = settings.target.partition(":")
+    function, version = _import_function(settings.target)
+    return function, settings.fingerprint or _add_version(settings.target, settings.version or version)
+
+
+def _import_function(target: str) -> tuple[Callable[..., Any], object]:
+    """Return the function, and the `__version__` of its module or None."""
+    module_name, _, function_name = target.partition(":")
     sys.path.insert(0, os.getcwd())
     module = importlib.import_module(module_name)
     function = getattr(module, function_name, None)
     if not callable(function):
         raise ConfigurationError(f"module {module_name} has no function {function_name}")
-    version = settings.version or getattr(module, "__version__", None)
-    return function, settings.fingerprint or _add_version(settings.target, version)
+    return function, getattr(module, "__version__", None)
 
 
 def _add_version(name: str, version: object) -> str:
@@ -105,6 +115,7 @@ class JobRunner:
             wedge_index=job.grant.wedge_index,
             frame_numbers=get_frame_numbers(job.grant),
             excluded_frames=decode_frame_numbers(job.grant.excluded_frames),
+            original_run=job.run.original_run,
             iter_frames=iter_frames,
             metadata=msgspec.json.decode(job.run.metadata_json),
             attachments=self._get_attachments(job.run.run_id),

@@ -4,6 +4,7 @@ The program stays in the process group of its slot. When an attempt is killed, t
 removes the slot's scratch directory.
 """
 
+import contextlib
 import os
 import re
 import shlex
@@ -11,25 +12,39 @@ import shutil
 import signal
 import subprocess
 import tempfile
-from functools import partial
+from dataclasses import dataclass
 from pathlib import Path
 
-from pyroaring import BitMap
+import msgspec
 
 from wedgeline.errors import InvalidRequestError, WedgelineError
-from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
+from wedgeline.formats.crystfel import InvalidStreamError
 from wedgeline.formats.crystfel_geometry import format_geometry
+from wedgeline.formats.dials import InvalidDialsOutputError
 from wedgeline.formats.export_layout import get_wedge_file_name
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.pixel_validity import require_pixel_mask
 from wedgeline.formats.wedge_file import write_wedge_file
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_name, validate_range
-from wedgeline.protocol.records import format_ranges, iter_ranges
+from wedgeline.worker.program_output import apply_report, convert_dials_output, convert_stream, format_numbers
+from wedgeline.worker.shared_memory import SharedMemoryTracker, remove_shared_memory
+from wedgeline.worker.transform import Transform, describe_transformed_images, iter_transformed_frames
 from wedgeline.worker.wedge import Processor, Wedge
 
-OUTPUT_FORMATS = ("crystfel",)
-PLACEHOLDER_NAMES = ("input_list", "input_file", "geometry", "output", "scratch", "run", "wedge", "first_frame")
+OUTPUT_FORMATS = ("crystfel", "dials")
+PLACEHOLDER_NAMES = (
+    "input_list",
+    "input_file",
+    "geometry",
+    "output",
+    "report",
+    "scratch",
+    "run",
+    "wedge",
+    "first_frame",
+)
 ATTACHMENT_PREFIX = "attachment:"
+TRACKING_INTERVAL = 0.1  # Seconds between two searches for the program's shared memory.
 STDERR_TAIL_SIZE = 800  # The history of a wedge keeps 1,000 characters of a failure.
 # Group 1 is a literal, written {{word}}. Group 2 is a placeholder. ${word} is neither.
 _PLACEHOLDER = re.compile(r"\{(\{[A-Za-z_][\w:.+-]*\})\}|(?<!\$)\{([A-Za-z_][\w:.+-]*)\}")
@@ -39,7 +54,9 @@ class CommandError(WedgelineError):
     """The program failed, or its output is not acceptable."""
 
 
-def create_command_processor(command: str, output_format: str | None, scratch_directory: Path | None) -> Processor:
+def create_command_processor(
+    command: str, output_format: str | None, scratch_directory: Path | None, transform: Transform | None = None
+) -> Processor:
     """Validate `command` and return its processor. The result is the file {output}, or else the standard output."""
     if output_format not in (None, *OUTPUT_FORMATS):
         raise InvalidRequestError(f"--format is {output_format!r}, expected one of: {', '.join(OUTPUT_FORMATS)}")
@@ -59,35 +76,61 @@ def create_command_processor(command: str, output_format: str | None, scratch_di
             raise InvalidRequestError(
                 f"--command has the unknown placeholder {{{name}}}: use {known_names}, or {{{{{name}}}}} for the text"
             )
-    return partial(_process_wedge, template, output_format, scratch_directory)
+    if output_format == "dials" and not {"output", "scratch"} & _list_placeholders(template):
+        raise InvalidRequestError("--format dials needs output.output_dir={output} in --command")
+    return _Command(template, output_format, scratch_directory, transform).process_wedge
 
 
 def _list_placeholders(template: list[str]) -> set[str]:
     return {match[2] for argument in template for match in _PLACEHOLDER.finditer(argument) if match[2]}
 
 
-def _process_wedge(
-    template: list[str], output_format: str | None, scratch_directory: Path | None, wedge: Wedge
-) -> bytes:
-    placeholders = _list_placeholders(template)
-    with tempfile.TemporaryDirectory(prefix="attempt-", dir=scratch_directory, ignore_cleanup_errors=True) as name:
-        directory = Path(name).absolute()
-        values = _write_attachments(wedge, placeholders, directory) | _write_input(wedge, placeholders, directory)
-        arguments = [_PLACEHOLDER.sub(lambda match: match[1] or str(values[match[2]]), text) for text in template]
-        output_path = directory / "output"
-        _run_program(arguments, directory, Path(os.devnull) if "output" in placeholders else output_path)
-        if not output_path.is_file():
-            raise CommandError(
-                f"{arguments[0]} exited with status 0 but did not write {{output}}{_read_tail(directory)}"
-            )
-        validate_range(f"the size of the output of {arguments[0]}", output_path.stat().st_size, 0, MAX_OBJECT_SIZE)
-        output = output_path.read_bytes()
-        if output_format is None:
-            return output
-        try:
-            return _convert_stream(output, wedge, directory)
-        except InvalidStreamError as error:
-            raise CommandError(f"the output of {arguments[0]} is refused: {error}{_read_tail(directory)}") from None
+@dataclass(frozen=True)
+class _Command:
+    template: list[str]
+    output_format: str | None
+    scratch_directory: Path | None
+    transform: Transform | None
+
+    def process_wedge(self, wedge: Wedge) -> bytes:
+        placeholders = _list_placeholders(self.template)
+        with tempfile.TemporaryDirectory("", "attempt-", self.scratch_directory, ignore_cleanup_errors=True) as name:
+            directory = Path(name).absolute()
+            input_path = directory / get_wedge_file_name(wedge.run_name, wedge.wedge_index)
+            values = _write_attachments(wedge, placeholders, directory)
+            values |= _write_input(wedge, self.transform, placeholders, input_path)
+            arguments = [
+                _PLACEHOLDER.sub(lambda match: match[1] or str(values[match[2]]), text) for text in self.template
+            ]
+            stdout_path = Path(os.devnull) if "output" in placeholders else directory / "output"
+            if self.output_format == "dials":
+                (directory / "output").mkdir()
+                stdout_path = directory / "stderr"  # DIALS prints its errors to the standard output.
+            _run_program(arguments, directory, stdout_path)
+            try:
+                result = self._read_result(wedge, input_path)
+                if "report" in placeholders:
+                    apply_report(self._read_file(directory, "report"), wedge)
+            except (InvalidStreamError, InvalidDialsOutputError, msgspec.DecodeError) as error:
+                subject = "{report}" if isinstance(error, msgspec.DecodeError) else "output"
+                raise CommandError(
+                    f"the {subject} of {arguments[0]} is refused: {error}{_read_tail(directory)}"
+                ) from None
+        return result
+
+    def _read_result(self, wedge: Wedge, input_path: Path) -> bytes:
+        if self.output_format == "dials":
+            name = "output" if "output" in _list_placeholders(self.template) else "scratch"
+            return convert_dials_output(input_path.with_name(name), wedge, input_path)
+        output = self._read_file(input_path.parent, "output")
+        return convert_stream(output, wedge, input_path) if self.output_format == "crystfel" else output
+
+    def _read_file(self, directory: Path, name: str) -> bytes:
+        program, path = self.template[0], directory / name
+        if not path.is_file():
+            raise CommandError(f"{program} exited with status 0 but did not write {{{name}}}{_read_tail(directory)}")
+        validate_range(f"the size of the {name} of {program}", path.stat().st_size, 0, MAX_OBJECT_SIZE)
+        return path.read_bytes()
 
 
 def _write_attachments(wedge: Wedge, placeholders: set[str], directory: Path) -> dict[str, object]:
@@ -105,15 +148,20 @@ def _write_attachments(wedge: Wedge, placeholders: set[str], directory: Path) ->
     return paths
 
 
-def _write_input(wedge: Wedge, placeholders: set[str], directory: Path) -> dict[str, object]:
+def _write_input(
+    wedge: Wedge, transform: Transform | None, placeholders: set[str], input_path: Path
+) -> dict[str, object]:
     """Write the wedge file and its list file, and return the values of `PLACEHOLDER_NAMES`."""
-    input_path = directory / get_wedge_file_name(wedge.run_name, wedge.wedge_index)
-    frames = ((frame.number, frame.payload) for frame in wedge.iter_frames())
-    start = load_start_message(wedge.attachments)
+    directory, start = input_path.parent, load_start_message(wedge.attachments)
+    if transform is None:
+        source = wedge.iter_frames()
+    else:
+        source, start = iter_transformed_frames(transform, wedge), describe_transformed_images(start)
+    frames = ((frame.number, frame.payload) for frame in source)
     contents = write_wedge_file(input_path, wedge.run_name, wedge.frame_range, frames, start)
     if contents.channels and (other_numbers := set(wedge.frame_numbers) - set(contents.image_frame_numbers)):
         raise CommandError(
-            f"frames {_format_numbers(other_numbers)} are not images with the channels of the other images, "
+            f"frames {format_numbers(other_numbers)} are not images with the channels of the other images, "
             "so the program would read masked pixels; leave them out with `wedgeline run exclude`"
         )
     for channel in contents.channels:
@@ -132,6 +180,7 @@ def _write_input(wedge: Wedge, placeholders: set[str], directory: Path) -> dict[
         "input_file": input_path,
         "geometry": geometry_path,
         "output": directory / "output",
+        "report": directory / "report",
         "scratch": directory / "scratch",
         "run": wedge.run_name,
         "wedge": wedge.wedge_index,
@@ -141,8 +190,18 @@ def _write_input(wedge: Wedge, placeholders: set[str], directory: Path) -> dict[
 
 def _run_program(arguments: list[str], directory: Path, stdout_path: Path) -> None:
     environment = os.environ | {"TMPDIR": str(directory / "scratch")}
-    with stdout_path.open("wb") as stdout, (directory / "stderr").open("wb") as stderr:
-        status = subprocess.call(arguments, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr, env=environment)
+    tracker = SharedMemoryTracker(directory)
+    with (
+        stdout_path.open("ab") as stdout,
+        (directory / "stderr").open("ab") as stderr,
+        subprocess.Popen(arguments, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr, env=environment) as process,
+    ):
+        while (status := process.poll()) is None:
+            tracker.record_new_files()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(TRACKING_INTERVAL)
+    if status != 0:
+        remove_shared_memory(directory)
     if status > 0:
         raise CommandError(f"{arguments[0]} exited with status {status}{_read_tail(directory)}")
     if status < 0:
@@ -156,31 +215,3 @@ def _read_tail(directory: Path) -> str:
         stderr.seek(max(os.fstat(stderr.fileno()).st_size - STDERR_TAIL_SIZE, 0))
         text = stderr.read(STDERR_TAIL_SIZE).decode(errors="replace").strip()
     return text and f"; stderr: {text}"
-
-
-def _convert_stream(output: bytes, wedge: Wedge, directory: Path) -> bytes:
-    """Require one chunk for each frame. Return them in frame order, named as `export frames` names the wedge file."""
-    stream = parse_stream(output)
-    file_name = get_wedge_file_name(wedge.run_name, wedge.wedge_index).encode()
-    first_frame = wedge.frame_range.start
-    frame_numbers = {b"//%d" % (number - first_frame): number for number in wedge.frame_numbers}
-    texts: dict[int, bytes] = {}
-    for chunk in stream.chunks:
-        number = frame_numbers.get(chunk.event)
-        if number is None or os.path.basename(chunk.file_name) != file_name:
-            raise InvalidStreamError(f"a chunk names {chunk.describe_image()}, which is not a line of {{input_list}}")
-        if number in texts:
-            raise InvalidStreamError(f"frame {number} has more than one chunk")
-        texts[number] = chunk.relabel(file_name, serial_number=number + 1)
-    if missing_numbers := set(wedge.frame_numbers) - texts.keys():
-        raise InvalidStreamError(f"frames {_format_numbers(missing_numbers)} have no chunk")
-    wedge.hit_frames.update(frame_numbers[chunk.event] for chunk in stream.chunks if chunk.is_hit)
-    wedge.counters["hits"] = sum(chunk.is_hit for chunk in stream.chunks)
-    wedge.counters["indexed"] = sum(chunk.crystal_count > 0 for chunk in stream.chunks)
-    wedge.counters["crystals"] = sum(chunk.crystal_count for chunk in stream.chunks)
-    header = stream.header.replace(bytes(directory) + b"/", b"")  # It quotes the command line.
-    return b"".join([header, *(texts[number] for number in wedge.frame_numbers)])
-
-
-def _format_numbers(numbers: set[int]) -> str:
-    return format_ranges(iter_ranges(BitMap(numbers)))

@@ -21,6 +21,7 @@ class CommandProcessor(msgspec.Struct, frozen=True, tag=True):
     command: str
     output_format: str | None = None
     version: str | None = None
+    transform: str | None = None  # package.module:function
 
 
 ProcessorSettings = FunctionProcessor | CommandProcessor

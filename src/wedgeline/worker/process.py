@@ -141,7 +141,8 @@ class ChildProcess:
             return reply.fingerprint
         assert isinstance(reply, messages.Failed)
         if isinstance(self._processor, messages.CommandProcessor):
-            raise ConfigurationError(f"cannot use --command: {reply.reason}")
+            options = "--command with --transform" if self._processor.transform else "--command"
+            raise ConfigurationError(f"cannot use {options}: {reply.reason}")
         raise ConfigurationError(
             f"cannot load the processor {self._processor.target}: {reply.reason}; "
             "it must be importable from the current directory, $PYTHONPATH or this Python environment"

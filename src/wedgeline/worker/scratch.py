@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from wedgeline.errors import ConfigurationError
+from wedgeline.worker.shared_memory import remove_shared_memory
 
 
 @contextlib.contextmanager
@@ -33,15 +34,21 @@ def create_scratch_directory(parent_directory: Path) -> Iterator[Path]:
             raise ConfigurationError(
                 f"cannot use the scratch directory {parent_directory}: {error.strerror}; pass another with --scratch"
             ) from None
-        stack.callback(shutil.rmtree, directory, ignore_errors=True)
+        stack.callback(_remove_directory, directory)
         yield directory
+
+
+def _remove_directory(directory: Path) -> None:
+    for attempt_directory in directory.glob("*"):
+        remove_shared_memory(attempt_directory)
+    shutil.rmtree(directory, ignore_errors=True)
 
 
 def _remove_unlocked_directories(parent_directory: Path, prefix: str) -> None:
     for directory in parent_directory.iterdir():
         if directory.name.startswith(prefix):
             with contextlib.suppress(OSError), _lock_directory(directory):
-                shutil.rmtree(directory)
+                _remove_directory(directory)
 
 
 @contextlib.contextmanager

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 from wedgeline.client.lease import Frame
+from wedgeline.formats.export_layout import get_wedge_file_name
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -41,12 +42,20 @@ class Wedge:
     counters: Counter[str] = field(default_factory=Counter)  # Committed with the result, as are `hit_frames`.
     hit_frames: HitFrames = field(default_factory=HitFrames)
     excluded_frames: Sequence[int] = ()  # Ascending.
+    original_run: tuple[str, int] | None = None  # For a reprocessed run: the name and wedge size of the original.
 
     @property
     def frame_range(self) -> range:
         """The numbers of the wedge, the excluded ones included."""
         bounds = [self.frame_numbers[0], self.frame_numbers[-1], *self.excluded_frames]
         return range(min(bounds), max(bounds) + 1)
+
+    def locate_exported_image(self, frame_number: int) -> tuple[str, int]:
+        """Return the name of the frame's file in an export of the original run, and its index in that file."""
+        if self.original_run is None:
+            return get_wedge_file_name(self.run_name, self.wedge_index), frame_number - self.frame_range.start
+        run_name, wedge_size = self.original_run
+        return get_wedge_file_name(run_name, frame_number // wedge_size), frame_number % wedge_size
 
     def find_valid_pixels(self, image: "NDArray[Any]", channel: str | None = None) -> "NDArray[Any]":
         """Return booleans that are false where the run's pixel mask, or the value in `image`, marks a pixel invalid."""

@@ -1,0 +1,111 @@
+"""Checks the output of an external program, counts its hits, and makes it name the exported files."""
+
+import os
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.formats import dials
+from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
+from wedgeline.formats.dials import InvalidDialsOutputError
+from wedgeline.protocol.records import format_ranges, iter_ranges
+from wedgeline.worker.wedge import Wedge
+
+MIN_SYSTEMATIC_FAILURE_COUNT = 5  # A few crystals of any run fail in refinement or integration, but not all of them.
+
+
+class Report(msgspec.Struct, forbid_unknown_fields=True):
+    counters: dict[str, int] = {}
+    hit_frames: list[int] | None = None
+
+
+def format_numbers(numbers: Iterable[int]) -> str:
+    return format_ranges(iter_ranges(BitMap(numbers)))
+
+
+def apply_report(content: bytes, wedge: Wedge) -> None:
+    """The values of a report replace those that its output format gave."""
+    report = msgspec.json.decode(content, type=Report)
+    for name, value in report.counters.items():
+        wedge.counters[name] = value
+    if report.hit_frames is not None:
+        wedge.hit_frames.clear()
+        wedge.hit_frames.update(report.hit_frames)
+
+
+def convert_stream(output: bytes, wedge: Wedge, input_path: Path) -> bytes:
+    """Require one CrystFEL chunk for each frame, and return them in frame order."""
+    stream = parse_stream(output)
+    first_frame = wedge.frame_range.start
+    frame_numbers = {b"//%d" % (number - first_frame): number for number in wedge.frame_numbers}
+    texts: dict[int, bytes] = {}
+    for chunk in stream.chunks:
+        number = frame_numbers.get(chunk.event)
+        if number is None or os.path.basename(chunk.file_name) != input_path.name.encode():
+            raise InvalidStreamError(f"a chunk names {chunk.describe_image()}, which is not a line of {{input_list}}")
+        if number in texts:
+            raise InvalidStreamError(f"frame {number} has more than one chunk")
+        file_name, index = wedge.locate_exported_image(number)
+        texts[number] = chunk.relabel(file_name.encode(), number + 1, b"//%d" % index)
+    if missing_numbers := set(wedge.frame_numbers) - texts.keys():
+        raise InvalidStreamError(f"frames {format_numbers(missing_numbers)} have no chunk")
+    wedge.hit_frames.update(frame_numbers[chunk.event] for chunk in stream.chunks if chunk.is_hit)
+    wedge.counters["hits"] = sum(chunk.is_hit for chunk in stream.chunks)
+    wedge.counters["indexed"] = sum(chunk.crystal_count > 0 for chunk in stream.chunks)
+    wedge.counters["crystals"] = sum(chunk.crystal_count for chunk in stream.chunks)
+    header = stream.header.replace(bytes(input_path.parent) + b"/", b"")  # It quotes the command line.
+    return b"".join([header, *(texts[number] for number in wedge.frame_numbers)])
+
+
+def convert_dials_output(output_directory: Path, wedge: Wedge, input_path: Path) -> bytes:
+    """Require an outcome for each frame. Return an archive of those, the experiment lists and the reflection tables."""
+    first_frame = wedge.frame_range.start
+    outcomes = _read_dials_outcomes(output_directory, wedge, input_path)
+
+    def locate_image(file_name: str, index: int) -> tuple[str, int]:
+        if os.path.basename(file_name) != input_path.name or first_frame + index not in outcomes:
+            raise InvalidDialsOutputError(
+                f"an experiment names image {index} of {file_name}, which is not in the wedge"
+            )
+        return wedge.locate_exported_image(first_frame + index)
+
+    files = {"frames.json": msgspec.json.encode(outcomes)}
+    files |= {path.name: path.read_bytes() for path in output_directory.glob("*.refl")}
+    crystal_counts: Counter[int] = Counter()
+    for path in output_directory.glob("*.expt"):
+        files[path.name], image_indexes = dials.relabel_experiments(path, locate_image)
+        if path.name.endswith(dials.INTEGRATED_SUFFIX):
+            dials.validate_reflections(path.with_suffix(".refl"))
+            crystal_counts.update(first_frame + index for index in image_indexes)
+    frames = {
+        name: {number for number, outcome in outcomes.items() if name in dials.OUTCOME_COUNTERS[outcome]}
+        for name in ("hits", "indexed", "integrated", "failed")
+    }
+    if different_numbers := frames["integrated"] ^ crystal_counts.keys():
+        raise InvalidDialsOutputError(
+            f"the log and the files *{dials.INTEGRATED_SUFFIX} disagree on frames {format_numbers(different_numbers)}"
+        )
+    if len(frames["failed"]) >= MIN_SYSTEMATIC_FAILURE_COUNT and frames["indexed"] <= frames["failed"]:
+        raise InvalidDialsOutputError(
+            f"every indexed frame ({format_numbers(frames['failed'])}) failed in refinement or integration"
+        )
+    wedge.counters.update({name: len(numbers) for name, numbers in frames.items()}, crystals=crystal_counts.total())
+    if "spotfinding_ok" in outcomes.values():  # Without indexing, DIALS does not tell hits from blanks.
+        del wedge.counters["hits"]
+    else:
+        wedge.hit_frames.update(frames["hits"])
+    prefix = f"{wedge.run_name}_{wedge.wedge_index:06d}_"
+    return dials.create_archive({prefix + name: files[name] for name in sorted(files)})
+
+
+def _read_dials_outcomes(output_directory: Path, wedge: Wedge, input_path: Path) -> dict[int, str]:
+    events = dials.read_outcomes(output_directory, input_path)
+    outcomes = {number: events.get(number - wedge.frame_range.start, "not started") for number in wedge.frame_numbers}
+    if failures := {number: event for number, event in outcomes.items() if event not in dials.OUTCOME_COUNTERS}:
+        raise InvalidDialsOutputError(
+            f"frames {format_numbers(failures)} were not processed ({', '.join(sorted(set(failures.values())))})"
+        )
+    return outcomes

@@ -1,0 +1,61 @@
+"""`worker --transform`: a function that replaces each image before the wedge file is written."""
+
+import functools
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from wedgeline.client.lease import Frame
+from wedgeline.errors import InvalidRequestError
+from wedgeline.formats.image_format import ImageEncoder, ImageFormat
+from wedgeline.formats.stream_v2 import StartMessage
+from wedgeline.worker.wedge import Wedge
+
+Transform = Callable[[Frame, Wedge], NDArray[Any]]
+
+INVALID_FLOAT = -(2.0**30)  # Not NaN, which would make DIALS miss the spots of the whole image.
+UNDERLOAD_VALUE = -(2**29)
+
+
+@functools.lru_cache(maxsize=2)
+def describe_transformed_images(start: StartMessage | None) -> StartMessage:
+    """The geometry and the pixel mask still apply. The valid range of the original values does not."""
+    return msgspec.structs.replace(
+        start or StartMessage.create_empty(), saturation_value=None, underload_value=UNDERLOAD_VALUE, error_value=None
+    )
+
+
+def iter_transformed_frames(transform: Transform, wedge: Wedge) -> Iterator[Frame]:
+    """A pixel of a new image is invalid if it was before, or if `transform` gives it masked or not finite."""
+    encoder = None
+    for frame in wedge.iter_frames():
+        is_valid = wedge.find_valid_pixels(frame.to_array())
+        result = transform(frame, wedge)
+        try:
+            image = _mark_invalid_pixels(result, is_valid)
+            encoder = encoder or ImageEncoder(ImageFormat(image.shape, image.dtype))
+            metadata = frame.metadata if isinstance(frame.metadata, dict) else {"user_data": frame.metadata}
+            payload = encoder.encode_image(frame.number, image, metadata)
+        except InvalidRequestError as error:
+            raise InvalidRequestError(
+                f"the result of --transform for frame {frame.number} is refused: {error}"
+            ) from None
+        yield Frame(frame.number, payload)
+
+
+def _mark_invalid_pixels(result: object, is_valid: NDArray[Any]) -> NDArray[Any]:
+    if not isinstance(result, np.ndarray) or result.dtype.kind not in "iuf":
+        raise InvalidRequestError(
+            f"it is {getattr(result, 'dtype', type(result).__name__)}, expected an array of numbers"
+        )
+    if result.shape != is_valid.shape:
+        raise InvalidRequestError(f"it has the shape {result.shape}, expected {is_valid.shape}")
+    is_float = result.dtype.kind == "f"
+    image = np.array(result, np.promote_types(result.dtype, np.float32) if is_float else result.dtype)
+    image[~(is_valid & np.isfinite(image)) | np.ma.getmask(result)] = (
+        INVALID_FLOAT if is_float else np.iinfo(image.dtype).max
+    )
+    return image

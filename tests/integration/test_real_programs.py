@@ -1,0 +1,127 @@
+"""CrystFEL and DIALS on modelled stills: exported results merge, and equal those of direct processing of the export.
+
+Each test is skipped unless its program is on PATH.
+"""
+
+import json
+import os
+import re
+import secrets
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import hdf5plugin
+import numpy as np
+import pytest
+
+from tests.support import run_cli
+from wedgeline.formats.crystfel import parse_stream
+from wedgeline.synthetic.diffraction import DiffractionModel
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+FRAME_COUNT = 41  # The last wedge has one frame.
+HIT_FRAMES = [number for number in range(FRAME_COUNT) if number % 4 != 1]
+INDEXAMAJIG_OPTIONS = "--peaks=peakfinder8 --threshold=15 --min-pix-count=1 --min-peaks=15 --indexing=asdf"
+ENVIRONMENT = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+# Prints, by frame number, the Miller index and intensity of each reflection. Opens every image, through its experiment.
+DIALS_READER = """
+import json, sys, h5py
+from dials.array_family import flex
+from dxtbx.model import ExperimentList
+reflections = {}
+for path in sys.argv[1:]:
+    table = flex.reflection_table.from_file(path.replace(".expt", ".refl"))
+    for index, experiment in enumerate(ExperimentList.from_file(path)):
+        images, rows = experiment.imageset, table.select(table["id"] == index)
+        images.get_raw_data(0)
+        number = h5py.File(images.paths()[0], swmr=True)["/entry/metadata/number"][images.indices()[0]]
+        reflections[int(number)] = sorted(zip(rows["miller_index"], rows["intensity.sum.value"]))
+print(json.dumps(reflections))
+"""
+
+
+@pytest.fixture
+def process_stills(client, shared_cluster, tmp_path):
+    """Export a store-only run to `tmp_path`. Return a function that reprocesses it in wedges of another size."""
+    model, name = DiffractionModel((1024, 1024)), f"stills-{secrets.token_hex(4)}"
+    original = client.create_run(name, None, 7, image_format=model.image_format)
+    with original.open_sender() as sender:
+        for number in range(FRAME_COUNT):
+            blank = model.compute_blank(number)
+            image = model.add_crystal(blank, number) if number in HIT_FRAMES else blank
+            sender.send_image(number, image, {"number": number})
+    original.finish()
+    run_cli("export", "frames", name, tmp_path, "--jobs", 1, cluster=shared_cluster)
+
+    def reprocess_run(example, attachment_name, output_format, **environment):
+        attachments = {attachment_name: (EXAMPLES / example / attachment_name).read_bytes()}
+        run = original.reprocess(f"{name}-{example}", example, 10, attachments=attachments)
+        options = "--cluster", shared_cluster.config_path, "--scratch", tmp_path, "--slots", "3", "--exit-when-idle"
+        run_program(tmp_path, EXAMPLES / example / "worker.sh", *options, **environment)
+        run_cli("export", "results", run.name, tmp_path / "results", "--format", output_format, cluster=shared_cluster)
+        assert sorted(number for result in run.iter_results() for number in result.hit_frames) == HIT_FRAMES
+        return run, tmp_path / f"{name}_master.h5"
+
+    return reprocess_run
+
+
+def run_program(directory, *arguments, **environment):
+    return subprocess.check_output(arguments, cwd=directory, env=ENVIRONMENT | environment, text=True)
+
+
+def correlate_half_sets(crystals):
+    """Return CC1/2. Each crystal is a list of Miller indexes with their intensities."""
+    halves = [{}, {}]
+    for index, reflections in enumerate(crystals):
+        for miller_index, intensity in reflections:
+            key = *sorted(map(abs, miller_index[:2])), abs(miller_index[2])
+            halves[index % 2].setdefault(key, []).append(intensity)
+    means = [[np.mean(half[key]) for half in halves] for key in halves[0].keys() & halves[1].keys()]
+    return np.corrcoef(np.transpose(means))[0, 1]
+
+
+@pytest.mark.skipif(shutil.which("indexamajig") is None, reason="indexamajig is not on PATH")
+def test_crystfel(process_stills, tmp_path):
+    plugins = {"HDF5_PLUGIN_PATH": hdf5plugin.PLUGIN_PATH}
+    options = f"{INDEXAMAJIG_OPTIONS} --copy-header=/entry/metadata/number"
+    run, master_path = process_stills(
+        "indexamajig", "sample.cell", "crystfel", GEOMETRY="{geometry}", INDEXAMAJIG_OPTIONS=options
+    )
+    stream = parse_stream((tmp_path / "results").read_bytes())
+    (tmp_path / "direct.geom").write_bytes(stream.geometry)
+    lines = [
+        f"{master_path.name.replace('master', f'data_{number // 7:06d}')} //{number % 7}\n"
+        for number in range(FRAME_COUNT)
+    ]
+    command = f"indexamajig -i direct.lst -o direct.stream -g direct.geom -j 1 {options} -p".split()
+    direct_chunks = []
+    for first_frame in range(
+        0, FRAME_COUNT, 10
+    ):  # The indexer's random numbers depend on the earlier images of a list.
+        (tmp_path / "direct.lst").write_text("".join(lines[first_frame:][:10]))
+        run_program(tmp_path, *command, EXAMPLES / "indexamajig/sample.cell", **plugins)
+        direct_chunks += parse_stream((tmp_path / "direct.stream").read_bytes()).chunks
+    expected = [chunk.relabel(chunk.file_name, serial_number) for serial_number, chunk in enumerate(direct_chunks, 1)]
+    assert [chunk.text for chunk in stream.chunks] == expected
+    assert run.get_status().counters["indexed"] > 0.8 * len(HIT_FRAMES)
+    command = "partialator -i results -o merged.hkl -y 4/mmm --model=unity -n 1"
+    command += ' && compare_hkl merged.hkl1 merged.hkl2 -y 4/mmm --fom=cc -p "$0" 2>&1'
+    output = run_program(tmp_path, "sh", "-c", command, EXAMPLES / "indexamajig/sample.cell")
+    assert float(re.search(r"Overall CC = (\S+)", output)[1]) > 0.7
+
+
+@pytest.mark.skipif(shutil.which("dials.stills_process") is None, reason="dials.stills_process is not on PATH")
+def test_dials(process_stills, tmp_path):
+    run, master_path = process_stills("dials", "stills.phil", "dials")
+    run_program(tmp_path, "tar", "-xf", "results")
+    run_program(tmp_path, "dials.stills_process", master_path, EXAMPLES / "dials/stills.phil", "mp.nproc=3")
+    run_program(tmp_path, "dials.combine_experiments", *sorted(tmp_path.glob(f"{run.name}_*_integrated.*")))
+    exported, direct = (
+        json.loads(run_program(tmp_path, "libtbx.python", "-c", DIALS_READER, *tmp_path.glob(pattern)))
+        for pattern in ("combined.expt", "idx-*_integrated.expt")
+    )
+    assert exported == direct
+    assert run.get_status().counters["integrated"] == len(exported) > 0.7 * len(HIT_FRAMES)
+    assert correlate_half_sets(exported.values()) > 0.4

@@ -1,0 +1,166 @@
+"""`--format dials`, `--transform`, {report}, and the files that results name."""
+
+import io
+import json
+import shlex
+import sys
+import tarfile
+from dataclasses import replace
+
+import h5py
+import msgspec
+import numpy as np
+import pytest
+
+from examples import hit_finder, jungfrau
+from tests.support import streams
+from wedgeline import Frame, ImageFormat, InvalidRequestError
+from wedgeline.formats.crystfel import parse_stream
+from wedgeline.formats.dials import InvalidDialsOutputError, validate_archive
+from wedgeline.formats.image_format import ImageEncoder
+from wedgeline.worker.command import CommandError, create_command_processor
+from wedgeline.worker.wedge import Wedge
+
+FORMAT = ImageFormat((1, 6), "uint16", pixel_mask=np.array([[0, 0, 0, 0, 0, 1]]))
+IMAGE = np.array([[1480, 0x4000 + 8760, 0xC000 + 7880, 0x8000, 0xFFFF, 1480]], "uint16")
+EVENTS = ["not_enough_spots_3", "integrate_ok_120", "indexing_failed_90", "integrate_failed_80"]
+
+
+def create_wedge(**fields):
+    fields["attachments"] = fields.get("attachments", {}) | {"start.cbor": FORMAT.encode_start()}
+    frames = [
+        Frame(number, ImageEncoder(FORMAT).encode_image(number, IMAGE, {"id": number})) for number in range(8, 12)
+    ]
+    return Wedge(run_name="new", wedge_index=2, frame_numbers=range(8, 12), iter_frames=lambda: iter(frames), **fields)
+
+
+@pytest.fixture
+def run_dials(tmp_path):
+    """Process a wedge with a program that writes what `dials.stills_process` writes, except for `overrides`."""
+
+    def process_wedge(wedge, events=EVENTS, **overrides):
+        lines = [
+            f"host,new_data_000002_{index:05d},2026-01-01T00:00Z00.000,    ,{event}\n"
+            for index, last_event in enumerate(events)
+            for event in ("start", last_event)
+        ]
+        image_set = {"images": ["/scratch/new_data_000002.h5"], "single_file_indices": [1]}
+        contents = {
+            "txt": "".join(lines).encode(),
+            "expt": json.dumps({"experiment": [{"imageset": 0}] * 2, "imageset": [image_set]}).encode(),
+            "refl": msgspec.msgpack.encode(["table", 1, {}]),
+        }
+        (tmp_path / "files/debug").mkdir(parents=True, exist_ok=True)
+        for suffix, content in (contents | overrides).items():
+            stem = "debug/debug_0" if suffix == "txt" else "idx-0000_integrated"
+            (tmp_path / f"files/{stem}.{suffix}").write_bytes(content)
+        return create_command_processor(f"cp -rT {shlex.quote(str(tmp_path))}/files {{output}}", "dials", tmp_path)(
+            wedge
+        )
+
+    return process_wedge
+
+
+def test_dials_results_are_counted_relabelled_and_can_be_concatenated(run_dials):
+    result = run_dials(wedge := create_wedge(original_run=("old", 7)))
+    assert wedge.counters == {"hits": 3, "indexed": 2, "integrated": 1, "failed": 1, "crystals": 2}
+    assert wedge.hit_frames == {9, 10, 11}
+    with tarfile.open(fileobj=io.BytesIO(result * 2)) as archive:
+        names = [
+            f"new_000002_{name}" for name in ("frames.json", "idx-0000_integrated.expt", "idx-0000_integrated.refl")
+        ]
+        assert archive.getnames() == names * 2
+        assert json.load(archive.extractfile(names[0]))["11"] == "integrate_failed"
+        image_sets = json.load(archive.extractfile(names[1]))["imageset"]
+    assert image_sets == [{"images": ["old_data_000001.h5"], "single_file_indices": [2]}]
+    validate_archive(result)
+    for data in (result + bytes(1024), result[:-600], b"text"):
+        with pytest.raises(InvalidDialsOutputError):
+            validate_archive(data)
+
+
+def test_dials_may_fail_on_an_excluded_frame(run_dials):
+    wedge = create_wedge(excluded_frames=[10])
+    frames = [frame for frame in wedge.iter_frames() if frame.number != 10]
+    wedge = replace(wedge, frame_numbers=[8, 9, 11], iter_frames=lambda: iter(frames))
+    run_dials(wedge, [*EVENTS[:2], "spotfinding_exception", EVENTS[0]])
+    assert wedge.hit_frames == {9}
+
+
+@pytest.mark.parametrize(
+    ("overrides", "message"),
+    [
+        ({"events": [*EVENTS[:3], "spotfinding_exception"]}, r"frames 11 were not processed \(spotfinding_exception\)"),
+        ({"events": [*EVENTS[:2], "index_start"]}, r"frames 10-11 were not processed \(index_start, not started\)"),
+        ({"events": [*EVENTS[:3], "integrate_ok_5"]}, "disagree on frames 11"),
+        ({"txt": b"host,other_00000,time,    ,start\n"}, "is not about {input_file}"),
+        ({"txt": b"host,new_data_000002_00000,time,    ,start\n" * 2}, "processed twice"),
+        ({"expt": b'{"experiment": ['}, "not an experiment list"),
+        ({"refl": b"\x93\x01"}, "integrated.refl is absent or truncated"),
+    ],
+)
+def test_incomplete_dials_output_is_refused(run_dials, overrides, message):
+    with pytest.raises(CommandError, match=message):
+        run_dials(create_wedge(), **overrides)
+
+
+def test_dials_output_in_which_every_crystal_failed_is_refused(run_dials, monkeypatch):
+    monkeypatch.setattr("wedgeline.worker.program_output.MIN_SYSTEMATIC_FAILURE_COUNT", 4)
+    with pytest.raises(CommandError, match=r"every indexed frame \(8-11\) failed"):
+        run_dials(create_wedge(), ["integrate_failed_80"] * 4, expt=b'{"experiment": [], "imageset": []}')
+
+
+def test_stream_of_a_reprocessed_run_names_the_original_files(tmp_path):
+    command = f"{shlex.join([sys.executable, streams.__file__])} -i {{input_list}} -o {{output}} -g /dev/null"
+    stream = parse_stream(
+        create_command_processor(command, "crystfel", tmp_path)(create_wedge(original_run=("old", 5)))
+    )
+    assert [b"%s %s" % (chunk.file_name, chunk.event) for chunk in stream.chunks] == [
+        b"old_data_%06d.h5 //%d" % pair for pair in [(1, 3), (1, 4), (2, 0), (2, 1)]
+    ]
+
+
+def test_report_sets_counters_and_hit_frames(tmp_path):
+    def write_report(text):
+        command = shlex.join(["sh", "-c", 'printf %s "$0" > "$1"', text]) + " {report}"
+        create_command_processor(command, None, tmp_path)(wedge := create_wedge())
+        return wedge.counters, wedge.hit_frames.get_marked_frames()
+
+    assert write_report('{"counters": {"spots": 70}, "hit_frames": [9]}') == ({"spots": 70}, {9})
+    assert (write_report('{"hit_frames": []}'), write_report("{}")) == (({}, set()), ({}, None))
+    with pytest.raises(CommandError, match=r"the \{report\} of sh is refused: .*unknown field `hits`"):
+        write_report('{"hits": 1}')
+    with pytest.raises(CommandError, match=r"did not write \{report\}"):
+        create_command_processor("true {report}", None, tmp_path)(create_wedge())
+
+
+def test_jungfrau_transform_gives_photons_and_keeps_invalid_pixels_and_metadata(tmp_path):
+    dark_values = [base + noise for base in (1000, 0x4000 + 9000, 0xC000 + 8000) for noise in (-1, 1)]
+    dark_images = [np.full_like(IMAGE, value) for value in dark_values]
+    pedestals = jungfrau.compute_pedestals(
+        Frame(0, ImageEncoder(FORMAT).encode_image(0, image)) for image in dark_images
+    )
+    np.save(tmp_path / "pedestals.npy", pedestals)
+    np.save(tmp_path / "gains.npy", np.array([40, -1, -0.1])[:, None, None] * np.ones(IMAGE.shape))
+    attachments = {path.name: path.read_bytes() for path in tmp_path.glob("*.npy")}
+    process_wedge = create_command_processor("cat {input_file}", None, tmp_path, jungfrau.convert_to_photons)
+    result = process_wedge(create_wedge(attachments=attachments, metadata={"photon_energy_kev": 12}))
+    with h5py.File(io.BytesIO(result)) as file:
+        image = file["/entry/data/data"][3]
+        is_valid = hit_finder.find_valid_pixels(image, file["/entry/instrument/detector"])
+        assert list(file["/entry/metadata/id"]) == [8, 9, 10, 11]
+    assert image[0, :3] == pytest.approx([1, 20, 100])
+    assert is_valid.tolist() == [[True] * 3 + [False] * 3] and np.isfinite(image).all()
+
+
+@pytest.mark.parametrize(
+    ("transform", "message"),
+    [
+        (lambda frame, wedge: None, "frame 8 is refused: it is NoneType"),
+        (lambda frame, wedge: IMAGE.T, r"shape \(6, 1\), expected \(1, 6\)"),
+        (lambda frame, wedge: IMAGE.astype("i4" if frame.number == 9 else "u2"), "frame 9 is refused: .* dtype int32"),
+    ],
+)
+def test_invalid_result_of_a_transform_is_refused(tmp_path, transform, message):
+    with pytest.raises(InvalidRequestError, match=message):
+        create_command_processor("true", None, tmp_path, transform)(create_wedge())
