@@ -119,6 +119,10 @@ class Stream:
         wedge_size, results = self.run.wedge_size, list(self.run.iter_results())
         gap_wedge_indexes = {number // wedge_size for number in self.detector.failed_frames}
         assert sorted(r.wedge_index for r in results) == sorted(set(range(status.wedge_count)) - gap_wedge_indexes)
+        self.check_payloads(results)
+
+    def check_payloads(self, results):
+        wedge_size = self.run.wedge_size
         for result in results:
             numbers = self.detector.frame_numbers[result.wedge_index * wedge_size :][:wedge_size]
             frames = ((number, self.detector.source.get_frame(number)) for number in numbers)

@@ -1,7 +1,9 @@
 """Sustained rates. Each function returns its figures, with the roofline that it measured itself."""
 
+import contextlib
 import time
 
+import wedgeline
 from benchmarks import discarding_receiver
 from benchmarks.harness import (
     Stream,
@@ -87,12 +89,19 @@ def measure_detector_rate(settings):
 
 
 def measure_one_receiver(settings):
-    """The discarding store on two receivers at 4 GB/s: each takes in 4 GB/s, forwards 2 and serves 2."""
+    """The discarding store on two receivers at 4 GB/s: each takes in 4 GB/s, forwards 2 and serves 2.
+
+    In an overload, reads yield to ingest and the discarded frames leave the cache, so not every wedge gets a result.
+    """
     options = {"receiver_command": discarding_receiver.COMMAND, "receiver_settings": {"buffer_pool": "4GiB"}}
     with start_cluster(settings.directory, 2, worker_count=6, **options) as (cluster, client):
         stream = Stream.create(client, 4500, rate=4e9 / FRAME_SIZE, wedge_size=20)
         figures = stream_with_cpu(cluster, stream, on_overflow="refuse") | describe_open_loop(stream)
-        stream.check_results(allow_gaps=True)
+        with contextlib.suppress(wedgeline.UnavailableError):
+            stream.run.wait_until_complete(timeout=2, allow_gaps=True)
+        results = list(stream.run.iter_results())
+        stream.check_payloads(results)
+        figures["share of wedges served"] = len(results) / stream.run.get_status().wedge_count
     return figures
 
 

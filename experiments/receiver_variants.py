@@ -2,12 +2,13 @@
 
 python -m experiments.receiver_variants compare VARIANT... [--receivers 6] [--workers 0] [--seconds 3]
 
-A variant is SEND:CHUNK_KIB:STREAMS:WATERMARK_KIB, and the default design is splice:0:4:1024. SEND is copy, splice,
-splice-forwards (reads are copied), sendfile or sendfile-huge. CHUNK_KIB 0 checksums a whole frame. STREAMS is
-`forwarding.MIN_STREAM_COUNT`, and WATERMARK_KIB is `context.LOW_WATERMARK`, or 0 for none.
+A variant is SEND:CHUNK_KIB:STREAMS:WATERMARK_KIB, and the default design is splice:0:1:1024. SEND is copy, splice,
+splice-reads (replies to readers too), sendfile or sendfile-huge. CHUNK_KIB 0 checksums a whole frame. STREAMS is
+the number to each peer, and WATERMARK_KIB is `context.LOW_WATERMARK`, or 0 for none.
 """
 
 import ctypes
+import itertools
 import mmap
 import os
 import sys
@@ -21,40 +22,72 @@ import xxhash
 from benchmarks.discarding_receiver import run_receiver
 from benchmarks.harness import NO_INTEGRATION_COST, get_cpu_seconds, list_pids, start_cluster
 from benchmarks.throughput import FRAME_SIZE
+from wedgeline.protocol import data
 from wedgeline.protocol.records import ROW
-from wedgeline.receiver import context, forwarding, reads
+from wedgeline.receiver import context, forwarding, ingest
 from wedgeline.transport import buffer_pool, splicer
 from wedgeline.transport.connection import Connection
 
 BUFFERED_FRAME_COUNT = 100
 WARMUP_SECONDS = 1.0
-MADV_POPULATE_WRITE = 23
+HUGE_PAGE_SIZE = 2 << 20
+MAP_FIXED = 0x10
 MADV_COLLAPSE = 25
 
 app = cyclopts.App()
 
 
+class ParallelForwarder:
+    def __init__(self, stream_count, receiver_context):
+        self._forwarders = [forwarding.Forwarder(receiver_context) for _ in range(stream_count)]
+        self._rotation = itertools.cycle(self._forwarders)
+
+    def forward_entry(self, *arguments):
+        next(self._rotation).forward_entry(*arguments)
+
+    def reset_stalled_peers(self):
+        for forwarder in self._forwarders:
+            forwarder.reset_stalled_peers()
+
+
 class SharedMemory(mmap.mmap):
     descriptor: int
+    address: int
+
+
+def get_address(memory):
+    return ctypes.addressof(ctypes.c_char.from_buffer(memory))
 
 
 def map_shared_memory(size, has_huge_pages):
-    descriptor = os.memfd_create("pool")
-    os.ftruncate(descriptor, size)
-    memory = SharedMemory(descriptor, size)
-    memory.descriptor = descriptor
-    memory.madvise(MADV_POPULATE_WRITE)
+    """Map a memfd at a multiple of HUGE_PAGE_SIZE, which MADV_COLLAPSE requires."""
+    memory = SharedMemory(-1, size + HUGE_PAGE_SIZE)
+    memory.descriptor = os.memfd_create("pool")
+    os.ftruncate(memory.descriptor, size)
+    start = -get_address(memory) % HUGE_PAGE_SIZE
+    memory.address = get_address(memory) + start
+    arguments = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | MAP_FIXED, memory.descriptor, ctypes.c_long(0)
+    ctypes.CDLL(None).mmap(ctypes.c_void_p(memory.address), ctypes.c_size_t(size), *arguments)
     if has_huge_pages:
-        memory.madvise(MADV_COLLAPSE)
-    return memory
+        for offset in range(start, start + size, HUGE_PAGE_SIZE):
+            memory[offset] = 0
+        memory.madvise(MADV_COLLAPSE, start, size)
+    return memoryview(memory)[start : start + size]
 
 
 def send_from_file(tcp_socket, payload):
-    start, base = (ctypes.addressof(ctypes.c_char.from_buffer(memory)) for memory in (payload, payload.obj))
-    offset, end = start - base, start - base + len(payload)
+    offset = get_address(payload) - payload.obj.address
+    end = offset + len(payload)
     while offset < end:
         offset += os.sendfile(tcp_socket.fileno(), payload.obj.descriptor, offset, end - offset)
     return len(payload)
+
+
+def splice_replies(connection, message, payloads=(), send_message=Connection.send_message):
+    if isinstance(message, data.Records) and len(payloads) == 1 and len(payloads[0]) == FRAME_SIZE:
+        splicer.splice_message(connection, message, payloads)
+    else:
+        send_message(connection, message, payloads)
 
 
 def receive_in_chunks(chunk_size, connection, table, buffer):
@@ -72,11 +105,11 @@ def serve_variant(variant: str, *, cluster: Path, name: str):
     if int(chunk_kibibytes):
         context.receive_payloads = partial(receive_in_chunks, int(chunk_kibibytes) << 10)
     context.LOW_WATERMARK = int(watermark_kibibytes) << 10 or 1 << 30
-    forwarding.MIN_STREAM_COUNT = int(stream_count)
+    ingest.Forwarder = partial(ParallelForwarder, int(stream_count))
     if send_method == "copy":
         splicer.splice_payload = lambda *_: 0
-    elif send_method == "splice-forwards":
-        reads.splice_message = Connection.send_message
+    elif send_method == "splice-reads":
+        Connection.send_message = splice_replies
     elif send_method.startswith("sendfile"):
         buffer_pool._map_memory = lambda size: map_shared_memory(size, send_method == "sendfile-huge")
         splicer.splice_payload = send_from_file

@@ -1,7 +1,6 @@
 """Writes the configuration of a cluster on this machine."""
 
 import contextlib
-import os
 import random
 import socket
 import tomllib
@@ -22,6 +21,7 @@ from wedgeline.cluster.layout import (
 )
 from wedgeline.errors import ConfigurationError, InvalidRequestError
 from wedgeline.protocol.limits import validate_range
+from wedgeline.transport.memory import read_memory_limit
 
 HOST = "127.0.0.1"
 MAX_RECEIVER_COUNT = 256
@@ -55,7 +55,7 @@ def build_receiver_settings(buffer_pool: int | None, capacity: int | None) -> Ta
     if buffer_pool is not None:
         from wedgeline.receiver.context import MINIMUM_POOL_SIZE  # Slow to import.
 
-        validate_range("--buffer-pool", buffer_pool, MINIMUM_POOL_SIZE, _get_memory_size())
+        validate_range("--buffer-pool", buffer_pool, MINIMUM_POOL_SIZE, read_memory_limit())
         settings["buffer_pool"] = buffer_pool
     if capacity is not None:
         settings |= {"capacity": capacity, "result_reserve": min(_RESULT_RESERVE, capacity // 4)}
@@ -115,14 +115,7 @@ def _describe_receiver(name: str, settings: LocalSettings, ports: Iterator[int])
 
 def _fit_buffer_pool(receiver_count: int) -> int:
     """Share a quarter of the memory among the receivers."""
-    return max(64 * _MIB, min(1024 * _MIB, _get_memory_size() // 4 // max(receiver_count, 1)))
-
-
-def _get_memory_size() -> int:
-    memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    with contextlib.suppress(OSError, ValueError):  # The file is absent, or holds "max", if there is no limit.
-        memory_size = min(memory_size, int(Path("/sys/fs/cgroup/memory.max").read_text()))
-    return memory_size
+    return max(64 * _MIB, min(1024 * _MIB, read_memory_limit() // 4 // max(receiver_count, 1)))
 
 
 def rank_ports(ephemeral_ports: range, previous_port: int) -> list[int]:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from wedgeline.config import ByteCount
 from wedgeline.errors import ConfigurationError
 from wedgeline.qualification.scenario import Scenario, load_scenario
+from wedgeline.transport.memory import read_memory_limit
 from wedgeline.units import format_size
 
 DISK_BYTES_PER_FRAME_BYTE = 2.5  # Two copies, the repair of one receiver, and preallocation.
@@ -25,11 +26,7 @@ MIN_BUFFER_POOL = ByteCount(64 << 20)
 def read_available_memory() -> int:
     """Return the smaller of the machine's available memory and the limit of this container."""
     fields = dict(line.split(":") for line in Path("/proc/meminfo").read_text().splitlines())
-    sizes = [int(fields["MemAvailable"].split()[0]) << 10]
-    for path in map(Path, ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes")):
-        if path.exists() and (text := path.read_text().strip()).isdigit():
-            sizes.append(int(text))
-    return min(sizes)
+    return min(int(fields["MemAvailable"].split()[0]) << 10, read_memory_limit())
 
 
 def is_in_memory(directory: Path) -> bool:

@@ -4,7 +4,6 @@ A failed copy is reported and never retried: the sender decides where it goes in
 """
 
 import itertools
-import math
 import threading
 import time
 from collections.abc import Callable
@@ -12,13 +11,12 @@ from collections.abc import Callable
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import Failure
-from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
+from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
 from wedgeline.rpc.data_channel import WriteStream
 from wedgeline.transport.connection import Connection
 from wedgeline.transport.splicer import splice_message
 
-MIN_STREAM_COUNT = 4  # To all peers together. One stream is limited by the one core that receives it.
 PEER_STALL_TIMEOUT = 1.0
 STALL_BYTES_PER_SECOND = 20e6
 
@@ -87,12 +85,12 @@ class _PeerStream:
 
 
 class Forwarder:
-    """Each peer has its own streams and queues, so that a hung peer delays no other."""
+    """One stream and one queue for each peer, so that a hung peer delays no other."""
 
     def __init__(self, context: ReceiverContext) -> None:
         self._context = context
         self._lock = threading.Lock()
-        self._peers: dict[tuple[str, int], _PeerStream] = {}  # By receiver name and stream index.
+        self._peers: dict[str, _PeerStream] = {}
 
     def forward_entry(self, name: str, entry: IncomingEntry, on_outcome: OutcomeCallback) -> None:
         """Never blocks. `on_outcome` is called once."""
@@ -101,24 +99,9 @@ class Forwarder:
             on_outcome(None, Failure.create(UnavailableError(f"{self._context.name} has no peer named {name!r}")))
             return
         with self._lock:
-            peer = self._select_stream(receiver)
+            peer = self._peers.get(name) or self._peers.setdefault(name, _PeerStream(self._context, receiver))
         peer.stream.receiver = receiver
         peer.forward_entry(entry, on_outcome)
-
-    def _select_stream(self, receiver: ReceiverInfo) -> _PeerStream:
-        """Return the least busy stream to `receiver`. A further one is opened only when all are busy."""
-        peer_count = sum(
-            other.state is ReceiverState.ACTIVE and other.failure_domain != self._context.config.domain
-            for other in self._context.admission.membership.receivers
-        )
-        streams = []
-        for index in range(math.ceil(MIN_STREAM_COUNT / max(peer_count, 1))):
-            if (receiver.name, index) not in self._peers:
-                self._peers[receiver.name, index] = _PeerStream(self._context, receiver)
-            streams.append(self._peers[receiver.name, index])
-            if not streams[-1].unanswered_batch_count:
-                break
-        return min(streams, key=lambda stream: stream.unanswered_batch_count)
 
     def reset_stalled_peers(self) -> None:
         """Free the buffers that wait for a hung peer, if the inbound streams need them."""

@@ -17,9 +17,10 @@ from wedgeline.storage.index import pack_table
 from wedgeline.storage.store import ReadPlan
 from wedgeline.transport.buffer_pool import Buffer
 from wedgeline.transport.connection import Connection
-from wedgeline.transport.splicer import splice_message
 
 PROGRESS_INTERVAL = 0.25
+
+_SINGLE_RECORD_BOUNDS = np.array([0, 1])
 
 
 def serve_records(
@@ -54,13 +55,7 @@ def serve_records(
         if payloads and request.origin is None:
             size = sum(map(len, payloads.values()))
             context.reply_window.admit_reply(connection.socket, size, context.arbiter.get_reply_window())
-        reply = data.Records(pack_table(locations)), [payloads[first] for first in sorted(payloads)]
-        if request.origin is None and all(view is not None for view in views):
-            # The socket refers to the cache's pages after they are unpinned. If they are evicted and overwritten before
-            # they leave, the reader's checksum refuses them, and it asks again.
-            splice_message(connection, *reply)
-        else:
-            connection.send_message(*reply)
+        connection.send_message(data.Records(pack_table(locations)), [payloads[first] for first in sorted(payloads)])
         context.totals["read_bytes"] += sum(map(len, payloads.values()))
     return True
 
@@ -70,6 +65,9 @@ def _split_into_spans(locations: RecordArray, indexes: IndexArray | None = None)
 
     Returns the spans, and their bounds in `locations`: the first record of each, and then the number of records.
     """
+    if len(locations) == 1:  # Every large frame: this saves a dozen NumPy calls.
+        _, size, _, segment_id, offset = locations.item()
+        return [Span(segment_id, offset, size)], _SINGLE_RECORD_BOUNDS
     starts, segment_ids = locations["offset"], locations["segment_id"]
     ends = starts + locations["size"]
     is_bound = np.ones(len(locations) + 1, np.bool_)

@@ -99,16 +99,19 @@ class SeriesIndex:
 
     def get_locations(self, numbers: BitMap) -> RecordArray:
         """Return the locations of `numbers`, which must all be stored, in ascending order."""
-        keys = np.frombuffer(numbers.to_array(), np.uint32)
-        parts = []
-        for part in split_at_changes(keys >> _PAGE_BITS):
-            page = self._pages[int(keys[part.start]) >> _PAGE_BITS]
-            start, stop = _find_position(page, int(keys[part.start])), _find_position(page, int(keys[part.stop - 1]))
-            locations = np.frombuffer(page, LOCATION_DTYPE)[start : stop + 1]
-            if len(locations) != part.stop - part.start:
-                locations = locations.take(locations["number"].searchsorted(keys[part]))
-            parts.append(locations)
-        return join_locations(parts)
+        keys = numbers.to_array()
+        parts: list[bytes | bytearray] = []
+        start = 0
+        while start < len(keys):
+            page_number = keys[start] >> _PAGE_BITS
+            page, stop = self._pages[page_number], bisect_left(keys, page_number + 1 << _PAGE_BITS)
+            first, last = _find_position(page, keys[start]), _find_position(page, keys[stop - 1])
+            parts.append(page[first * _LOCATION_SIZE : (last + 1) * _LOCATION_SIZE])
+            if last + 1 - first != stop - start:  # Other records lie in between.
+                locations = np.frombuffer(parts[-1], LOCATION_DTYPE)
+                parts[-1] = locations.take(locations["number"].searchsorted(keys[start:stop])).tobytes()
+            start = stop
+        return np.frombuffer(b"".join(parts), LOCATION_DTYPE)
 
     def get_segment_locations(self, segment_id: int, page_number: int) -> RecordArray:
         locations = np.frombuffer(self._pages.get(page_number, b""), LOCATION_DTYPE)
