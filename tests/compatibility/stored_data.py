@@ -1,9 +1,10 @@
 """Archives of a small cluster's stored data, which every later version must open.
 
 `python -m tests.compatibility.stored_data` writes the archive of the present version. Add one when a stored format
-changes, and never replace that of a released version.
+changes, and never replace that of a released version. `0.1.0-0490d7a` is from the last commit of 0.1.0, on etcd 3.4.16.
 
-An archive holds the receivers' data directories, and etcd's keys and values in `REGISTRY_FILE`. It holds no credential.
+An archive holds the receivers' data directories, etcd's keys and values in `REGISTRY_FILE`, and since 0.2.0 the
+directory of `wedgeline archive`. It holds no credential. Its registry has `STORED_ROOT` for the cluster's directory.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ import importlib.metadata
 import io
 import shutil
 import signal
+import socket
 import tarfile
 import tempfile
 from pathlib import Path
@@ -19,6 +21,7 @@ import msgspec
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 import wedgeline
+from tests.compatibility.archived_run import ARCHIVE_NAME, write_archived_run
 from tests.support import wait_until
 from wedgeline.cluster.etcd_member import EtcdMember
 from wedgeline.cluster.local import LocalCluster
@@ -29,6 +32,7 @@ from wedgeline.registry.store import Transaction
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("archives")
 REGISTRY_FILE = "registry.msgpack"
+STORED_ROOT = Path("/cluster")
 WEDGE_SIZE = 4
 METADATA = {"sample": "lysozyme"}
 ATTACHMENTS = {"geometry": b"clen = 0.12\n"}
@@ -48,7 +52,7 @@ def create_result(run_name, wedge_index):
 
 def create_cluster(directory, pack_delay):
     """Repair is delayed, so that nothing is sent to an address in restored data before its receiver has a new one."""
-    receiver_settings = {"buffer_pool": "64MiB", "result_reserve": "16MiB"}
+    receiver_settings = {"buffer_pool": "64MiB", "result_reserve": "16MiB", "capacity": "80MiB"}
     return LocalCluster.create(directory, 3, 0, receiver_settings, {"pack_delay": pack_delay, "repair_delay": "1h"})
 
 
@@ -62,7 +66,7 @@ def write_run(client, name, frame_numbers):
 
 def commit_wedges(client, run, wedge_count):
     for _ in range(wedge_count):
-        lease = client.claim_wedge(run.processor, timeout=60)
+        lease = client.claim_wedge(run.processor, timeout=60, worker_id="worker")
         lease.commit(create_result(run.name, lease.wedge_index), {"hits": 1})
 
 
@@ -76,24 +80,39 @@ def write_runs(client):
     packed_run.reprocess("reprocessed", "reprocessed", wedge_size=5).set_priority(7)
     open_run = write_run(client, "open", OPEN_FRAMES)
     commit_wedges(client, open_run, 1)
-    client.claim_wedge(open_run.processor, timeout=60).release(FAILURE_REASON)
+    client.claim_wedge(open_run.processor, timeout=60, worker_id="worker").release(FAILURE_REASON)
     write_run(client, "deleted", range(1)).delete(force=True)
 
 
 def write_archive(path):
-    with tempfile.TemporaryDirectory() as directory, tarfile.open(path, "w:xz") as archive:
+    with tempfile.TemporaryDirectory() as directory, tarfile.open(path, "x:xz") as archive:
         with create_cluster(directory, pack_delay="1s") as cluster:
             with wedgeline.connect(cluster.config_path) as client:
+                write_archived_run(cluster, client)
                 write_runs(client)
             for node in cluster.get_nodes():
                 if node.role != "etcd":  # Killed, so that the newest segments are left unsealed.
                     cluster.signal_node(node.name, signal.SIGKILL)
-            records = msgspec.msgpack.encode(asyncio.run(read_registry(cluster.config)))
+            records = relocate_archive(asyncio.run(read_registry(cluster.config)), cluster.directory, STORED_ROOT)
+        records = msgspec.msgpack.encode(replace_field(records, socket.gethostname(), "archiver"))
         entry = tarfile.TarInfo(REGISTRY_FILE)
         entry.size = len(records)
         archive.addfile(entry, io.BytesIO(records))
         for receiver in cluster.config.receivers:
             archive.add(receiver.data_directories[0], receiver.name, filter=remove_owner)
+        archive.add(cluster.directory / ARCHIVE_NAME, ARCHIVE_NAME, filter=remove_owner)
+
+
+def replace_field(records, old_value, new_value):
+    """The length may change, because a MessagePack array counts its items and not its bytes."""
+    old_bytes, new_bytes = map(msgspec.msgpack.encode, (old_value, new_value))
+    return {key: value.replace(old_bytes, new_bytes) for key, value in records.items()}
+
+
+def relocate_archive(records, old_root, new_root):
+    for name in (ARCHIVE_NAME, f"{ARCHIVE_NAME}/images"):
+        records = replace_field(records, bytes(old_root / name), bytes(new_root / name))
+    return records
 
 
 def remove_owner(entry):
@@ -119,7 +138,7 @@ def restore_archive(path, cluster):
     for name in ("etcd-0", "etcd-1", "etcd-2"):
         cluster.start_node(name)
     records = msgspec.msgpack.decode((cluster.directory / REGISTRY_FILE).read_bytes())
-    asyncio.run(write_registry(cluster.config, records))
+    asyncio.run(write_registry(cluster.config, relocate_archive(records, STORED_ROOT, cluster.directory)))
 
 
 if __name__ == "__main__":

@@ -1,22 +1,21 @@
-"""The export directory that each version wrote can be read and resumed.
-
-Each archive is `export frames` of a run named `released`: ten images with two channels, in wedges of four.
-"""
+"""The export directory that each version wrote can be read and resumed. `exported_data` describes the fixtures."""
 
 import json
 import shutil
-from pathlib import Path
 
 import h5py
 import numpy as np
 import pytest
 
 import wedgeline
+from tests.compatibility.exported_data import ARCHIVE_DIRECTORY, EXCLUDED_FRAME, RESULTS_FILE
+from tests.compatibility.stored_data import create_result
 from tests.support import run_cli
+from wedgeline.formats.result_file import read_index
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, decode_image
 from wedgeline.formats.wedge_file import iter_intact_frames
 
-ARCHIVE_PATHS = sorted(Path(__file__).with_name("exports").iterdir())
+ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.iterdir())
 
 
 def check_master(path, frames):
@@ -47,3 +46,18 @@ def test_export_is_readable_and_can_be_resumed(cluster, tmp_path, archive_path):
     report = json.loads(run_cli("export", "frames", "released", directory, "--json", cluster=cluster).stdout)
     assert (report["verified_frame_count"], report["written_wedge_count"]) == (10, 1)
     check_master(directory / "released_master.h5", frames)
+
+
+@pytest.mark.parametrize("version", ["0.1.0-0490d7a", "0.2.0"])
+def test_index_separates_the_exported_results(tmp_path, version):
+    shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{version}.tar.xz", tmp_path)
+    data = (tmp_path / RESULTS_FILE).read_bytes()
+    results = [data[part.offset :][: part.size] for part in read_index(tmp_path / RESULTS_FILE).results]
+    assert results == [create_result("released", index) for index in range(3)]
+
+
+def test_master_file_has_exclusions_and_metadata(tmp_path):
+    shutil.unpack_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz", tmp_path)
+    with h5py.File(tmp_path / "released_master.h5") as file:
+        assert list(file["/entry/frames/excluded"]["first_frame"]) == [EXCLUDED_FRAME]
+        assert list(file["/entry/metadata/pulse_id"]) == list(range(10))

@@ -2,12 +2,13 @@
 
 import shutil
 
+import numpy as np
 import pytest
 
 import wedgeline
-from tests.compatibility import stored_data
+from tests.compatibility import archived_run, stored_data
 from tests.compatibility.stored_data import OPEN_FRAMES, PACKED_FRAMES, commit_wedges, create_frame, create_result
-from tests.support import run_cli
+from tests.support import run_cli, wait_until
 
 ARCHIVE_PATHS = sorted(stored_data.ARCHIVE_DIRECTORY.iterdir())
 
@@ -37,7 +38,7 @@ def assert_content(run, source_name, frame_numbers, wedge_count):
 
 def test_stored_data_is_whole_and_can_be_continued(restored_cluster):
     with wedgeline.connect(restored_cluster.config_path) as client:
-        packed_run, reprocessed_run, open_run = runs = client.list_runs()
+        packed_run, reprocessed_run, open_run = runs = [run for run in client.list_runs() if run.name != "images"]
         assert [run.name for run in runs] == ["packed", "reprocessed", "open"]
         assert_content(packed_run, "packed", PACKED_FRAMES, 3)
         assert_content(reprocessed_run, "packed", PACKED_FRAMES, 0)
@@ -67,3 +68,39 @@ def test_stored_data_is_whole_and_can_be_continued(restored_cluster):
         reprocessed_run.delete(force=True)
         with pytest.raises(wedgeline.PreconditionError, match="10 frames"):  # Its export is at no known location.
             packed_run.delete()
+
+
+@pytest.mark.parametrize(
+    "restored_cluster",
+    [path for path in ARCHIVE_PATHS if not path.name.startswith("0.1.")],
+    indirect=True,
+    ids=lambda path: path.name,
+)
+def test_archived_images_are_whole_and_can_be_continued(restored_cluster):
+    assert list(restored_cluster.directory.rglob("*.dropped"))
+    with wedgeline.connect(restored_cluster.config_path) as client:
+        run = client.get_run("images")
+        np.testing.assert_array_equal(run.image_format.pixel_mask, archived_run.PIXEL_MASK)
+        assert run.image_format.geometry == archived_run.GEOMETRY
+        frames = list(run.iter_frames(range(100)))
+        assert [frame.number for frame in frames] == [1, 3, 7, 8, 9, 10, 11]
+        for frame in frames:
+            np.testing.assert_array_equal(frame.to_array(), archived_run.create_image(frame.number))
+            assert frame.metadata == {"pulse_id": frame.number}
+        assert list(run.get_discarded_frames()) == archived_run.DISCARDED_FRAMES
+        assert sorted((result.payload, result.hit_frames, result.excluded_frames) for result in run.iter_results()) == [
+            (b"result 0", [1, 3], []),
+            (b"result 1", [7], [5]),
+        ]
+        status = run.get_status()
+        assert (status.archived_frame_count, status.released_frame_count, status.is_paused) == (3, 7, True)
+        assert [(gap.first_frame, gap.reason) for gap in status.excluded_frames] == [(5, "not delivered")]
+        run_cli("verify", run.name, cluster=restored_cluster)
+
+        run.resume()
+        client.claim_wedge(run.processor, timeout=60).commit(b"result 2", hit_frames=[9])
+        with archived_run.run_archiver(restored_cluster):
+            arguments = "run", "delete", run.name
+            wait_until(lambda: run_cli(*arguments, cluster=restored_cluster, expected_status=None).returncode == 0, 180)
+    results_path = restored_cluster.directory / archived_run.ARCHIVE_NAME / "images/images_results.bin"
+    assert results_path.read_bytes() == b"result 0result 1result 2"
