@@ -20,7 +20,6 @@ from numpy.typing import NDArray
 
 from wedgeline.errors import FrameRefusedError
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
-from wedgeline.protocol.placement import choose_stripe_size
 from wedgeline.protocol.records import Payload
 from wedgeline.sender.array_copier import ArrayCopier
 from wedgeline.sender.driver import SenderDriver
@@ -28,8 +27,7 @@ from wedgeline.sender.intake import Reservation
 
 MAX_THREAD_COUNT = 16  # Each compresses about 1.3 GB/s.
 MIN_THREADED_SIZE = 64 << 10  # A smaller image is compressed in less time than a thread switch takes.
-MAX_BATCHED_SIZE = 2 << 20  # Up to this size, copying a payload costs less than a GIL handover.
-MIN_STRIPE_SIZE = 8  # For such payloads.
+MAX_GIL_COPY_SIZE = 2 << 20  # Up to this size, copying a payload costs less than a GIL handover.
 
 
 @dataclass(slots=True)
@@ -44,7 +42,7 @@ class _Job:
 class ImagePipeline:
     def __init__(self, image_format: ImageFormat, driver: SenderDriver) -> None:
         self.encoder = ImageEncoder(image_format)
-        self._driver, self._intake, self._pool = driver, driver.intake, driver.loop.pool
+        self._intake, self._pool = driver.intake, driver.loop.pool
         self._copier = ArrayCopier(self.encoder.image_size)
         self._lock = threading.RLock()
         self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
@@ -92,24 +90,13 @@ class ImagePipeline:
         try:
             if not job.reservation.future.done():  # An overflow may have displaced it.
                 size = self.encoder.write_message(job.header, job.array, scratch)
-                job.payload = self._store_message(scratch[:size])
+                message = scratch[:size].toreadonly() if size <= MAX_GIL_COPY_SIZE else scratch[:size]
+                job.payload = self._pool.copy_payload(message)  # It keeps the GIL for a read-only view.
         except Exception as error:
             self._fail_image(job.reservation, error)
         if job.is_copy:
             self._copier.release_array(job.array)
         job.array = None
-
-    def _store_message(self, message: memoryview) -> Payload:
-        if len(message) > MAX_BATCHED_SIZE:
-            return self._pool.copy_payload(message)
-        if self._intake.stripe_size is None:
-            with self._driver.core_lock:
-                core = self._driver.core
-                core.stripe_size = core.stripe_size or max(choose_stripe_size(len(message)), MIN_STRIPE_SIZE)
-                self._intake.stripe_size = core.stripe_size
-        # A read-only view is copied under the GIL, and is sent with the rest of its batch in one system call.
-        payload = self._pool.copy_payload(message.toreadonly())
-        return payload.toreadonly() if isinstance(payload, memoryview) else payload
 
     def _deliver_payloads(self) -> None:
         with self._lock:
