@@ -35,3 +35,11 @@ Shedding first took the newest sheddable frames. The oldest then lingered: the w
 | `--fault cut-receiver` | 141 gaps, 17% resent (a 30 s run) | No gap, 1.3% resent, worst acknowledgment 0.77 s |
 | `--fault slow-link` | 9 to 16% resent (separate machines) | No gap, 0.6% resent, worst 1.4 s |
 | `--load 1.1` | 7 to 13% of wedges whole (separate machines) | 44 of 48 |
+| `--load 1.1`, again, at a load average of 100 | | 40 of 48 |
+| `--load 2`, at a load average of 60 | 1 to 2% (separate machines) | 40 of 87 |
+
+## Open: latency at 97% of a link
+
+With 4.5 MB frames, a 3 s buffer and workers, there was no gap, but the median acknowledgment took 0.8 s and the worst 2.3 s. The guess was
+that three parallel streams delay each other on a slow link. One stream to each receiver gave 1.1 and 3.0 s, in one run, so it was not kept.
+Another guess is untested: a receiver's outbound link is as full as its inbound one, and the policy balances only the inbound side.
