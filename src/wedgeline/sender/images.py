@@ -44,7 +44,8 @@ class ImagePipeline:
         self.encoder = ImageEncoder(image_format)
         self._intake, self._pool = driver.intake, driver.loop.pool
         self._copier = ArrayCopier(self.encoder.image_size)
-        self._lock = threading.RLock()
+        self._delivery_lock = threading.Lock()
+        self._is_delivery_requested = False
         self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
         self._undelivered_jobs: deque[_Job] = deque()
         is_threaded = self.encoder.is_compressed and self.encoder.image_size >= MIN_THREADED_SIZE
@@ -99,11 +100,17 @@ class ImagePipeline:
         job.array = None
 
     def _deliver_payloads(self) -> None:
-        with self._lock:
-            while job_count := self._count_deliverable_jobs():
-                for job in [self._undelivered_jobs.popleft() for _ in range(job_count)]:
-                    if job.payload is not None:
-                        self._intake.complete_reservation(job.reservation, job.payload)
+        """Never waits: the holder of the lock also serves this request, since it checks the flag after its release."""
+        self._is_delivery_requested = True
+        while self._is_delivery_requested and self._delivery_lock.acquire(blocking=False):
+            try:
+                self._is_delivery_requested = False
+                while job_count := self._count_deliverable_jobs():
+                    for job in [self._undelivered_jobs.popleft() for _ in range(job_count)]:
+                        if job.payload is not None:
+                            self._intake.complete_reservation(job.reservation, job.payload)
+            finally:
+                self._delivery_lock.release()
 
     def _count_deliverable_jobs(self) -> int:
         """Return the number of leading jobs that share a stripe, or 0 unless all of them are encoded."""
