@@ -242,3 +242,13 @@ def test_takeover_during_sealing(harness, admin, run, sender):
         sender.report_frames(session_id)
     admin.finish_run(run)
     assert admin.get_status(run).frame_count == 3
+
+
+def test_repeated_takeovers_do_not_block_the_successor_of_a_dead_sender(harness, admin, run, sender):
+    harness.store_frames(run, sender.open_session(run), range(3))
+    harness.restart_coordinator()  # The sender never connects to this coordinator, so it sees no disconnect.
+    harness.advance_time(5)
+    assert admin.get_status(run).sender_count == 1
+    harness.restart_coordinator()
+    admin.wait_for_reply(admin.format_open(run), timeout=5)
+    assert get_saved_rows(admin, run) == create_rows(range(3))

@@ -253,8 +253,15 @@ class Sessions:
     def seal_silent_sessions(self) -> None:
         now = self._state.clock.service
         for session in self.active.values():
-            if session.is_disconnected and not self._state.connection_counts[session.record.client_id]:
+            is_connected = self._state.connection_counts[session.record.client_id] > 0
+            is_awaited = Topic(TopicKind.SESSION, session.record.frame_set_id) in self._state.parked.by_topic
+            if session.is_disconnected and not is_connected:
                 deadline = session.receiver_contact_time + HEARTBEAT_TIMEOUT
+            elif is_awaited and not is_connected:
+                # A new coordinator sees no disconnect of a dead sender, and each takeover restarts SILENCE_TIMEOUT.
+                deadline = max(
+                    session.contact_time + CUT_OFF_TIMEOUT, session.receiver_contact_time + HEARTBEAT_TIMEOUT
+                )
             else:
                 deadline = max(session.contact_time, session.receiver_contact_time) + SILENCE_TIMEOUT
             if now >= deadline:
