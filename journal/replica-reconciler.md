@@ -71,10 +71,18 @@ issued, which can pair them wrongly if two runs were created at the same instant
   session now stores which frames were released before it opened. Its copies of those are kept, and its report takes the release back.
 - A failed read of a packed table, together with a lost frame, gave that frame a row of zeros. The table must now be lost as well.
 - A table was given up while its last copy lay unreported on a receiver that had just lost power. Each receiver must now report after the loss.
+- A drain retired the holder of an attachment's last valid copy, because four corrupt ones were listed (1 of about 55,000 seeds). Where a
+  drain makes no new copy, the others are now verified first. Verifying every record instead would triple the reads of a drain.
 
 Four of ten new mutations survived 600 seeds of random faults: counting a copy whose drop is pending, a drain that moves only
 required records, sealing without quarantined frames, and no restoration. `tests/simulation/races.py` aims faults at the record in
 question, and each is now caught.
+
+## Frames that are never reported
+
+A fault run on real processes lost an acknowledged frame to two faults 11 s apart. Its session stayed open without a report for 50 s,
+so the frame was unclaimed, and nothing repaired or counted its first loss. Frames of a silent session that keep one copy over two scans
+3 s apart are now repaired. Sessions that do report are exempt: their unclaimed single copies are failed sends, which nobody was promised.
 
 ## Memory
 

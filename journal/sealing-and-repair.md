@@ -55,5 +55,20 @@ Tasks are given to a target when it syncs: up to 16 of at most 48 MB, each from 
 more, with no global plan to keep current. A failed task backs off that pair of source and target. No other planner was
 built.
 
-A drain also moves frames that are acknowledged but not yet reported, and waits for results that are stored but not yet
-committed. Otherwise it could retire a receiver just before one of its records became required.
+A drain also moves frames that are acknowledged but not yet reported, and results that are stored but not yet committed.
+Otherwise it could retire a receiver just before one of its records became required. [replica-reconciler.md](replica-reconciler.md)
+continues from here.
+
+## The fall from 71% to 62% of the raw write rate
+
+The manual gave 1.40 GB/s (71%) for `python -m benchmarks.suite repair` at 360814c, and 1.25 GB/s (62%) at b585ec3. Each was a single
+run, in which repair lasted about 2 s, so one sync interval of 0.2 s is as large as the difference. No commit between them touched the
+planner or the copy path. 360814c and 0490d7a were then run alternately on an idle 32-core VM:
+
+| | 360814c | 0490d7a |
+|---|---|---|
+| Idle repair, GB/s | 0.42, 0.43, 0.42, 0.48 | 0.42, 0.42, 0.42, 0.44 |
+| Raw write rate, GB/s | 5.3, 5.1, 4.4, 4.4 | 5.4, 4.5, 4.1, 4.2 |
+
+The code had not become slower. The ratio moved by a third within these eight runs, because the write rate drifted while repair did
+not follow it. That suggests that repair is bound by reads on this disk, for which the write rate is the wrong reference.

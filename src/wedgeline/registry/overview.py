@@ -87,7 +87,8 @@ class Overview:
             free_frame_bytes=storage.free_frame_bytes,
             writable_domain_count=storage.writable_domain_count,
             seconds_until_full=storage.free_frame_bytes / ingest_rate if is_rate_known and is_filling else None,
-            under_replicated_record_count=count_records(locations.under_replicated),
+            under_replicated_record_count=count_records(locations.under_replicated)
+            + count_records(locations.unreported_single_copies),
             lost_record_count=count_records(locations.lost),
             repair_bytes=repair_bytes,
             repair_shortfall_bytes=self._reconciler.compute_repair_shortfall(),

@@ -86,7 +86,8 @@ class RunReporter:
             pending_frame_count=sum(len(gap_class.frames) for gap_class in gap_classes if gap_class.is_pending),
             gap_count=sum(len(gap_class.firsts) for gap_class in gap_classes),
             gaps=list_gaps(gap_classes, 0, gap_limit),
-            under_replicated_frame_count=count_records(locations.under_replicated, True),
+            under_replicated_frame_count=count_records(locations.under_replicated, True)
+            + locations.count_unreported_single_copies(info.frame_set_id),
             lost_frame_count=count_records(locations.lost, True) + len(copies.find_lost_frames()),
             archived_frame_count=len(copies.find_archived_frames()),
             released_frame_count=len(copies.released.numbers),

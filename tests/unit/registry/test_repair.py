@@ -291,3 +291,25 @@ def test_sealing_waits_a_bounded_time_for_a_quarantined_frame(harness, admin, ru
     harness.store_frames(run, series.origin, [0], holders=[0])
     harness.wait_until(lambda: finish.reply)
     assert admin.get_status(run).saved_frame_count == saved_frame_count
+
+
+def test_drain_does_not_trust_listed_copies_that_are_corrupt(harness, admin, run):
+    series = Series(run.frame_set_id, admin.save_frames(run, [0], holders=(0, 1, 2)))
+    harness.advance_time(1)
+    for receiver in harness.receivers[1:]:
+        receiver.corrupt[series] = BitMap([0])
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
+    assert [receiver.corrupt for receiver in harness.receivers] == [{}] * 3
+    assert harness.list_holders(series, 0) == [0, 1, 2]
+
+
+def test_frame_that_its_open_sender_cannot_report_is_counted_and_repaired(harness, admin, run):
+    series = Series(run.frame_set_id, admin.open_session(run))
+    harness.store_frames(run, series.origin, [0])
+    harness.receivers[1].start(is_wiped=True)
+    harness.wait_until(lambda: count_damage(admin, run) == (1, 0))
+    assert admin.get_cluster_status().under_replicated_record_count == 1
+    harness.advance_time(1)
+    assert (len(harness.list_holders(series, 0)), admin.get_status(run).sender_count) == (2, 1)
+    harness.wait_until(lambda: count_damage(admin, run) == (0, 0))

@@ -146,9 +146,10 @@ class CopyPlanner:
         return planned
 
     def _compute_usable_bytes(self, target: Receiver, series: Series, numbers: BitMap) -> int:
-        """Objects and unclaimed frames are few, and a run waits for them, so they do not yield to open senders."""
+        """Objects, and the frames that a seal or a drain waits for, are few, so they do not yield to open senders."""
         locations = self._state.locations
-        if not numbers.intersect(locations.required.get(series, BitMap())):
+        is_required = numbers.intersect(locations.required.get(series, BitMap()))
+        if not is_required and series not in locations.unreported_single_copies:
             return target.health.free_bytes if target.health else 0
         receiver_count = len(locations.list_writable_receivers())
         ingest_bytes = self._space.estimate_ingest_bytes(receiver_count) if series.holds_frames else 0

@@ -5,6 +5,9 @@
 
 The copies on a draining receiver do not count towards a target, so repair replaces the required ones. A writer may be
 counting on an unclaimed record, so those are copied too, except for frames that are safe at another address.
+
+Retiring a receiver gives up its copies. Where repair makes no new copy, because enough others are listed already, those
+others are read from disk first, as before a `Drop`.
 """
 
 from pyroaring import BitMap
@@ -22,6 +25,27 @@ from wedgeline.units import format_size
 class Drainer:
     def __init__(self, locations: Locations, space: SpaceBudget) -> None:
         self._locations, self._space = locations, space
+        self._examined_receivers: set[Receiver] = set()
+        self.unverified: Inventory = {}  # Required records whose copies elsewhere `trimming` has yet to confirm.
+
+    def request_verifications(self) -> None:
+        locations = self._locations
+        draining = locations.list_draining_receivers()
+        self._examined_receivers.intersection_update(draining)
+        if not draining:
+            self.unverified.clear()
+        for series, numbers in list(self.unverified.items()):
+            needed = (numbers & locations.required.get(series, BitMap())) - locations.lost.get(series, BitMap())
+            bitmaps.remove_numbers(self.unverified, series, numbers - needed)
+        for receiver in draining:
+            if receiver.is_up and receiver not in self._examined_receivers and locations.has_all_inventories():
+                self._examined_receivers.add(receiver)
+                staying = [other for other in locations.receivers.values() if other.counts_as_replica]
+                for series, numbers in receiver.inventory.items():
+                    required = series, numbers & locations.required.get(series, BitMap())
+                    for current_series, held in (required, *locations.iter_current_addresses(series, numbers)):
+                        replicated = find_copies(current_series, held, staying)[1]
+                        bitmaps.add_numbers(self.unverified, current_series, replicated)
 
     def validate_drain(self, receiver: Receiver) -> None:
         locations, name = self._locations, receiver.info.name
@@ -68,7 +92,8 @@ class Drainer:
         if receiver.disk_ids is None:
             return True
         refuses_writes = receiver.is_up and receiver.applied_position > receiver.drain_position
-        return refuses_writes and not self._holds_needed_copy(receiver)
+        is_verified = receiver in self._examined_receivers and not self.unverified
+        return refuses_writes and is_verified and not self._holds_needed_copy(receiver)
 
     def _holds_needed_copy(self, receiver: Receiver) -> bool:
         """A quarantined copy may become readable again, so it counts too. An unclaimed one does not count for ever."""

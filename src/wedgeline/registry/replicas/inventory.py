@@ -136,6 +136,7 @@ class Locations(ReplicaPolicy):
         # Its results for the other records of receivers that are up, quarantined ones included.
         self.discardable: Inventory = {}  # The target is none.
         self.unclaimed: Inventory = {}
+        self.unreported_single_copies: Inventory = {}  # Set by `unreported`. They count as under-replicated.
         self.judgments = (self.under_replicated, self.lost, self.repairable, self.unspread_metadata, self.surplus)
 
     def record_rewrite(self, series: Series, numbers: BitMap, position: Position) -> None:
@@ -302,6 +303,10 @@ class Locations(ReplicaPolicy):
             return False
         self.assess_series(pointer.series)
         return pointer.row[0] in self.lost.get(pointer.series, ())
+
+    def count_unreported_single_copies(self, frame_set_id: int) -> int:
+        inventory = self.unreported_single_copies
+        return sum(len(frames) for series, frames in inventory.items() if series.collection_id == frame_set_id)
 
     def find_lost_frames(self, frame_set_id: int) -> BitMap:
         frame_series = [series for series in self.list_series(frame_set_id) if series.holds_frames]

@@ -30,6 +30,7 @@ from wedgeline.registry.replicas.orphans import OrphanCollector
 from wedgeline.registry.replicas.policy import Inventory
 from wedgeline.registry.replicas.space import SpaceBudget
 from wedgeline.registry.replicas.trimming import Trimmer
+from wedgeline.registry.replicas.unreported import UnreportedFrames
 from wedgeline.registry.state import State
 
 MAX_DROP_SERIES_COUNT = 64  # Of records with the target none, in one directive.
@@ -43,8 +44,9 @@ class Reconciler:
         self._space = SpaceBudget(state, sessions)
         self.orphans = orphans
         self.copier = CopyPlanner(state, self._space, task_ids)
-        self.trimmer = Trimmer(state, sessions, task_ids)
         self.drainer = Drainer(state.locations, self._space)
+        self.trimmer = Trimmer(state, sessions, task_ids, self.drainer.unverified)
+        self._unreported = UnreportedFrames(state, sessions)
         self._draining_records: list[Inventory] = []  # Unclaimed records that need a copy.
 
     def advance_reconciliation(self) -> None:
@@ -53,7 +55,9 @@ class Reconciler:
         locations.settle_records()
         locations.assess_dirty_series()
         self._sealer.advance_sealing()
+        self._unreported.scan_sessions()
         self.orphans.collect_orphans()
+        self.drainer.request_verifications()
         self.trimmer.plan_trim()
         self._draining_records = list(map(self.drainer.find_unclaimed_records, locations.list_draining_receivers()))
 
@@ -61,10 +65,15 @@ class Reconciler:
         """`request` is a complete message that has just been applied, and is not a repeat."""
         self.copier.collect_ended_tasks(receiver, request.running_task_ids)
         self.trimmer.collect_confirmations(receiver, request.running_task_ids, request.confirmed_task_ids)
+        unclaimed_records = [
+            self._sealer.single_copy_frames,
+            self._unreported.find_repairable_frames(),
+            *self._draining_records,
+        ]
         return [
             *self._issue_drops(receiver),
             *self.trimmer.take_verifications(receiver),
-            *self.copier.plan_copies(receiver, [self._sealer.single_copy_frames, *self._draining_records]),
+            *self.copier.plan_copies(receiver, unclaimed_records),
         ]
 
     def cancel_tasks(self, receiver: Receiver) -> None:

@@ -3,6 +3,7 @@
 A trim has two phases. Each receiver whose copy stays is sent a `Verify`, and reads that copy from disk. When all have
 confirmed, each other holder is sent a `Drop`, if the confirmed copies are still listed by receivers that are up and
 stay. An inventory alone is not enough, because it also lists a copy that has become corrupt since its last read.
+A drain uses the first phase alone, for its `unverified` records.
 
 The copies that stay are the first in the record's preference list. Readers ask those receivers first, and the others
 usually hold repair copies, whose segments can then be deleted whole.
@@ -44,8 +45,9 @@ class Trim:
 
 
 class Trimmer:
-    def __init__(self, state: State, sessions: Sessions, task_ids: Iterator[int]) -> None:
+    def __init__(self, state: State, sessions: Sessions, task_ids: Iterator[int], unverified: Inventory) -> None:
         self._state, self._locations, self._sessions, self._task_ids = state, state.locations, sessions, task_ids
+        self._unverified = unverified
         self.trims: dict[int, Trim] = {}  # By task id.
         self._assigned: Inventory = {}
         self._ended_trims: deque[Trim] = deque()  # Their records stay assigned until `deadline`.
@@ -65,7 +67,7 @@ class Trimmer:
             return
         self._unscanned_series = self._unscanned_series or [
             series for series in (*locations.unclaimed, *locations.surplus) if self._may_have_candidates(series)
-        ]
+        ] + list(self._unverified)
         for _ in range(min(len(self._unscanned_series), SERIES_SCAN_BUDGET)):
             series = self._unscanned_series.pop()
             if any(self._start_trim(series, *candidate) for candidate in self._iter_candidates(series)):
@@ -78,6 +80,9 @@ class Trimmer:
         """Yield records of `series` that may have a copy to drop, with the series in which they are required."""
         locations = self._locations
         locations.assess_series(series)
+        if series in self._unverified:
+            numbers = self._unverified[series] & locations.required.get(series, BitMap())
+            yield series, numbers - locations.repairable.get(series, BitMap())
         if series in locations.surplus:
             yield series, locations.surplus[series]
         if series.origin not in self._sessions.active:  # Its sender may be counting a repeat that it has not reported.
@@ -91,29 +96,31 @@ class Trimmer:
         state, locations = self._state, self._locations
         numbers = numbers - self._assigned.get(series, BitMap())
         receivers = locations.list_writable_receivers()
+        is_for_drain = series == kept_series and numbers <= self._unverified.get(series, BitMap())
         for receiver in receivers:  # One that has only just returned may fail again.
-            if state.clock.service - receiver.up_time < state.settings.repair_delay:
+            if state.clock.service - receiver.up_time < state.settings.repair_delay and not is_for_drain:
                 numbers -= receiver.inventory.get(kept_series, BitMap())
         if not numbers:
             return False
         metadata = numbers & locations.metadata.get(series, BitMap())
-        copy_count = locations.metadata_copy_count if metadata else COPY_COUNT
+        copy_count = locations.metadata_copy_count if metadata and not is_for_drain else COPY_COUNT
         record_size = max(locations.get_mean_size(kept_series), 1)
         numbers = bitmaps.take_lowest(metadata or numbers, max(TRIM_SIZE // record_size, 1))
         trim = Trim(series, kept_series, state.clock.service + TRIM_TIMEOUT)
         holders = {receiver.info.name: receiver for receiver in receivers if kept_series in receiver.inventory}
         for stripe, names in itertools.islice(self._iter_stripes(kept_series, numbers, record_size), MAX_STRIPE_COUNT):
             self._select_kept_copies(trim, stripe, [holders[name] for name in names if name in holders], copy_count)
-        for receiver in receivers:
+        for receiver in () if is_for_drain else receivers:
             dropped = receiver.select_stored(series, trim.numbers)
             if series == kept_series:
                 dropped -= trim.kept.get(receiver, BitMap())
             bitmaps.add_numbers(trim.dropped, receiver, dropped)
-        if trim.dropped:
+        is_useful = bool(trim.numbers if is_for_drain else trim.dropped)
+        if is_useful:
             trim.unasked, trim.unconfirmed = set(trim.kept), set(trim.kept)
             bitmaps.add_numbers(self._assigned, series, trim.numbers)
             self.trims[next(self._task_ids)] = trim
-        return bool(trim.dropped)
+        return is_useful
 
     def _iter_stripes(self, series: Series, numbers: BitMap, record_size: int) -> Iterator[tuple[BitMap, list[str]]]:
         """Yield the `numbers` of each stripe, with the names in its preference list."""
@@ -161,6 +168,10 @@ class Trimmer:
                 continue
             if task_id in confirmed_ids:
                 trim.unconfirmed.remove(receiver)
+                if not trim.unconfirmed:
+                    bitmaps.remove_numbers(self._unverified, trim.kept_series, trim.numbers)
+                if not trim.unconfirmed and not trim.dropped:
+                    self._end_trim(task_id)
             elif task_id not in running_ids:
                 self._end_trim(task_id)
 
