@@ -50,6 +50,16 @@ def test_results_are_in_wedge_order_and_the_index_separates_them(create_run, exp
     assert sorted(path.name for path in tmp_path.iterdir()) == ["out", "out.index.json"]
 
 
+def test_index_is_beside_a_symbolic_link_and_beside_its_target(create_run, export, tmp_path):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "out").symlink_to("data/target")
+    (tmp_path / "out.index.json").write_text("the index of an earlier export")
+    index = json.loads(export(create_run({0: b"a", 1: b"b"}), "--json").stdout)
+    assert (tmp_path / "out").is_symlink() and (tmp_path / "data/target").read_bytes() == b"ab"
+    for name in ("out.index.json", "data/target.index.json"):
+        assert json.loads((tmp_path / name).read_text()) == index
+
+
 def test_empty_run_gives_an_empty_file(create_run, export, tmp_path):
     export(create_run({}, frame_count=0))
     assert (tmp_path / "out").read_bytes() == b""

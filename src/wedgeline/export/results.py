@@ -6,6 +6,7 @@ Rules:
 - The index never describes bytes that the file lacks: it is removed before a replacement, and written after an append.
 """
 
+import contextlib
 import heapq
 import logging
 import os
@@ -93,6 +94,15 @@ def _resolve_output_path(path: Path) -> Path:
     return path.resolve()
 
 
+def _link_index(requested_path: Path, resolved_path: Path) -> None:
+    """If `requested_path` is a symbolic link, give its index path a link to the index beside `resolved_path`."""
+    link_path, index_path = get_index_path(requested_path), get_index_path(resolved_path)
+    if requested_path.resolve() == resolved_path and link_path.resolve() != index_path.resolve():
+        link_path.unlink(missing_ok=True)
+        with contextlib.suppress(FileExistsError):  # A concurrent export has created the same link.
+            link_path.symlink_to(os.path.relpath(index_path, link_path.parent.resolve()))
+
+
 class ResultExporter:
     def __init__(
         self,
@@ -103,6 +113,7 @@ class ResultExporter:
         report_progress: Callable[[int, int], None] = lambda completed_count, total_count: None,
     ) -> None:
         self._client, self._run = client, run
+        self._requested_path = output_path
         self._path = _resolve_output_path(output_path)
         self._format = output_format
         self._report_progress = report_progress
@@ -144,6 +155,8 @@ class ResultExporter:
         return self._index
 
     def _record_location(self) -> None:
+        """Tell the registry where the file is, and the readers of `_requested_path` where its index is."""
+        _link_index(self._requested_path, self._path)
         request = control.RecordResultExport(self._run.info.run_id, create_host_path(self._path))
         self._client.registry.call(request, control.Done, DEFAULT_TIMEOUT)
 
