@@ -124,10 +124,11 @@ def record_seconds(durations):
 
 
 def compare_with_codec(payloads, expected_images):
-    """Time `to_array` and the bare codec, which also writes to a new array, alternately."""
+    """Time `to_array` and the bare codec, which also writes to a new array, alternately and on separate copies."""
+    copies = [bytearray(payload) for payload in payloads]  # Otherwise the second would find its input in the cache.
     array_seconds, codec_seconds = [], []
-    for payload, expected in list(zip(payloads, expected_images, strict=True)) * 10:
-        chunk = parse_image(payload).get_channel().chunk
+    for payload, copy, expected in list(zip(payloads, copies, expected_images, strict=True)) * 10:
+        chunk = parse_image(copy).get_channel().chunk
         address, block_length = get_address(chunk) + CHUNK_HEADER.size, CHUNK_HEADER.unpack_from(chunk)[1] // 2
         with record_seconds(array_seconds):
             array = wedgeline.Frame(0, payload).to_array()
