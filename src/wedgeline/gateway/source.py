@@ -21,6 +21,7 @@ from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
 logger = logging.getLogger(__name__)
 
 READ_SIZE = 1 << 20
+MAX_QUEUED_SIZE = 2 << 20  # A larger message is rarely whole in the socket's receive buffer.
 MAX_MESSAGE_SIZE = 1 << 30  # An image between `MAX_FRAME_SIZE` and this is read only to record its gap.
 CONNECT_TIMEOUT = 2.0
 HANDSHAKE_TIMEOUT = 30.0
@@ -108,34 +109,39 @@ class Source(threading.Thread):
     def _receive_messages(self, connection: socket.socket) -> None:
         data = mmap.mmap(-1, READ_SIZE, mmap.MAP_PRIVATE)  # Unlike that of a bytearray, its slice is `bytes`.
         view = memoryview(data)
-        end = 0
+        offset = end = 0
         read_limit = READ_SIZE
-        while size := connection.recv_into(view[end:read_limit]):
-            self.is_idle = False
-            self.read_count += 1
-            end += size
-            offset = 0
-            read_limit = READ_SIZE
-            while True:
-                messages, commands, offset, large_size = zmtp.parse_frames(data, offset, end, MIN_POOLED_SIZE)
-                if reply := b"".join(map(zmtp.create_reply, commands)):
-                    with contextlib.suppress(OSError):  # Messages that have arrived can still be read.
-                        connection.sendall(reply)
-                if messages:
-                    self._on_messages(messages)
-                if not large_size:
+        while True:
+            messages, commands, offset, large_size = zmtp.parse_frames(data, offset, end, MIN_POOLED_SIZE)
+            if reply := b"".join(map(zmtp.create_reply, commands)):
+                with contextlib.suppress(OSError):  # Messages that have arrived can still be read.
+                    connection.sendall(reply)
+            if messages:
+                self._on_messages(messages)
+            if offset + large_size > end:
+                read_limit = zmtp.MAX_HEADER_SIZE  # The next body is probably large too, and should not be copied.
+                end = self._receive_large_message(connection, large_size, view[offset:end], view[:read_limit])
+                offset = 0
+            elif large_size:
+                self._receive_large_message(connection, large_size, view[offset : offset + large_size], view[:0])
+                offset += large_size
+            else:
+                data.move(0, offset, end := end - offset)
+                offset = 0
+                self.is_idle = not end
+                if not (size := connection.recv_into(view[end : read_limit if end < read_limit else READ_SIZE])):
                     break
-                prefix = view[offset : min(offset + large_size, end)]
-                self._receive_large_message(connection, large_size, prefix)
-                offset += len(prefix)
-                if offset == end:
-                    read_limit = zmtp.MAX_HEADER_SIZE  # The next body is probably large, and should not be copied.
-            data.move(0, offset, end := end - offset)
-            self.is_idle = not end
+                self.is_idle = False
+                end += size
+                read_limit = READ_SIZE
+            self.read_count += 1
         if end:
             self._on_loss(end, "the connection ended within the message")
 
-    def _receive_large_message(self, connection: socket.socket, size: int, prefix: memoryview) -> None:
+    def _receive_large_message(
+        self, connection: socket.socket, size: int, prefix: memoryview, next_header: memoryview
+    ) -> int:
+        """Receive the rest of the message that starts with `prefix`. Return the bytes received into `next_header`."""
         try:
             payload = self._allocate_message(size)
         except (MemoryError, OSError) as error:
@@ -143,14 +149,17 @@ class Source(threading.Thread):
             discarded = memoryview(bytearray(READ_SIZE))
             for remaining_size in range(size - len(prefix), 0, -READ_SIZE):
                 _fill_buffer(connection, discarded[:remaining_size])
-            return
-        payload[: len(prefix)] = prefix
+            return 0
+        payload[: (received_size := len(prefix))] = prefix
         try:
-            _fill_buffer(connection, payload[len(prefix) :])
+            if 0 < size - received_size <= MAX_QUEUED_SIZE:  # A reader that is behind then waits for the GIL only once.
+                received_size += connection.recvmsg_into([payload[received_size:], next_header])[0]
+            _fill_buffer(connection, payload[received_size:])
         except OSError:
             self._on_loss(size, "the connection ended within the message")
             raise
         self._on_messages([payload])
+        return max(received_size - size, 0)
 
     def _allocate_message(self, size: int) -> memoryview:
         if size > MAX_MESSAGE_SIZE:
