@@ -5,6 +5,7 @@ which costs a system call and a GIL round trip for each few hundred kilobytes in
 """
 
 import contextlib
+import math
 import socket
 import struct
 import time
@@ -19,11 +20,13 @@ from wedgeline.protocol.codec import MessageParser, encode_message
 from wedgeline.protocol.handshake import CHALLENGE, ClientHandshake
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.records import Payload
+from wedgeline.transport.memory import allocate_bytes
 
 CONNECT_TIMEOUT = 2.0
 DEAD_LINK_TIMEOUT = 10  # Seconds without a TCP acknowledgment, or with a zero window, until the kernel gives up.
 MINIMUM_BYTES_PER_SECOND = 500_000
 _IOV_MAX = 1024
+_HUGE_PAGE_THRESHOLD = 4 << 20
 
 CONNECTION_ERRORS = (OSError, WedgelineError)
 
@@ -107,6 +110,11 @@ class Connection:
         return next(parser)
 
     def receive_bytes(self, size: int) -> bytes:
+        if size >= _HUGE_PAGE_THRESHOLD:
+            content, view = allocate_bytes(size)
+            with view:
+                self._fill_buffer(view, math.inf)
+            return content
         chunks = []
         while size:
             chunks.append(self.socket.recv(size, socket.MSG_WAITALL))
@@ -117,7 +125,9 @@ class Connection:
 
     def receive_into(self, buffer: memoryview) -> None:
         """Fill `buffer`, which is pooled: a peer that trickles bytes times out like one that is silent."""
-        deadline = time.monotonic() + CONNECT_TIMEOUT + len(buffer) / MINIMUM_BYTES_PER_SECOND
+        self._fill_buffer(buffer, time.monotonic() + CONNECT_TIMEOUT + len(buffer) / MINIMUM_BYTES_PER_SECOND)
+
+    def _fill_buffer(self, buffer: memoryview, deadline: float) -> None:
         while buffer:
             if time.monotonic() > deadline:
                 raise TimeoutError

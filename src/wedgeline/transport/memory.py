@@ -1,11 +1,37 @@
-"""How much memory this process may use."""
+"""How much memory this process may use, and large `bytes` objects that are cheap to fill."""
 
+import ctypes
+import mmap
 import os
 from contextlib import suppress
 from pathlib import Path
 
 CGROUP_TABLE_PATH = Path("/proc/self/cgroup")
 CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
+
+_WRITABLE = 0x200  # PyBUF_WRITE
+_create_bytes = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
+    ("PyBytes_FromStringAndSize", ctypes.pythonapi)
+)
+_get_bytes_address = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object)(("PyBytes_AsString", ctypes.pythonapi))
+_view_memory = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_void_p, ctypes.c_ssize_t, ctypes.c_int)(
+    ("PyMemoryView_FromMemory", ctypes.pythonapi)
+)
+_madvise = ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)(
+    ("madvise", ctypes.CDLL(None))
+)
+
+
+def allocate_bytes(size: int) -> tuple[bytes, memoryview]:
+    """Return uninitialized `bytes` of several MiB, and the view through which the caller fills them before any use.
+
+    They ask for huge pages: faulting a prefetched wedge in by 4 KiB costs more than receiving it.
+    The view does not keep the bytes alive.
+    """
+    content: bytes = _create_bytes(None, size)
+    address = _get_bytes_address(content)
+    _madvise(address - address % mmap.PAGESIZE, size + address % mmap.PAGESIZE, mmap.MADV_HUGEPAGE)
+    return content, _view_memory(address, size, _WRITABLE)
 
 
 def get_physical_memory() -> int:
