@@ -47,10 +47,6 @@ class _PeerStream:
         self.answer_deadline = 0.0  # For the batch that was sent last.
         self.stream = WriteStream(receiver, context.credential, True, self._handle_replies, self._handle_disconnect)
 
-    @property
-    def unanswered_batch_count(self) -> int:
-        return len(self._callbacks)
-
     def is_stalled(self) -> bool:
         return bool(self._callbacks) and time.monotonic() > self.answer_deadline
 

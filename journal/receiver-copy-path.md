@@ -1,0 +1,74 @@
+# The copy path of a receiver
+
+## The problem
+
+A plain Python probe moved twice our bytes along the same path. It checksummed each 512 KiB while it was in cache, and sent
+with `sendfile` from a memfd. The plan was to count a receiver's passes over memory and remove them one at a time.
+
+| Pass over one byte | Where | Removable by |
+|---|---|---|
+| Socket to pool | Each copy | Nothing, short of kernel bypass |
+| Checksum | Each copy | Hashing chunks in cache |
+| Pool to peer | The first copy | Already none: `vmsplice` |
+| Pool to disk | Each copy | Already DMA |
+| Cache to reader | Each read | `vmsplice` |
+
+**That plan was wrong: on these machines a receiver is limited by thread switches, not by memory.**
+
+## Each change by itself
+
+`python -m experiments.receiver_variants compare VARIANT...`: 9 MB frames, a discarding store, an idle 32-core VM, three
+alternating runs of 2 s. Compare only within a group; A and B ran on different VMs.
+
+| Group | Variant | GB/s | Receivers' core-s/GB |
+|---|---|---|---|
+| A, six receivers | Copy when forwarding | 5.6, 5.8, 5.6 | 1.53, 1.52, 1.52 |
+| | **`vmsplice`, one checksum pass** | 7.0, 6.9, 6.6 | 1.06, 1.03, 1.06 |
+| | Checksum each 512 KiB | 5.9, 5.8, 5.4 | 1.54, 1.56, 1.71 |
+| | Checksum each 256 KiB | 4.5, 4.5, 4.3 | 2.01, 2.08, 2.05 |
+| | `sendfile`, checksum each 512 KiB | 7.0, 6.9, 6.5 | 1.36, 1.35, 1.35 |
+| | The same on huge pages (`MADV_COLLAPSE`) | 6.9, 6.9, 6.1 | 1.28, 1.25, 1.40 |
+| | The probe | 13.3, 13.9, 13.0 | 1.37, 1.34, 1.40 |
+| A, two receivers | **One checksum pass** | 5.3, 5.5, 4.7 | 0.76, 0.78, 0.85 |
+| | Checksum each 512 KiB | 3.6, 3.0, 3.0 | 1.00, 1.10, 1.10 |
+| B, six receivers | No `SO_RCVLOWAT` | 6.4, 6.4, 6.3 | 1.00, 1.01, 1.03 |
+| | **`SO_RCVLOWAT` of 1 MiB** | 6.4, 6.4, 6.5 | 0.99, 1.03, 0.98 |
+| | That, with `sendfile` | 6.3, 6.2, 5.9 | 1.03, 1.03, 1.09 |
+| B, two receivers | **One stream to the peer** | 4.6, 4.7, 4.9 | 0.90, 0.89, 0.87 |
+| | Four streams | 4.0, 3.8, 3.4 | 0.99, 1.07, 1.03 |
+| | Four streams, `sendfile` | 5.0, 4.8, 3.7 | 1.02, 1.07, 1.03 |
+| B, two receivers, workers, 3 GB/s offered | **Replies copied** | 2.9, 2.6, 2.8 | 0.96, 1.05, 0.94 |
+| | Replies spliced | 2.8, 2.5, 3.0 | 0.93, 0.99, 0.93 |
+
+- **Chunked checksums lost badly**, and were on the main branch for twelve minutes because they were not measured first. They
+  did what was promised: XXH3 fell from 11% to 4% of the profile. But a frame took 91 thread switches instead of 14 (with four
+  streams against one), and waking and switching rose from 14% to 42%. Even the probe's receivers use more CPU for each byte than
+  ours do without chunks.
+- **`sendfile`** releases the GIL once for a frame instead of once for each MiB, and gained nothing. Shared memory has no huge
+  pages here unless it is mapped at a multiple of 2 MiB and collapsed, which needs Linux 6.1, and `O_DIRECT` wants them.
+- **More streams to a peer** seemed obvious: with two receivers, the one copy stream was the busiest thread by a factor of two.
+  They lost a fifth, and were removed.
+- **Spliced replies** saved 3%. A page may be evicted while the socket still refers to it, which costs the reader a second
+  fetch. Removed.
+- **`SO_RCVLOWAT`** gains 0 to 4%, within the noise. It stays because a real link delivers a frame in many more pieces than
+  loopback does. That is an expectation, not a measurement.
+- Kept, and not measured one by one: pipes are reused, `vmsplice` keeps the GIL, and the write path calls no NumPy. A profile
+  of the GIL's holders had NumPy calls on one row in five of its top nine lines, probably because each frame flushes their code
+  from the caches. `array` slices need no Python loop over small frames either.
+
+Two receivers take 4.7 GB/s each, so six could take 14 GB/s with two copies (an extrapolation). The 6.4 to 7 of six receivers
+is therefore probably the sender's limit at those commits.
+
+## Why `one-receiver` fell to 3.6 to 3.9 GB/s
+
+The released commit itself gave 2.4, 3.0 and 2.9 GB/s on VM B, so the figure follows the machine more than the code; no
+commit was bisected. A receiver that also serves its share of reads reaches about 3 GB/s there while using under three cores. Its
+threads wait for the GIL and for wake-ups. One process for each drive or two is the way past that, since the receivers of one
+host already share a failure domain. That was not measured.
+
+## Cut-through forwarding
+
+Not built. On an 80 MB/s link, a 9 MB frame takes 0.11 s alone and about twice that beside the copies, so forwarding while
+receiving could save at most about 0.2 s. At 97% of the link the median acknowledgment took 0.8 s and the worst 2.3 s with frames
+of half that size ([sender-flow-control](sender-flow-control.md)): that is queueing, which cut-through does not shorten. It would need
+chunks, whose cost is above, and a sender that pauses inside a frame would block the stream that carries everyone's copies.
