@@ -205,6 +205,12 @@ class FailoverPolicy:
                 pauses[peer] = max(peer.longest_pause, min(age, now - peer.progress_time))
                 latencies[peer] = max(peer.latency, age)
         self._median_latency = _get_median(latencies)
+        # There is a forwarded route for each pair of receivers, so only those that hold state are kept.
+        self._routes = {
+            key: route
+            for key, route in self._routes.items()
+            if route.via is route.target or route.attempts or not route.is_usable(now)
+        }
         for route in self._routes.values():
             if (age := route.get_age(now)) <= settings.minimum_stall_timeout or self._retry_budget <= 0:
                 continue

@@ -320,3 +320,15 @@ def test_uneven_receivers_are_used_in_proportion_and_little_is_resent(slowdowns)
     seconds, _, policy = run_load(lambda name, _: 0.05 * slowdowns.get(name, 1), batch_count=2000)
     assert policy.resent_bytes < 0.03 * 2000 * BATCH_SIZE
     assert seconds < 1.1 * 2 * 2000 / sum(1 / (0.05 * slowdowns.get(name, 1)) for name in "abcdef")
+
+
+def test_tick_keeps_no_route_for_an_idle_pair_of_receivers():
+    driver = Driver("abcdefgh")
+    pairs = [(via, target) for via in driver.receivers for target in driver.receivers if via != target]
+    for batch_id, pair in enumerate(pairs):
+        assert driver.policy.start_batch(batch_id, BATCH_SIZE, [driver.receivers[name] for name in pair], driver.now)
+    for batch_id, pair in enumerate(pairs[:-1]):
+        for name in pair:
+            driver.deliver_outcome(pair[0], name, batch_id)
+    driver.policy.on_tick(driver.now)
+    assert [(via, target) for via, target in driver.policy._routes if via != target] == pairs[-1:]
