@@ -1,6 +1,6 @@
 # The sender's cost for each byte and each frame
 
-All figures on this page but the last table come from a 32-core VM with a load average of 25 to 100 from other jobs. Compare only
+All figures on this page come from a 32-core VM with a load average of 25 to 100 from other jobs. Compare only
 within a row.
 
 ## Passes over memory
@@ -31,6 +31,10 @@ The first version called `os.memfd_create`, which conda-forge's Python lacks. On
 | The same with stripes of 8, 1 MB frames/s | 1,160, 820, 1,070 | 1,720, 1,820, 2,200 |
 | Two or three times the credit; two streams instead of three | | No gain above the noise. Not kept |
 
+**The longer stripes were taken back.** On separate machines with capped links, at 90% load with a receiver lost, stripes of 4 frames of
+1.1 MB raised the median acknowledgment from 0.16 s to 0.35 to 0.42 s. The backlog grew to 87 to 96 wedges instead of 19 to 54, and repair
+never ended. Frames from 512 KiB on have a stripe each again, so 1 MB frames cost a batch each.
+
 The wrong guess was that large frames are limited by memory traffic alone. With the copy gone, the sender reached 10 GB/s where a
 probe without replies reached 18. Wake-ups were a fifth of its profile, and a thread that wakes another holds the GIL meanwhile.
 
@@ -46,7 +50,7 @@ One bitmap was read without a lock, which only the GIL made safe; the callers' s
 | Frames/s, discarding store, three alternating runs | 3.11 | 3.14 without the GIL |
 |---|---|---|
 | 9 MB, pooled | 358, 395, 399 | 658, 868, 452 |
-| 1 MB | 1,720, 1,820, 2,200 | 5,390, 5,640, 3,590 |
+| 1 MB, with stripes of 8 | 1,720, 1,820, 2,200 | 5,390, 5,640, 3,590 |
 | 2 kB, `send_frame` | 167,000, 182,000, 197,000 | 365,000, 434,000, 490,000 |
 | 2 kB, `send_frames`, at a quieter time | 500,000, 557,000, 603,000 | 730,000, 728,000, 780,000. With the GIL on: 522,000 to 568,000 |
 

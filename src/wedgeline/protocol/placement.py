@@ -9,15 +9,7 @@ import msgspec
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_PARTITION_COUNT, validate_range
 
 # (exclusive limit on frame size, frames per stripe). Larger frames have a stripe each.
-STRIPE_SIZES = (
-    (8 << 10, 1024),
-    (32 << 10, 256),
-    (128 << 10, 64),
-    (512 << 10, 16),
-    (1 << 20, 8),
-    (2 << 20, 4),
-    (4 << 20, 2),
-)
+STRIPE_SIZES = ((8 << 10, 1024), (32 << 10, 256), (128 << 10, 64), (512 << 10, 16))
 MAX_STRIPE_SIZE = 1024
 MAX_STRIPE_BYTES = 16 << 20  # A longer stripe is written and read in several parts.
 OBJECT_STRIPE_SIZE = 64  # Many workers write objects at once. Longer stripes would send all of them to two receivers.
@@ -69,11 +61,6 @@ class Partition(msgspec.Struct, frozen=True):
 def choose_stripe_size(frame_size: int) -> int:
     """Return how many consecutive frames share their receivers, in a frame set whose first frame has this size."""
     return next((stripe_size for size_limit, stripe_size in STRIPE_SIZES if frame_size < size_limit), 1)
-
-
-def get_format_1_stripe_size(frame_size: int) -> int:
-    """A frame set of registry format 1 has no stripe size. Each of its frames was placed by its own size."""
-    return choose_stripe_size(frame_size) if frame_size < 512 << 10 else 1
 
 
 class Placement:
