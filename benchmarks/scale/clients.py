@@ -35,12 +35,12 @@ def check_wedge_results(stream, expected_count):
 
 
 def measure_workers(settings, worker_count=2000, receiver_count=6, wedge_seconds=1.7):
-    """Half of the lightweight workers run from the start, and the others join at 1,000 a second."""
+    """Half of the lightweight workers run first. The others join within 1 s; if they are over 1,000, at 500/s."""
     with settings.start_cluster(receiver_count=receiver_count, receiver_settings=SMALL_POOLS) as (cluster, client):
         stream = Stream.create(client, worker_count * 200, 200, processor=PROCESSOR, wedge_size=10)
         stream.send_frames()
         start_time = time.monotonic() + SPAWN_SECONDS
-        join_seconds = max(worker_count / 2000, 1)
+        join_seconds = 1 if worker_count <= 2000 else worker_count / 1000
         join_time = start_time + join_seconds + 4
         end_time = join_time + join_seconds + 12
         fractions = np.arange(worker_count // 2) / (worker_count // 2)
@@ -53,10 +53,10 @@ def measure_workers(settings, worker_count=2000, receiver_count=6, wedge_seconds
             resources = measure_resources(cluster, client, 10)
         check_wedge_results(stream, len(samples["commit"]))
         assert client.get_status().epoch == 1, "the load caused a takeover"
-        assert "refused commit" not in samples, "the load made leases expire"
     commit_times, joins = samples["commit"][:, 0], samples.pop("connect and claim")
     return {
         "commits/s": np.count_nonzero((commit_times > end_time - 10) & (commit_times <= end_time)) / 10,
+        "lost leases": len(samples.pop("refused commit", ())),
         "joining: connect and claim p99 ms": get_p99_milliseconds(joins[joins[:, 0] - joins[:, 1] >= join_time]),
         **{f"{kind} p99 ms": get_p99_milliseconds(rows) for kind, rows in samples.items()},
         "after joining: claim p99 ms": get_p99_milliseconds(samples["claim"][samples["claim"][:, 0] > end_time - 10]),

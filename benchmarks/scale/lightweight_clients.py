@@ -31,7 +31,7 @@ from wedgeline.rpc.framing import open_stream
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.worker.attempt import RENEWALS_PER_LEASE_DURATION
 
-CLIENTS_PER_PROCESS = 625
+CLIENTS_PER_PROCESS = 500
 THREADS_PER_PROCESS = 32
 PROCESSOR = "checksum"
 CLAIM_TIMEOUT = 5

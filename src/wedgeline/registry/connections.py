@@ -18,19 +18,22 @@ logger = logging.getLogger(__name__)
 PAUSE_SIZE = 4 << 20  # With this many unsent bytes, no further request is read.
 MAX_UNSENT_SIZE = 4 * MAX_CONTROL_MESSAGE_SIZE  # With this many, the connection is closed.
 CALLS_PER_TURN = 64  # After this many calls, other connections have their turn.
-TURN_SECONDS = 0.01  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
+TURN_SECONDS = 0.02  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
 
 
 class TurnQueue:
-    """Serves connections first in, first out. One that waits costs nothing until its turn."""
+    """Serves connections first in, first out. One that waits costs nothing until its turn.
+
+    Workers have a queue of their own, so that too many of them make no receiver or sender seem silent.
+    """
 
     def __init__(self) -> None:
-        self._callbacks: deque[Callable[[], None]] = deque()
+        self._queues: tuple[deque[Callable[[], None]], ...] = (deque(), deque())  # By `is_worker`.
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
 
-    def add_callback(self, callback: Callable[[], None]) -> None:
-        self._callbacks.append(callback)
+    def add_callback(self, callback: Callable[[], None], is_worker: bool) -> None:
+        self._queues[is_worker].append(callback)
         if not self._is_scheduled:
             self._is_scheduled = True
             self._loop.call_soon(self._run_callbacks)
@@ -38,10 +41,11 @@ class TurnQueue:
     def _run_callbacks(self) -> None:
         deadline = time.monotonic() + TURN_SECONDS
         try:
-            while self._callbacks and time.monotonic() < deadline:
-                self._callbacks.popleft()()
+            while any(self._queues) and time.monotonic() < deadline:
+                for queue in filter(None, self._queues):
+                    queue.popleft()()
         finally:
-            self._is_scheduled = bool(self._callbacks)
+            self._is_scheduled = any(self._queues)
             if self._is_scheduled:
                 self._loop.call_soon(self._run_callbacks)
 
@@ -56,6 +60,7 @@ class ClientConnection(asyncio.Protocol):
         self._is_writing_paused = False
         self._is_turn_scheduled = False
         self._is_new = True
+        self.is_worker = False
         self.closed = asyncio.Event()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -105,7 +110,7 @@ class ClientConnection(asyncio.Protocol):
     def _schedule_turn(self) -> None:
         if not self._is_turn_scheduled:
             self._is_turn_scheduled = True
-            self._turns.add_callback(self._process_calls)
+            self._turns.add_callback(self._process_calls, self.is_worker)
 
     def _process_calls(self) -> None:
         self._is_turn_scheduled = False

@@ -169,6 +169,7 @@ class Coordinator:
 
         def receive_call(call: Call) -> None:
             self._deliver_event(partial(self._core.receive_call, connection_id, role, call))
+            connection.is_worker = connection_id in self._core.worker_connection_ids
 
         connection = self._connections[connection_id] = ClientConnection(role, receive_call, self._turns)
         try:

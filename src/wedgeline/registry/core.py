@@ -46,6 +46,7 @@ RELAY_REPORT_DELAY = 1.0  # A relay that lasts this long was not caused by a mer
 ID_COUNTER_LIMIT = 1 << (ID_COUNTER_BITS - 1)  # An epoch that has used this many ids is ended.
 
 WORKER_REQUEST_TYPES = frozenset(get_args(control.WorkerRequest))
+LEASE_REQUEST_TYPES = frozenset((control.ClaimWedge, control.RenewLease, control.CommitResult))
 
 
 class Phase(enum.StrEnum):
@@ -119,6 +120,7 @@ class CoordinatorCore:
         self._client_ids: dict[int, str] = {}  # By connection id, from `Hello` on.
         self._routes: dict[str, tuple[int, int]] = {}  # The route number and the connection id, by client id.
         self._relay_times: dict[int, float] = {}  # When each connection through a standby began, by connection id.
+        self.worker_connection_ids: set[int] = set()  # Connections that have claimed or held a lease.
         self._outputs: list[Output] = []
 
     @property
@@ -209,6 +211,8 @@ class CoordinatorCore:
                 refusal = AuthenticationError("seen_position is not in the registry's history, and has no valid proof")
                 self.machine.refuse_call(connection_id, call.call_id, refusal)
         else:
+            if type(request) in LEASE_REQUEST_TYPES:
+                self.worker_connection_ids.add(connection_id)
             try:
                 self.machine.receive_request(connection_id, call.call_id, request)
             except Exception as error:
@@ -240,6 +244,7 @@ class CoordinatorCore:
         if client_id is None:
             return
         self._relay_times.pop(connection_id, None)
+        self.worker_connection_ids.discard(connection_id)
         if client_id in self._routes and self._routes[client_id][1] == connection_id:
             del self._routes[client_id]
         if machine := self._active_machine:

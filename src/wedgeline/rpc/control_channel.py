@@ -117,6 +117,7 @@ class ControlChannel:
 
     def start_call(self, call: OutgoingCall) -> None:
         self._is_worker |= isinstance(call.request, control.ClaimWedge)
+        self._search.doubles_probe_timeouts = self._is_worker
         call.call_id = next(self._call_ids)
         self._calls[call.call_id] = call
         if self.route:
@@ -197,7 +198,7 @@ class ControlChannel:
             self._search.problems[route.node_name] = describe_error(TimeoutError())
         self._search.run_timers(now, None if is_silent else route.node_name, needs_relay=is_silent)
         if now >= route.direct_probe_time:
-            route.direct_probe_time = now + DIRECT_PROBE_INTERVAL
+            route.direct_probe_time = now + DIRECT_PROBE_INTERVAL * scale
             self._search.start_probe(route.active_name, now)
         return min(time for time in (next_ping_time, silence_time, stall_time, route.direct_probe_time) if time > now)
 
@@ -241,7 +242,7 @@ class ControlChannel:
             # It is closed when `Hello` is answered. A coordinator that saw the close first would mark a receiver down.
             self._replaced_connection_ids.append(self.route.connection_id)
             for call in self._calls.values():
-                if len(call.encoded_request) > LARGE_REQUEST_SIZE:
+                if len(call.encoded_request) > LARGE_REQUEST_SIZE or self._search.time_scale > 1:
                     call.pong_timeout = min(2 * call.pong_timeout, MAX_PONG_TIMEOUT)
         self.route = route
         self._search.problems[route.node_name] = "active, but has not confirmed the request"

@@ -15,6 +15,7 @@ from wedgeline.protocol import control
 from wedgeline.transport.connection import describe_error
 
 PROBE_TIMEOUT = 2.0
+MAX_PROBE_TIMEOUT = 16.0
 RELAY_DELAY = 0.1
 MIN_ROUND_INTERVAL = 0.1
 MAX_ROUND_INTERVAL = 1.0
@@ -50,6 +51,9 @@ class CoordinatorSearch:
         self._node_names, self._emit_action, self._send_request = node_names, emit_action, send_request
         self.probes: dict[int, Probe] = {}  # By connection id.
         self.time_scale = 1.0  # Multiplies the interval between rounds, and the delay of a relay.
+        # A handshake that its client has given up still costs the server, so retries could keep a busy one saturated.
+        self.doubles_probe_timeouts = False
+        self._probe_timeouts: dict[tuple[str, bool], float] = {}  # By node name and `is_relay`, until a route is found.
         self.problems: dict[str, str] = {}  # By node name.
         self._authentication_errors: dict[str, AuthenticationError] = {}
         self._connection_ids = itertools.count()
@@ -78,9 +82,14 @@ class CoordinatorSearch:
             if now < probe.deadline:
                 continue
             if not probe.awaits_relay:
+                if self.doubles_probe_timeouts:
+                    key = probe.node_name, probe.is_relay
+                    self._probe_timeouts[key] = 2 * self._get_probe_timeout(*key)
                 self.fail_probe(connection_id, TimeoutError())
             elif needs_relay and not self._has_probe(probe.node_name, is_relay=True):
-                self.probes[connection_id] = Probe(probe.node_name, now + PROBE_TIMEOUT, is_relay=True)
+                self.probes[connection_id] = Probe(
+                    probe.node_name, now + self._get_probe_timeout(probe.node_name, True), is_relay=True
+                )
                 self._send_request(connection_id, control.OpenRelay())
             else:
                 self._close_probe(connection_id)
@@ -91,16 +100,20 @@ class CoordinatorSearch:
                 if name != excluded_name:
                     self.start_probe(name, now)
 
+    def _get_probe_timeout(self, node_name: str, is_relay: bool) -> float:
+        return min(self._probe_timeouts.get((node_name, is_relay), PROBE_TIMEOUT * self.time_scale), MAX_PROBE_TIMEOUT)
+
     def start_probe(self, node_name: str, now: float) -> None:
         if node_name in self._node_names and not self._has_probe(node_name, is_relay=False):
             connection_id = next(self._connection_ids)
-            self.probes[connection_id] = Probe(node_name, now + PROBE_TIMEOUT)
+            self.probes[connection_id] = Probe(node_name, now + self._get_probe_timeout(node_name, False))
             self._emit_action(OpenConnection(connection_id, node_name))
             self._send_request(connection_id, control.Ping())
 
     def accept_probe(self, connection_id: int) -> None:
         """Leave the connection open for the caller."""
         self._authentication_errors.clear()
+        self._probe_timeouts.clear()
         del self.probes[connection_id]
 
     def reject_probe(self, connection_id: int, pong: control.Pong) -> None:

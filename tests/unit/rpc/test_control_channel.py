@@ -133,3 +133,11 @@ def test_only_workers_delay_their_search_when_the_coordinator_has_many_clients(n
     network.active_name, network.epoch, network.confirms_calls = "b", 2, True
     network.advance_time(2)
     assert network.replies == [control.Done()]
+
+
+def test_worker_abandons_ever_fewer_handshakes_with_nodes_that_do_not_answer():
+    network = ModelNetwork()
+    network.unreachable_names = {"a", "b", "c"}
+    network.start_call(control.ClaimWedge("key", "worker", "p", "v1", 10, 0))
+    network.advance_time(29)
+    assert network.connection_count == 3 * 4  # With timeouts of 2, 4, 8 and 16 s.
