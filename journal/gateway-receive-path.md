@@ -1,0 +1,34 @@
+# The gateway's receive path
+
+The gateway stopped at 2.2 GB/s with 9 MB images, and at half of bare ZeroMQ with small ones ([gateway.md](gateway.md)).
+
+## Passes over memory for a large image
+
+| Pass | libzmq | Plain socket |
+|---|---|---|
+| The kernel zeroes new pages for `malloc` | Whenever the heap has been trimmed | No: the pool is reused |
+| Copy from the detector's socket | Yes | Yes, into the pool |
+| Checksum | Yes | Yes |
+| Copy into the receiver's socket | Yes | No: `sendfile` |
+
+libzmq cannot receive into a caller's memory: `recv_into` copies out of a message that its I/O thread has allocated. Its queue is
+also bounded by count, so a seventh of the buffer had to be set aside for it, and each small message costs a call that releases the GIL.
+
+## Reading ZMTP from a plain socket
+
+The PULL side is a greeting, one READY command, frames with a size, and PONG: about 100 lines, checked against RFC 37 and tested
+against libzmq with heartbeats and multipart messages. An earlier prototype was rejected because it reached only 65% of bare ZeroMQ.
+It still had a future, a callback and a budget update for each frame. Now one read of up to 1 MiB is one batch all the way, and the sender
+reports one outcome for each of its batches. The libzmq source remains in `experiments/libzmq_gateway.py`, behind the same batches.
+
+What it costs:
+
+- ZMTP 2 peers (libzmq 3) are refused with a message. So is libzmq's `SOURCE;HOST` address syntax, which the manual never showed.
+- A pooled buffer is up to 25% larger than its image, and the budget counts that. For 9 MB it equals what libzmq's queue took.
+- Reading needs the GIL, so only the socket's buffer covers a pause of the interpreter. On a host with twice as many runnable
+  threads as cores, a profile showed the reader waiting for the GIL twice for each 600 kB image: after the header and after the body.
+  One `recvmsg_into` for the body and the next header gave 1,273 images/s against 747 (one pair, on that host).
+
+Small messages are copied out of the read buffer. Views would save that copy, but one buffered image would pin 1 MiB, and
+shedding would free nothing. Enlarging the socket's buffer with `SO_RCVLOWAT` changed nothing: reads of 20 kB messages were full
+without it (50 against 51 messages a read).
