@@ -190,6 +190,7 @@ class SeriesWriter:
 
     def _record_outcome(self, batch: ImageBatch, error: WedgelineError | None) -> None:
         if error is None:
+            self._partition_wait_start = None
             self.saved_ids.update(batch.image_ids)
             self._buffer.release_messages(batch.payloads)
         elif isinstance(error, FrameRefusedError) and str(error).startswith(OVERFLOW_MESSAGE):
