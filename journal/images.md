@@ -1,0 +1,81 @@
+# Images
+
+## The problem
+
+A NumPy frame was opaque bytes: `to_array` failed, DIALS and CrystFEL could not read it, and the disk capped one machine at
+about 200 frames/s of 9 MB. The aim was 1,100 modelled photon-count images a second on one 32-core VM, decoded by workers.
+
+## One representation
+
+`send_image` writes a Stream V2 image message, and `ImageFormat` a start message. A smaller private header would have needed a
+second parser, a second wedge file writer and a field in the registry. This way the registry and the receivers did not change.
+The extensions are three-dimensional arrays, more element types, and `modules`, `underload_value` and `image_format` in the
+start message. The byte string of the pixels always has a four-byte size, so the header is known before compression.
+
+The start message holds its creation time, for NXmx. `create_run(exist_ok=True)` therefore compares formats, not checksums.
+
+## The codec
+
+Milliseconds of CPU for one modelled 9 MB photon-count image, best of 15, at a load average of 27:
+
+| Library | Compress | Decompress | Verdict |
+|---|---|---|---|
+| `bitshuffle` 0.5.2 | 6.5 | 4.7 | No wheel for Python 3.13. It starts an OpenMP team in every calling thread, and allocates its output |
+| `imagecodecs`, a Python loop over blocks of 1 MiB | 6.6 | 3.7 | A GIL handover for each block |
+| The same over a detector's blocks of 8 KiB | 12.4 | 9.6 | Half the speed for gateway images |
+| `dectris-compression` | - | 1.4 to 2.0 | The fastest decoder by far, but it was built from source here, and cannot compress bslz4 |
+| The bitshuffle library in `hdf5plugin`, through `ctypes` | 7.7 | 3.9 | **Chosen**: no new dependency, one call an image, into our buffer |
+
+The price is that hdf5plugin does not promise to export these symbols, so its major version is pinned. The first guess,
+`bitshuffle`, would have broken the installation on newer Pythons. Blocks of 64 KiB give a ratio of 10.8 against 10.2 for 8 KiB.
+
+The C decoder trusts the size of each block, so Python checks them first. That is 4% of `to_array` for our 138 blocks, and
+11% for a detector's 1,100. Not building a list of offsets gained about one point.
+
+## What limited the rate
+
+The first version reached 221 to 261 images/s on an idle VM, with 3 of 32 cores busy in the sender. Without a network, the same
+threads did 2,000/s. Wrong guesses: that `np.copyto` held the GIL;
+that one thread held the GIL for long (py-spy found it free 85% of the time).
+
+`/proc/PID/syscall` showed the caller asleep on the GIL's condition variable and on its mutex. Across runs, the rate was about
+9,000 divided by the number of thread sleeps for each image, so a contended handover costs about 0.11 ms on these VMs. Each
+row adds to the one above; `copy=False`, a store that discards, 1,100/s offered, half of the machine used by other jobs, one run:
+
+| Change | Sleeps an image | Images/s |
+|---|---|---|
+| Each image is a batch of its own | 24 | 427 |
+| Stripes of 8, handed over together and in order | 11 | 831 |
+| Copy the payload to the pool without releasing the GIL | 9 | 887 |
+| One `sendmsg` for the batch instead of a `sendfile` for each image | 8 | 1,092 |
+| Stripes of 16 | 6 | 1,091 |
+| Checksums in pieces that keep the GIL (not kept) | 6 | 1,053 |
+
+With the default `copy=True` the best of these gave 842/s, because the caller's copy takes 0.95 ms. Copying in rows of 2 KiB to
+1 MiB was slower than one `memmove`, and a fresh array cost 15 ms in page faults, so arrays are reused and helpers take parts.
+
+On the idle VM these changes gave only 406 to 441/s, with disks and workers. With a store that discards and no workers,
+`copy=False` gave 898 to 1,100/s, and `copy=True` 625 to 650 without helpers, 600 to 620 with one and 568 to 577 with two.
+Although 77% of the cores were idle, the threads waited in run queues for about as long as each image took.
+
+## Invalid pixels
+
+`to_array` could have applied the mask, but then it would not return what was sent. So one module states the rules, and
+files, `find_valid_pixels` and the generated CrystFEL geometry all come from it. Every file has a mask, all zeros if need be,
+so that one CrystFEL geometry serves every run. It is gzip data, which needs no plugin, in the smallest type that holds it.
+
+Eight modelled stills with 127 hot pixels (five hits, two blanks and a gap) were read by DIALS 3.26 and CrystFEL 0.13:
+
+| Marked by | dxtbx masks | indexamajig: peaks in a blank; hits indexed |
+|---|---|---|
+| The mask: one module; a stack of two, one rotated by 180° | 127 | 0; 5 of 5 |
+| The value: `int16` minimum, `int32` maximum, `uint32` maximum, NaN | 127 | 0; 5 of 5 |
+| The mask, which the geometry does not name (as in 0.1.0) | | 126: a false hit |
+
+A surprise: dxtbx masks NaN, yet `dials.stills_process` then found 4 to 7 spots where it had found 140 to 175. The likely cause
+is that NaN spreads through the spot finder's summed-area tables. The export does not decode images, so only the manual warns.
+
+## The preview
+
+A mean over blocks hides a spot, so each preview pixel is the maximum of its valid pixels. White is three times the 98th
+percentile above the first. At 2.5 times the 97th, a blank had white pixels. A top percentile would make every blank a hit.
