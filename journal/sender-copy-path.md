@@ -55,3 +55,21 @@ One bitmap was read without a lock, which only the GIL made safe; the callers' s
 | 2 kB, `send_frames`, at a quieter time | 500,000, 557,000, 603,000 | 730,000, 728,000, 780,000. With the GIL on: 522,000 to 568,000 |
 
 So on a busy host the GIL still limits every size. Partitioned senders in several processes avoid it on 3.11.
+
+## Against commit 0490d7a
+
+`python -m benchmarks.sender_cost`, alternately. No quiet machine was available, so only the CPU costs are informative.
+
+| 9 MB frames, two runs | GB/s before | GB/s now | Sender core-s/GB before | Now |
+|---|---|---|---|---|
+| `bytes` | 4.8, 6.9 | 3.8, 5.2 | 0.41, 0.50 | 0.48, 0.36 |
+| `bytes`, three runs at a load average of 140 | 1.9, 1.2, 1.9 | 1.8, 1.4, 1.7 | 0.47, 0.49, 0.41 | 0.42, 0.48, 0.39 |
+| Arrays | 1.5, 2.7 | 2.0, 1.7 | 0.84, 0.85 | 0.57, 0.56 |
+| Pooled | | 5.2, 4.5 | | 0.27, 0.25 |
+| A plain `sendfile` probe of the same path | | 5.3, 4.9 | | 0.28, 0.27 |
+
+`bytes` gained nothing, and were slower in four pairs of five. That needs a repeat on a quiet machine.
+
+On a separate VM with a contended host, synced 2 kB frames went from 132,000, 57,000 and 34,000 a second to 274,000, 234,000 and 277,000
+with `send_frames`. With `send_frame` they went from 133,000, 59,000 and 31,000 to 90,000, 87,000 and 123,000. Only the first old run had
+the host to itself.
