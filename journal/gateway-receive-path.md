@@ -32,3 +32,10 @@ What it costs:
 Small messages are copied out of the read buffer. Views would save that copy, but one buffered image would pin 1 MiB, and
 shedding would free nothing. Enlarging the socket's buffer with `SO_RCVLOWAT` changed nothing: reads of 20 kB messages were full
 without it (50 against 51 messages a read).
+
+The pool faulted its pages in under its lock, so while the buffer grew, as it does in every failover, all endpoints waited for one.
+Eight threads got 310, 350 and 400 new 9 MB buffers a second, a third of the detector's rate. Outside the lock they get 1,140, 1,420
+and 1,430 (alternately, on a loaded host), with as many huge pages.
+
+The layout of an image allowed only its times to vary, so a `pulse_id` in `user_data` sent each message through the full parser.
+Any scalar outside the ids may now vary.

@@ -8,7 +8,8 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
 
 MAX_PATTERN_SIZE = 4096
-_VARIABLE_FIELDS = (b"real_time", b"start_time", b"stop_time")
+MAX_SCALAR_COUNT = 64  # That may vary. Each adds to the time to compile the pattern.
+_ID_FIELDS = (b"series_id", b"series_unique_id", b"image_id")
 
 
 def _create_head_pattern(major_type: int) -> bytes:
@@ -20,10 +21,13 @@ def _create_head_pattern(major_type: int) -> bytes:
 
 _UNSIGNED_HEAD = _create_head_pattern(cbor.UNSIGNED)
 _BYTES_HEAD = _create_head_pattern(cbor.BYTES)
+# An integer, a Boolean, null, or a float of any width.
+_SCALAR = rb"(?:%s|%s|[\xf4-\xf6]|\xf9.{2}|\xfa.{4}|\xfb.{8})" % (_UNSIGNED_HEAD, _create_head_pattern(cbor.NEGATIVE))
+_MASKS = [0, 31, *((1 << 8 * size) - 1 for size in range(1, 9))]  # Of the argument, by the size of a head.
 
 
 class ImageLayout:
-    """Matches the messages that equal the example except for `image_id`, the times and the content of byte strings.
+    """Matches the messages that equal the example except in `image_id`, scalars of other fields, and byte strings.
 
     Such a message is well-formed CBOR of the same series, so a match is as strict as `parse_message`.
     """
@@ -37,19 +41,23 @@ class ImageLayout:
     def find_image_ids(self, payloads: list[Payload], first_index: int) -> list[int]:
         """Return the valid ids of the payloads from `first_index` on, up to the first that does not match."""
         image_ids: list[int] = []
-        match_first, match_trailer, decode = self._match_first, self._match_trailer, int.from_bytes
+        match_first, other_matchers, decode, masks = self._match_first, self._other_matchers, int.from_bytes, _MASKS
+        matched_trailer = None
         for index in range(first_index, len(payloads)):
             if (match := match_first(payload := payloads[index])) is None:
                 break
             id_head, size_head = match.groups()
-            offset = match.end() + (decode(size_head[1:]) if len(size_head) > 1 else size_head[0] & 31)
-            for match_segment in self._other_matchers:
+            offset = match.end() + (decode(size_head) & masks[len(size_head)])
+            for match_segment in other_matchers:
                 if offset > len(payload) or (match := match_segment(payload, offset)) is None:
                     return image_ids
-                offset = match.end() + (decode(match[1][1:]) if len(match[1]) > 1 else match[1][0] & 31)
-            image_id = decode(id_head[1:]) if len(id_head) > 1 else id_head[0]
-            if offset > len(payload) or match_trailer(payload, offset) is None or image_id >= MAX_FRAME_COUNT:
+                offset = match.end() + (decode(match[1]) & masks[len(match[1])])
+            if offset > len(payload) or (image_id := decode(id_head) & masks[len(id_head)]) >= MAX_FRAME_COUNT:
                 break
+            if (trailer := payload[offset:]) != matched_trailer:
+                if self._match_trailer(trailer) is None:
+                    break
+                matched_trailer = trailer
             image_ids.append(image_id)
         return image_ids
 
@@ -59,6 +67,7 @@ def create_layout(payload: Payload, image: ImageMessage) -> ImageLayout | None:
     view = memoryview(payload)
     segments: list[bytes] = []
     pattern, previous_text, offset, id_count, pattern_size = b"", b"", 0, 0, 0
+    scalar_count = 0
     while offset < len(view):
         start = offset
         if view[offset] & 31 == 31:  # An indefinite length.
@@ -77,8 +86,13 @@ def create_layout(payload: Payload, image: ImageMessage) -> ImageLayout | None:
         if major_type == cbor.UNSIGNED and previous_text == b"image_id" and not segments:
             pattern += b"(%s)" % _UNSIGNED_HEAD
             id_count += 1
-        elif major_type == cbor.UNSIGNED and previous_text in _VARIABLE_FIELDS:
-            pattern += b"(?:%s)" % _UNSIGNED_HEAD
+        elif (
+            previous_text not in _ID_FIELDS
+            and scalar_count < MAX_SCALAR_COUNT
+            and re.match(_SCALAR, view[start:], re.DOTALL)
+        ):
+            pattern += _SCALAR
+            scalar_count += 1
         else:
             pattern += re.escape(bytes(view[start:offset]))
         if previous_text == b"image_id" and segments:

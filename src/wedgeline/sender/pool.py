@@ -35,7 +35,7 @@ def _get_address(buffer: mmap.mmap | memoryview) -> int:
 
 
 class _Arena:
-    """Its pages take memory only from `take_bytes` on."""
+    """Its pages take memory only from `populate_pages` on."""
 
     def __init__(self) -> None:
         self.descriptor: int = _libc.memfd_create(b"wedgeline-frames", _MFD_CLOEXEC)  # Conda's `os` lacks it.
@@ -53,15 +53,12 @@ class _Arena:
         self.memory = memoryview(self._mapping)[self._padding :]
         self.used_bytes = 0
 
-    def take_bytes(self, size: int) -> int:
-        """Return their offset. Huge pages fault in and are sent faster; a kernel that refuses them uses small ones."""
-        offset = self.used_bytes
-        self.used_bytes += size
-        page_offsets = range(-(-offset // HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE, self.used_bytes, HUGE_PAGE_SIZE)
+    def populate_pages(self, offset: int, size: int) -> None:
+        """Huge pages fault in and are sent faster; a kernel that refuses them uses small ones."""
+        page_offsets = range(-(-offset // HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE, offset + size, HUGE_PAGE_SIZE)
         for page_offset in page_offsets:
             self.memory[page_offset] = 0  # An empty range cannot be collapsed.
         _libc.madvise(self.address + page_offsets.start, len(page_offsets) * HUGE_PAGE_SIZE, _MADV_COLLAPSE)
-        return offset
 
     def free_pages(self, offset: int, size: int) -> None:
         self._mapping.madvise(mmap.MADV_REMOVE, self._padding + offset, size)
@@ -95,7 +92,10 @@ class FramePool:
         capacity = -(-size // step) * step
         with self._lock:
             free_slots = self._resident_slots[capacity]
-            arena, offset = slot = free_slots.pop() if free_slots else self._create_slot(capacity)
+            is_resident = bool(free_slots)
+            arena, offset = slot = free_slots.pop() if is_resident else self._create_slot(capacity)
+        if not is_resident:
+            arena.populate_pages(offset, capacity)  # Without the lock, because it can take longer than filling them.
         exporter = (ctypes.c_ubyte * capacity).from_buffer(arena.memory, offset)
         exporter.__dict__["allocation"] = _Allocation(slot, free_slots)
         return memoryview(exporter).cast("B")[:size]
@@ -122,7 +122,8 @@ class FramePool:
             return self._empty_slots[capacity].pop()
         if self._arena is None or self._arena.used_bytes + capacity > ARENA_SIZE:
             self._arena = _Arena()
-        return self._arena, self._arena.take_bytes(capacity)
+        self._arena.used_bytes += capacity
+        return self._arena, self._arena.used_bytes - capacity
 
 
 def is_pooled(view: memoryview) -> bool:

@@ -170,6 +170,12 @@ def test_layout_matches_the_images_of_its_series(image_id):
     assert find_image_id(SERIES.encode_image(image_id, series_id=2)) is None
 
 
+def test_layout_matches_images_whose_user_data_varies():
+    values = [(0, True, 0.5), (9000, False, -3), (1 << 40, None, 0.1)]
+    messages = [SERIES.encode_image(index, user_data={"pulse": value}) for index, value in enumerate(values)]
+    assert create_layout(messages[0], parse_image(messages[0])).find_image_ids(messages, 0) == [0, 1, 2]
+
+
 def test_layout_never_disagrees_with_the_parser():
     message = SERIES.encode_image(300)
     variants = [message[:size] for size in range(len(message))] + [message + b"\0"]
