@@ -3,14 +3,16 @@
 import json
 import os
 import pty
+import select
 import shutil
 import signal
+import subprocess
 
 import msgspec
 import pytest
 
 import wedgeline
-from tests.support import run_cli, wait_until
+from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
 from tests.support.monitoring import (
     UNSAFE_TEXT,
     claim_wedge,
@@ -82,6 +84,19 @@ def test_gaps_lists_more_than_one_page(shared_cluster, client):
     run.finish(110_000)
     gaps = run_json_command("gaps", run.name, cluster=shared_cluster, expected_status=3)["gaps"]
     assert [gap["first_frame"] for gap in gaps] == list(range(1, 110_000, 2))
+
+
+def test_unbuffered_output_is_whole_after_a_stop_in_the_middle_of_a_write(shared_cluster, client):
+    run = create_unique_run(client, wedge_size=100)
+    send_frames(run, range(0, 10_000, 2), size=4)
+    run.finish(10_000)
+    command = [*WEDGELINE_COMMAND, "gaps", run.name, "--json", "--cluster", shared_cluster.config_path]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=os.environ | {"PYTHONUNBUFFERED": "1"}) as process:
+        select.select([process.stdout], [], [])
+        process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+        process.send_signal(signal.SIGCONT)
+        assert len(json.load(process.stdout)["gaps"]) == 5000
 
 
 @pytest.mark.parametrize("arguments", [["status"], ["status", "--watch"], ["gaps"], ["history", "--wedge", 0]])

@@ -193,7 +193,7 @@ MUTATIONS = {
         [
             Replacement(
                 "registry/frame_sets/frame_set.py",
-                "groups = [(reason, False, missing & frames) for reason, frames in self.failures.items()]",
+                "groups = [(reason, False, missing & self.failures[reason]) for reason in sorted(self.failures)]",
                 "groups = []",
             )
         ],

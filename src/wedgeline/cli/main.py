@@ -54,6 +54,8 @@ def _exit_with_error(message: object, exit_status: int) -> NoReturn:
 
 
 def main() -> None:
+    # With PYTHONUNBUFFERED, Python's own stream discards the rest of a write that a signal has cut short.
+    sys.stdout = open(sys.stdout.fileno(), "w", 1, sys.stdout.encoding, sys.stdout.errors, closefd=False)  # noqa: SIM115
     try:
         sys.exit(create_app()(print_error=False, exit_on_error=False))
     except PreconditionError as error:
