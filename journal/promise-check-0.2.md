@@ -1,10 +1,10 @@
 # Independent check of the promises, for 0.2.0
 
 Done by a model that had written none of the sender, reconciler, relay, checkpoints, exclusion or archive. It extended
-`wedgeline qualify`, ran it, and reviewed the tests that had changed since 0490d7a. It then wrote one of the two fixes below.
+`wedgeline qualify`, ran it, and reviewed the tests that had changed since 0490d7a. It then wrote the second and third fix below.
 
 **Outcome.** One run lost an acknowledged frame, through two disk faults between which status showed no missing copy. Both
-causes are fixed. No other run showed a fault of the product.
+causes are fixed. Another saw a status that was "ok" with records lost, which is fixed too.
 
 ## What is promised, and what the record shows
 
@@ -70,6 +70,12 @@ seconds remain in which nobody can count an unreported frame, and two losses wit
 later runs cannot show the first fix**; its own tests must. If both copies of an unreported frame are lost and its sender
 dies, it is still listed as a gap, not as lost.
 
+## A green status with lost records
+
+Seed 352 lost two disks and the coordinator in the same second. Six seconds later, one status counted 87 lost records and was
+"ok". While receivers may still be reconnecting, the health model ignored the counts of copies, to avoid a false alarm. It now
+gives the warning "Recovering" for that time.
+
 ## A blind spot in the checker
 
 The mutation `answer-reads-before-confirmation` survived. It had become outdated, and made the coordinator raise and reload
@@ -84,13 +90,14 @@ except for the modelled images. Each run has 2 to 7 minutes of load.
 | Load | Seeds | Faults | Outcome |
 |---|---|---|---|
 | `large-frames-hour` at 3 frames/s | 101, 202, 324 | 272 | Held |
-| `small-frames-hour` | 102 | 56 | Held |
+| `small-frames-hour` | 102, 353 | 167 | Held |
 | `double-losses-hour` | 103 | 56 | Held |
 | `random-faults` | 104 | 67 | Held |
 | `dense-faults`, before the fixes | 301, 311, 321, 322 | 630 | **311 failed** |
-| `dense-faults`, after them | 311, 342 | 390 | Held; the longest acknowledgment took 4 s |
+| `dense-faults`, after them | 311, 342, 351 | 649 | Held; the longest acknowledgment took 7 s |
 | The same with double losses, no archive | 302, 312, 344 | 281 | Held; 3,188 frames lost and restored, 193 results lost and listed |
 | The same with double losses and the archive | 303, 313, 333 (images) | 284 | Held; 128 frames and 99 results |
+| The same | 352 | 97 | **Failed**: the green status |
 | `dense-faults` with images | 332 | 142 | Held |
 | `dense-faults` on receivers of 32 and 12 MB, without sender faults | 331, 343 | 225 | Held; at 12 MB, acknowledgments waited up to 17 s |
 

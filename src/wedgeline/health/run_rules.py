@@ -60,6 +60,9 @@ def _format_saved_frames(run: RunStatus) -> str:
 
 def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     if not storage.is_confirmed:
+        if record_count := run.lost_frame_count + run.lost_object_count:
+            detail = f"no receiver has listed {format_count(record_count, 'record')} since the registry's outage"
+            yield _create_blocker(Health.WARNING, "Recovering", detail)
         return
     restart = f"restart {format_list(storage.down_receivers)}, or " if storage.down_receivers else ""
     if run.lost_frame_count:

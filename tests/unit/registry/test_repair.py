@@ -62,6 +62,16 @@ def test_silent_receiver_is_down(harness, admin, run, series):
     assert harness.wait_until(lambda: count_damage(admin, run) == (10, 0)) < 2.2
 
 
+def test_status_is_not_ok_while_a_new_coordinator_awaits_every_holder_of_a_frame(harness, admin, run, series):
+    admin.finish_run(run)
+    admin.complete_wedges()
+    for receiver in harness.receivers[:2]:
+        receiver.stop()
+    harness.restart_coordinator()
+    harness.wait_until(lambda: admin.get_status(run).lost_frame_count)
+    assert "ok" not in (admin.get_status(run).health, admin.get_cluster_status().health)
+
+
 def test_receiver_that_returns_within_the_delay_causes_no_repair(harness, admin, run, series):
     harness.receivers[0].stop()
     harness.advance_time(REPAIR_DELAY / 2)
