@@ -9,9 +9,9 @@ The gateway dropped whichever image did not fit. In overload the buffer stays fu
 | The sender's rule across one budget: an image of an intact wedge displaces unsent images of broken wedges | Chosen |
 
 Unsent images are in two places. Those of a series without a sender are in the gateway's queue, and are freed at once. A raster
-scan in overload keeps its whole backlog there. A sender frees its own on another thread, so the new image is admitted on an
-overdraft of at most 1/32 of the buffer. Each image requests only its own size: to request the whole excess would count the
-bytes that earlier images have requested again.
+scan in overload keeps its whole backlog there. A sender frees its own on another thread, and the reader waits for that.
+The first version did not wait, and admitted the image on an overdraft of 1/32 of the buffer. On a loaded host it broke an intact
+wedge: several images arrived before the sender's thread ran. With small frames, each of those requests also gave up a whole batch.
 
 In a total outage the rule gains nothing until the end, because each new wedge displaces the partial one before it and then
 breaks too. It loses nothing either, and the wedge that arrives when the outage ends stays whole.

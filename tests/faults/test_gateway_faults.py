@@ -122,10 +122,13 @@ def test_overflow_becomes_gaps_and_memory_stays_bounded(cluster, start_gateway, 
     assert sum(event["frame_count"] for event in gateway.list_events("overflow")) == status.missing_frame_count
 
 
-@pytest.mark.parametrize("role", ["receiver", "coordinator"])
-def test_overflow_gives_up_a_broken_wedge_to_keep_the_next_one_whole(cluster, start_gateway, detector, role):
-    gateway = start_gateway(cluster, "--buffer", "32MiB", "--wedge-size", 20, "--exclude-gaps")  # 47 images fit.
-    series, receiver_names = create_series(100, **LARGE_IMAGES), [entry.name for entry in cluster.config.receivers]
+@pytest.mark.parametrize(("role", "row_count"), [("receiver", 512), ("coordinator", 512), ("receiver", 256)])
+def test_overflow_gives_up_a_broken_wedge_to_keep_the_next_one_whole(cluster, start_gateway, detector, role, row_count):
+    gateway = start_gateway(
+        cluster, "--buffer", f"{row_count // 16}MiB", "--wedge-size", 20, "--exclude-gaps"
+    )  # 47 images fit.
+    series = create_series(100, shape=(row_count, 512), compression=None)
+    receiver_names = [entry.name for entry in cluster.config.receivers]
     if role == "coordinator":
         signal_nodes(cluster, role, signal.SIGSTOP)
     detector.send_messages(series.encode_start(pixel_mask=None))
@@ -143,11 +146,12 @@ def test_overflow_gives_up_a_broken_wedge_to_keep_the_next_one_whole(cluster, st
     with wedgeline.connect(cluster.config_path) as client:
         run = gateway.wait_for_finished_runs(client, 1)["1"]
         missing_ids = {image_id for first, last in list_gaps(run) for image_id in range(first, last + 1)}
-        assert missing_ids <= set(range(20, 60)) and len(missing_ids) == 80 - 47
+        assert missing_ids <= set(range(20, 60))
+        assert len(missing_ids) == 80 - 47 or row_count == 256  # A sender sheds the smaller images in batches.
         assert_images(run, series, set(range(80)) - missing_ids)
         assert run.get_status().blocking_frame_count == 0
     gateway.stop(expected_status=3)
-    assert gateway.list_events("stopped")[0]["gateway_dropped_frames_total"] == 60 - 47
+    assert gateway.list_events("stopped")[0]["gateway_dropped_frames_total"] == len(missing_ids) - 20
     assert gateway.list_events("stopped")[0]["gateway_buffered_bytes"] == 0
 
 

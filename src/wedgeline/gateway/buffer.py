@@ -20,7 +20,6 @@ from wedgeline.protocol.records import Payload
 
 MESSAGE_OVERHEAD = 2048  # Python objects per buffered frame, in the gateway and the sender. It also bounds the count.
 START_SHARE = 1 / 16  # Images may not use it, so that the next start message fits after an overflow.
-OVERDRAFT_SHARE = START_SHARE / 2  # For images whose space a sender has yet to free, on its own thread.
 
 
 class ImageBatch(NamedTuple):
@@ -60,7 +59,7 @@ class ImageQueue:
 class ImageBuffer:
     """Thread-safe. `shed_sender_frames` is `Sender.shed_frames` over all open senders."""
 
-    def __init__(self, capacity: int, shed_sender_frames: Callable[[int], int]) -> None:
+    def __init__(self, capacity: int, shed_sender_frames: Callable[[int], bool]) -> None:
         self.capacity = capacity
         self.used_bytes = 0
         self.dropped_frame_count = 0
@@ -87,19 +86,21 @@ class ImageBuffer:
                 self.used_bytes += size
                 self._enqueue_batch(queue, batch)
                 return
-            admitted = ImageBatch([], [])
-            for image_id, payload in zip(*batch, strict=True):
-                is_broken = queue.has_broken_wedge(image_id, image_id)
-                if self._reserve_image(payload, may_displace=not is_broken):
-                    admitted.image_ids.append(image_id)
-                    admitted.payloads.append(payload)
-                    continue
+        admitted = ImageBatch([], [])
+        for image_id, payload in zip(*batch, strict=True):
+            is_broken = queue.has_broken_wedge(image_id, image_id)
+            if self._reserve_image(payload, may_displace=not is_broken):
+                admitted.image_ids.append(image_id)
+                admitted.payloads.append(payload)
+                continue
+            with self._lock:
                 queue.dropped_ids.add(image_id)
                 self.dropped_frame_count += 1
                 if not is_broken:
                     self._reclassify_batches(queue, queue.get_wedge_start(image_id))
                     self._enqueue_batch(queue, admitted)
                     admitted = ImageBatch([], [])
+        with self._lock:
             self._enqueue_batch(queue, admitted)
 
     def take_batch(self, queue: ImageQueue) -> ImageBatch | None:
@@ -133,16 +134,17 @@ class ImageBuffer:
         size = get_memory_size([payload])
         if len(payload) > MAX_FRAME_SIZE or size > self._image_limit:
             return False
-        while may_displace and self._sheddable_queues and self.used_bytes + size > self._image_limit:
-            self._shed_queued_image()
-        if (excess := self.used_bytes + size - self._image_limit) > 0:
-            if not may_displace or excess > size + self.capacity * OVERDRAFT_SHARE:
+        while True:
+            with self._lock:
+                while may_displace and self._sheddable_queues and self.used_bytes + size > self._image_limit:
+                    self._shed_queued_image()
+                if (excess := self.used_bytes + size - self._image_limit) <= 0:
+                    self.used_bytes += size
+                    return True
+            if not may_displace:
                 return False
-            byte_count = min(excess, len(payload))  # Earlier images have requested the rest.
-            if self._shed_sender_frames(byte_count) < byte_count:
-                return False
-        self.used_bytes += size
-        return True
+            # Without the lock, which the sender's thread needs. A sender counts payload bytes, not memory.
+            may_displace = self._shed_sender_frames(max(excess * len(payload) // size, 1))
 
     def _shed_queued_image(self) -> None:
         queue = next(iter(self._sheddable_queues))

@@ -60,6 +60,13 @@ class RunPart:
         stop = MAX_FRAME_COUNT if self.frame_count is None else self.first_image_id + self.frame_count
         return range(self.first_image_id, stop)
 
+    def report_gaps(self, sender: Sender, image_ids: AbstractBitMap, reason: str) -> None:
+        """Report those of `image_ids` that belong to this run."""
+        first_index, stop_index = (
+            image_ids.range_cardinality(0, bound) for bound in (self.first_image_id, self.image_ids.stop)
+        )
+        sender.report_gaps(image_ids[first_index:stop_index].shift(-self.first_image_id), reason)
+
 
 class SeriesRuns:
     """Used by one thread. Every method blocks for as long as the registry is down."""
@@ -110,9 +117,8 @@ class SeriesRuns:
     def report_gaps(self, image_ids: AbstractBitMap, reason: str) -> None:
         while image_ids:
             part, sender = self.open_part(image_ids.min())
-            count = image_ids.rank(part.image_ids.stop - 1)
-            sender.report_gaps(image_ids[:count].shift(-part.first_image_id), reason)
-            image_ids = image_ids[count:]
+            part.report_gaps(sender, image_ids, reason)
+            image_ids = image_ids[image_ids.rank(part.image_ids.stop - 1) :]
 
     def close_senders(self, only_finished_runs: bool = False) -> None:
         """Wait until every frame is acknowledged or has failed. Failures go to `on_outcome`."""

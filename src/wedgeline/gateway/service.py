@@ -147,11 +147,8 @@ class Gateway:
             self._last_rejection = {"endpoint": endpoint, "error": error, "size": size}
             self._rejected_message_count += 1
 
-    def _shed_sender_frames(self, byte_count: int) -> int:
-        shed_bytes = 0
-        for writer in self._pool.running:
-            shed_bytes += writer.shed_frames(byte_count - shed_bytes)
-        return shed_bytes
+    def _shed_sender_frames(self, byte_count: int) -> bool:
+        return any(writer.shed_frames(byte_count) for writer in self._pool.running)
 
     def _is_run_in_use(self, run: Run) -> bool:
         key, chain_id = get_series_key(run), run.metadata.get("chain_id")

@@ -69,10 +69,18 @@ class SeriesWriter:
         if not self._has_work.is_set() and (series.queue.has_images or series.close_reason or self._has_new_drops()):
             self._has_work.set()
 
-    def shed_frames(self, byte_count: int) -> int:
+    def shed_frames(self, byte_count: int) -> bool:
         """As `Sender.shed_frames`. Thread-safe."""
-        senders = [sender for part in self._runs.parts if (sender := part.sender)]
-        return senders[-1].shed_frames(byte_count) if senders else 0
+        if not self.series.queue.dropped_ids or self.series.queue.wedge_size == 1:
+            return False
+        for part in self._runs.parts:
+            if (sender := part.sender) is None:
+                continue
+            if self._has_new_drops():  # The writer's thread may not have run since the wedge broke.
+                part.report_gaps(sender, self.series.queue.dropped_ids - self._reported_drops, OVERFLOW_REASON)
+            if sender.shed_frames(byte_count):
+                return True
+        return False
 
     def may_write_chain(self, chain_id: object) -> bool:
         """Tell whether this series has, or may yet get, runs of the chain, given that their ids match. Thread-safe."""

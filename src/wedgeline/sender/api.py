@@ -34,6 +34,7 @@ if TYPE_CHECKING:
 # At 9.9 GB/s, every frame waits out a 0.25 s failover (2.5 GB) on top of 0.1 s of acknowledgment latency.
 DEFAULT_BUFFER_BYTES = 4 << 30
 DEFAULT_FRAME_TIMEOUT = 600.0  # A frame may be irreplaceable, so by default it outlasts the reboot of a host.
+SHED_TIMEOUT = 2.0  # The thread of a closed sender may have ended.
 
 OverflowPolicy = Literal["block", "refuse"]
 
@@ -163,15 +164,18 @@ class Sender:
             raise InvalidRequestError(f"frame_numbers is invalid: {error}") from None
         self._intake.post_event(events.GapsReported(numbers, reason))
 
-    def shed_frames(self, byte_count: int) -> int:
+    def shed_frames(self, byte_count: int) -> bool:
         """For a caller with a buffer of its own: give up unsent frames of wedges that have a gap, to free `byte_count`.
 
-        Return how many of those bytes are about to be freed. Their futures then hold `FrameRefusedError`.
+        Return whether there were any. Their outcome is `FrameRefusedError`, and is delivered before this returns.
         """
-        if byte_count := min(byte_count, self._intake.sheddable_bytes):
-            self._intake.sheddable_bytes -= byte_count
-            self._intake.post_event(events.SpaceRequested(byte_count, 0))
-        return byte_count
+        self._driver.loop.check_caller("shed_frames")
+        reply: queue.SimpleQueue[bool] = queue.SimpleQueue()
+        self._driver.loop.call_soon(lambda: reply.put(self._driver.shed_frames(byte_count)))
+        try:
+            return reply.get(timeout=SHED_TIMEOUT)
+        except queue.Empty:
+            return False
 
     def attach_buffer(self, get_occupancy: Callable[[], float], on_outcome: OutcomeCallback) -> None:
         """For a caller with a buffer of its own, which decides what to drop: a send then blocks, and refuses nothing.

@@ -121,6 +121,12 @@ class SenderDriver:
         with self.core_lock:
             self.intake.delay_description = self.core.describe_delay()
 
+    def shed_frames(self, byte_count: int) -> bool:
+        self.drain_intake()
+        has_sheddable_frames = self.core.queue.sheddable_frame_count > 0
+        self.handle_event(events.SpaceRequested(byte_count, 0))
+        return has_sheddable_frames
+
     def detach(self) -> None:
         self._is_detached = True
         self.drain_intake()

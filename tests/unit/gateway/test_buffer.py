@@ -8,7 +8,7 @@ from wedgeline.sender.pool import FramePool
 PAYLOAD = bytes(10_000 - MESSAGE_OVERHEAD)
 
 
-def create_buffer(image_count, shed_sender_frames=lambda _: 0):
+def create_buffer(image_count, shed_sender_frames=lambda _: False):
     return ImageBuffer(int(image_count * 10_000 / (1 - START_SHARE)) + 1, shed_sender_frames)
 
 
@@ -49,14 +49,23 @@ def test_each_image_is_taken_or_dropped_once_and_none_is_dropped_while_it_fits(s
     assert (buffer.used_bytes, buffer.dropped_frame_count) == (0, len(queue.dropped_ids))
 
 
-def test_space_that_a_sender_promises_and_never_frees_is_bounded():
-    buffer, queue = create_buffer(100, lambda byte_count: byte_count), ImageQueue(1)
-    add_images(buffer, queue, range(200))
-    assert 100 * 10_000 < buffer.used_bytes <= buffer.capacity
+def test_batch_that_a_sender_sheds_makes_space_for_as_many_images():
+    def shed_batch(_):
+        if not queue.dropped_ids:
+            return False
+        buffer.drop_batch(queue, sender_batches.pop())
+        return True
+
+    buffer, queue = create_buffer(24, shed_batch), ImageQueue(100)
+    for first_id in range(0, 32, 8):
+        add_images(buffer, queue, range(first_id, first_id + 8))
+    sender_batches = [buffer.take_batch(queue) for _ in range(3)]
+    add_images(buffer, queue, range(100, 108))
+    assert (list(queue.dropped_ids), buffer.used_bytes) == (list(range(16, 32)), 24 * 10_000)
 
 
 def test_empty_messages_are_bounded_in_count():
-    buffer, queue = ImageBuffer(1 << 20, lambda _: 0), ImageQueue(100)
+    buffer, queue = ImageBuffer(1 << 20, lambda _: False), ImageQueue(100)
     buffer.add_images(queue, ImageBatch(list(range(1000)), [b""] * 1000))
     assert len(buffer.list_images(queue)) < (1 << 20) // MESSAGE_OVERHEAD
 
