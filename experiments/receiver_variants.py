@@ -29,7 +29,7 @@ from wedgeline.transport import buffer_pool, splicer
 from wedgeline.transport.connection import Connection
 
 BUFFERED_FRAME_COUNT = 100
-WARMUP_SECONDS = 1.0
+WARMUP_SECONDS = 2.0
 HUGE_PAGE_SIZE = 2 << 20
 MAP_FIXED = 0x10
 MADV_COLLAPSE = 25
@@ -132,7 +132,7 @@ def compare_variants(*variants: str, receivers: int = 6, workers: int = 0, secon
     """`rate` limits the offered bytes per second. Workers can read only what is still in the receivers' memory."""
     for variant in variants:
         command = [sys.executable, "-m", "experiments.receiver_variants", "serve", variant]
-        settings = {"receiver_settings": {"buffer_pool": (6 << 30) // receivers}}
+        settings = {"receiver_settings": {"buffer_pool": "1GiB"}}
         with start_cluster("/var/tmp", receivers, workers, command, **settings) as (cluster, client):
             run = client.create_run("run", "synthetic", wedge_size=20, metadata=NO_INTEGRATION_COST.to_metadata())
             pids, payload = list_pids(cluster, "receiver"), os.urandom(FRAME_SIZE)
@@ -145,7 +145,11 @@ def compare_variants(*variants: str, receivers: int = 6, workers: int = 0, secon
                     (send_for(sender, first_number, seconds, rate / FRAME_SIZE) - first_number) * FRAME_SIZE / 1e9
                 )
                 cpu_seconds = get_cpu_seconds(pids) - cpu_start
-        print(f"{variant:<24} {gigabytes / seconds:5.1f} GB/s, receivers {cpu_seconds / gigabytes:.3f} core-s/GB")
+            status = run.get_status()
+        print(
+            f"{variant:<24} {gigabytes / seconds:5.1f} GB/s, receivers {cpu_seconds / gigabytes:.3f} core-s/GB, "
+            f"{status.completed_wedge_count} of {status.wedge_count} wedges served"
+        )
 
 
 if __name__ == "__main__":
