@@ -49,10 +49,17 @@ def sum_receiver_metric(cluster, name):
 
 
 @contextlib.contextmanager
-def start_cluster(directory, receiver_count=6, worker_count=0, receiver_command=None, **settings):
+def start_cluster(
+    directory, receiver_count=6, worker_count=0, receiver_command=None, registry_directory=None, **settings
+):
     """Yield (cluster, client) once the receivers have faulted their pools in. Delete the data afterwards."""
-    with tempfile.TemporaryDirectory(dir=directory, prefix="wedgeline-benchmark-") as path:
+    with (
+        tempfile.TemporaryDirectory(dir=directory, prefix="wedgeline-benchmark-") as path,
+        contextlib.ExitStack() as stack,
+    ):
         cluster = LocalCluster.create(path, receiver_count, worker_count, **settings)
+        for node in cluster.config.registry_nodes if registry_directory else ():
+            node.data_directory.symlink_to(stack.enter_context(tempfile.TemporaryDirectory(dir=registry_directory)))
         cluster.receiver_command = receiver_command or cluster.receiver_command
         with cluster, wedgeline.connect(cluster.config_path) as client:
             pool_size, deadline = cluster.config.receivers[0].buffer_pool, time.monotonic() + 60

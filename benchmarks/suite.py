@@ -46,11 +46,20 @@ def run_measurement(label, measure, settings):
     return figures
 
 
-def run_suite(*names: str, directory: Path = Settings.directory, gigabytes: float = 10, repeats: int = 1):
-    """Run the named measurements, or all. `directory` needs 25 GB of free space."""
+def run_suite(
+    *names: str,
+    directory: Path = Settings.directory,
+    gigabytes: float = 10,
+    repeats: int = 1,
+    registry_directory: Path | None = None,
+):
+    """Run the named measurements, or all. `directory` needs 25 GB of free space.
+
+    `registry_directory` puts the data of etcd on another file system than the frames.
+    """
     if unknown_names := set(names) - MEASUREMENTS.keys():
         raise SystemExit(f"unknown measurements {sorted(unknown_names)}; expected some of {', '.join(MEASUREMENTS)}")
-    settings, results = Settings(directory, gigabytes * 1e9), {}
+    settings, results = Settings(directory, gigabytes * 1e9, {"registry_directory": registry_directory}), {}
     for name in (names or tuple(MEASUREMENTS)) * repeats:
         results.setdefault(name, []).append(run_measurement(name, MEASUREMENTS[name], settings))
     print(json.dumps(results))

@@ -38,3 +38,25 @@ idle disk would throttle the workers for nothing.
 
 Pacing exposed two faults. Reads from memory waited behind paced reads for the eight threads, so they now have their own. A paced
 read was silent, so the reader took the receiver for hung; it now gets `Queued` messages, and its timeout is extended.
+
+## Small frames of mixed sizes
+
+Frames were placed by their own size, so sizes that straddled a limit alternated between two stripes, and the reader made a
+request for every second frame. Placement is now fixed for a frame set. For older runs, and for tiny frames that share a batch
+across stripes, the reader cuts its table into blocks of about 2 MiB and asks each receiver once for a block. The receiver looks a
+table up as arrays: 512 rows take 25 us, against 650 to 910.
+
+`python -m benchmarks.receiver_cost`, an idle VM, three alternating runs, thousands of frames a second. Half is read from disk.
+
+| Frame size | Read before | Read now | Written before | Written now, with the new sender |
+|---|---|---|---|---|
+| 2 kB | 146, 158, 139 | 136, 120, 96 | 127, 140, 123 | 502, 488, 421 |
+| 7.5 to 9 kB | 2.1, 2.2, 2.2 | 74, 70, 68 | 78, 77, 73 | 196, 196, 130 |
+| 30 to 36 kB | 2.1, 2.1, 2.1 | 23, 32, 30 | 29, 30, 30 | 56, 39, 44 |
+| 9 MB | 0.20, 0.21, 0.22 | 0.13, 0.15, 0.18 | 0.08, 0.09, 0.09 | 0.14, 0.13, 0.11 |
+
+Those reads lasted one second and began right after the last write. Reads are paced for 0.5 s after it, and were for 0.2 s, which
+probably explains the two rows that fell. The benchmark now waits.
+
+The first reader used NumPy, which workers must not import, and put a 256 MiB frame into one request with its neighbours, past the
+limit of a request. Existing tests caught both.

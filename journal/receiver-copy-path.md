@@ -48,8 +48,10 @@ alternating runs of 2 s. Compare only within a group; A and B ran on different V
   pages here unless it is mapped at a multiple of 2 MiB and collapsed, which needs Linux 6.1, and `O_DIRECT` wants them.
 - **More streams to a peer** seemed obvious: with two receivers, the one copy stream was the busiest thread by a factor of two.
   They lost a fifth, and were removed.
-- **Spliced replies** saved 3%. A page may be evicted while the socket still refers to it, which costs the reader a second
-  fetch. Removed.
+- **Spliced replies** seemed to save 3%, and were removed: a page may be evicted while the socket still refers to it, which
+  costs the reader a second fetch. That comparison was flawed. The receivers were saturated, so reads had probably yielded to
+  ingest and few were served. At 0.7 GB/s with every wedge served, on a busy VM, the cost was 1.77, 1.54 and 1.77 core-s/GB
+  copied, and 1.35, 1.65 and 1.22 spliced.
 - **`SO_RCVLOWAT`** gains 0 to 4%, within the noise. It stays because a real link delivers a frame in many more pieces than
   loopback does. That is an expectation, not a measurement.
 - Kept, and not measured one by one: pipes are reused, `vmsplice` keeps the GIL, and the write path calls no NumPy. A profile
@@ -61,10 +63,14 @@ is therefore probably the sender's limit at those commits.
 
 ## Why `one-receiver` fell to 3.6 to 3.9 GB/s
 
-The released commit itself gave 2.4, 3.0 and 2.9 GB/s on VM B, so the figure follows the machine more than the code; no
-commit was bisected. A receiver that also serves its share of reads reaches about 3 GB/s there while using under three cores. Its
-threads wait for the GIL and for wake-ups. One process for each drive or two is the way past that, since the receivers of one
-host already share a failure domain. That was not measured.
+The released commit itself gave 2.4, 3.0 and 2.9 GB/s on VM B and 3.1, 3.2 and 3.0 on a third, so the figure follows the
+machine; no commit was bisected. The receiver then uses about two cores. On a busy VM, py-spy found its GIL held 17% of the time
+at 0.9 GB/s, in the old code and the new, spread over dozens of functions. That extrapolates to 75% at 4 GB/s, where every
+system call waits to get the GIL back.
+
+The new code took 3.7, 3.8 and 3.0 GB/s on the third VM, but only because reads now yield: it served 3% of the wedges, against
+all of the whole ones before. So there is no demonstrated gain for one receiver with reads. Two processes on each host, which
+share a failure domain by default, are the way past the GIL. That was not measured.
 
 ## Cut-through forwarding
 
