@@ -34,6 +34,11 @@ class RandomImageSource(ImageSource):
         return list(np.random.default_rng(index).integers(0, 2**16, (2, *self.image_format.shape), np.uint16))
 
 
+class CopyingImageSource(ImageSource):
+    def send_frame(self, sender, frame_number):
+        return sender.send_image(frame_number, self.get_image(frame_number), self.get_metadata(frame_number))
+
+
 def check_images(stream):
     stream.check_frames()
     for frame in stream.run.iter_frames(range(20)):
@@ -65,7 +70,7 @@ def view_preview(cluster, run_name):
 
 
 def measure_photon_images(settings, has_preview=False):
-    """Photon counts, open loop at the detector's rate while workers decode each image; then the peak rate."""
+    """Photon counts, open loop at the detector's rate while workers decode each image; then with copies."""
     frame_count = int(0.7 * settings.byte_count / COMPRESSED_SIZE)
     with settings.start_cluster(worker_count=WORKER_COUNT) as (cluster, client):
         stream = Stream.create(client, frame_count, rate=DETECTOR_RATE, images="photons")
@@ -87,12 +92,13 @@ def measure_photon_images(settings, has_preview=False):
         stream.check_results(allow_gaps=True)
         check_images(stream)
         stream = Stream.create(client, frame_count // 2, images="photons")
+        stream.detector.source = CopyingImageSource(stream.detector.source.settings, IntegrationSettings())
         peak_rate = stream.send_frames().frames_per_second
         stream.check_results()
     sizes = [len(stream.detector.source.get_frame(number)) for number in range(1000)]
     return figures | {
         "last result after last frame s": drain_seconds,
-        "peak frames/s": peak_rate,
+        "peak frames/s with copy=True": peak_rate,
         "compression ratio": stream.detector.source.get_size(0) / statistics.mean(sizes),
     }
 

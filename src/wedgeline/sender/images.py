@@ -20,14 +20,16 @@ from numpy.typing import NDArray
 
 from wedgeline.errors import FrameRefusedError
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
+from wedgeline.protocol.placement import MAX_STRIPE_BYTES, choose_stripe_size
 from wedgeline.protocol.records import Payload
-from wedgeline.sender.array_copier import ArrayCopier
 from wedgeline.sender.driver import SenderDriver
 from wedgeline.sender.intake import Reservation
 
 MAX_THREAD_COUNT = 16  # Each compresses about 1.3 GB/s.
 MIN_THREADED_SIZE = 64 << 10  # A smaller image is compressed in less time than a thread switch takes.
 MAX_GIL_COPY_SIZE = 2 << 20  # Up to this size, copying a payload costs less than a GIL handover.
+MAX_IDLE_BYTES = 512 << 20  # In arrays that are kept for the next copies.
+IMAGE_STRIPE_SIZE = 16  # For payloads that would otherwise have a stripe each.
 
 
 @dataclass(slots=True)
@@ -42,8 +44,8 @@ class _Job:
 class ImagePipeline:
     def __init__(self, image_format: ImageFormat, driver: SenderDriver) -> None:
         self.encoder = ImageEncoder(image_format)
-        self._intake, self._pool = driver.intake, driver.loop.pool
-        self._copier = ArrayCopier(self.encoder.image_size)
+        self._driver, self._intake, self._pool = driver, driver.intake, driver.loop.pool
+        self._idle_arrays: deque[NDArray[Any]] = deque(maxlen=MAX_IDLE_BYTES // self.encoder.image_size)
         self._delivery_lock = threading.Lock()
         self._is_delivery_requested = False
         self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
@@ -63,7 +65,7 @@ class ImagePipeline:
         reservation = self._intake.reserve_frame(frame_number, message_size)
         try:
             if not reservation.future.done():
-                job = _Job(reservation, header, self._copier.copy_array(array) if copy else array, copy)
+                job = _Job(reservation, header, self._copy_array(array) if copy else array, copy)
                 try:
                     self._undelivered_jobs.append(job)
                 finally:
@@ -76,7 +78,15 @@ class ImagePipeline:
     def close(self) -> None:
         """End the threads once the queue is empty."""
         self._jobs.put(None)
-        self._copier.close()
+        self._idle_arrays = deque(maxlen=0)
+
+    def _copy_array(self, array: NDArray[Any]) -> NDArray[Any]:
+        try:
+            target = self._idle_arrays.pop()
+        except IndexError:
+            target = np.empty(array.shape, array.dtype)
+        np.copyto(target, array)
+        return target
 
     def _run_jobs(self) -> None:
         scratch = np.empty(self.encoder.max_message_size, np.uint8).data  # Only the pages that are written take memory.
@@ -91,13 +101,23 @@ class ImagePipeline:
         try:
             if not job.reservation.future.done():  # An overflow may have displaced it.
                 size = self.encoder.write_message(job.header, job.array, scratch)
-                message = scratch[:size].toreadonly() if size <= MAX_GIL_COPY_SIZE else scratch[:size]
-                job.payload = self._pool.copy_payload(message)  # It keeps the GIL for a read-only view.
+                job.payload = self._store_message(scratch[:size])
         except Exception as error:
             self._fail_image(job.reservation, error)
         if job.is_copy:
-            self._copier.release_array(job.array)
+            self._idle_arrays.append(job.array)
         job.array = None
+
+    def _store_message(self, message: memoryview) -> Payload:
+        if len(message) > MAX_GIL_COPY_SIZE:
+            return self._pool.copy_payload(message)
+        if self._intake.stripe_size is None:
+            min_stripe_size = min(IMAGE_STRIPE_SIZE, MAX_STRIPE_BYTES // len(message))
+            with self._driver.core_lock:
+                core = self._driver.core
+                core.stripe_size = core.stripe_size or max(choose_stripe_size(len(message)), min_stripe_size)
+                self._intake.stripe_size = core.stripe_size
+        return self._pool.copy_payload(message.toreadonly())  # It keeps the GIL for a read-only view.
 
     def _deliver_payloads(self) -> None:
         """Never waits: the holder of the lock also serves this request, since it checks the flag after its release."""
