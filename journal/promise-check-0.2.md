@@ -84,7 +84,7 @@ now fails it.
 
 ## Runs
 
-On one shared 32-core machine at a load average of 20 to 55, on successive commits up to de3dbc0. Frames are incompressible,
+On one shared 32-core machine at a load average of 20 to 55, on successive commits up to 8c9a284. Frames are incompressible,
 except for the modelled images. Each run has 2 to 7 minutes of load.
 
 | Load | Seeds | Faults | Outcome |
@@ -98,6 +98,7 @@ except for the modelled images. Each run has 2 to 7 minutes of load.
 | The same with double losses, no archive | 302, 312, 344 | 281 | Held; 3,188 frames lost and restored, 193 results lost and listed |
 | The same with double losses and the archive | 303, 313, 333 (images) | 284 | Held; 128 frames and 99 results |
 | The same | 352 | 97 | **Failed**: the green status |
+| The same, after that fix | 352, 361 | 218 | Held |
 | `dense-faults` with images | 332 | 142 | Held |
 | `dense-faults` on receivers of 32 and 12 MB, without sender faults | 331, 343 | 225 | Held; at 12 MB, acknowledgments waited up to 17 s |
 
