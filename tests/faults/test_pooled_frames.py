@@ -1,8 +1,10 @@
 """Buffers that are reused while a socket or a hung receiver still refers to them."""
 
 import random
+import secrets
 import signal
 
+import numpy as np
 import pytest
 
 import wedgeline
@@ -58,3 +60,22 @@ def test_sender_takes_an_allocated_buffer_back(client):
         with pytest.raises(ValueError, match="released"):
             buffer[0] = 1
     assert [frame.payload for frame in run.iter_frames(range(3))] == [create_payload(0), create_payload(1), b"x"]
+
+
+@pytest.mark.parametrize("size", [1000, FRAME_SIZE])
+@pytest.mark.parametrize(
+    "create_alias",
+    [memoryview, np.asarray, lambda view: np.frombuffer(view, "u1"), lambda view: np.ndarray(len(view), "u1", view)],
+    ids=["memoryview", "asarray", "frombuffer", "ndarray"],
+)
+def test_write_through_an_alias_of_a_sent_buffer_does_not_change_the_frame(client, create_alias, size):
+    run = client.create_run(f"aliased-{secrets.token_hex(4)}", processor="aliased")
+    payloads = [create_payload(number)[:size] for number in range(20)]
+    with run.open_sender() as sender:
+        for number, payload in enumerate(payloads):
+            buffer = sender.allocate_frame(size)
+            buffer[:] = payload
+            alias = create_alias(buffer)
+            sender.send_frame(number, buffer)
+            alias[0] ^= 1
+    assert [frame.payload == payloads[frame.number] for frame in run.iter_frames(range(20))] == [True] * 20

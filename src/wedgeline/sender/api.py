@@ -1,6 +1,5 @@
 """The frame writer: each frame stays in a bounded buffer until it is acknowledged or has failed."""
 
-import contextlib
 import operator
 import queue
 import secrets
@@ -91,18 +90,18 @@ class Sender:
             exception.add_note(f"While closing the sender: {error}")
 
     def allocate_frame(self, size: int) -> memoryview:
-        """Return a writable buffer with arbitrary contents. `send_frame` takes it, or a slice of it, without a copy."""
+        """Return a writable buffer with arbitrary contents. `send_frame` takes its only view without a copy."""
         size = _convert_to_integer("size", size)
         validate_range("the size of a frame", size, 1, MAX_FRAME_SIZE)
-        if self._intake.is_closed:
-            raise InvalidRequestError("the sender is closed")
+        self._intake.require_open()
         return self._driver.loop.pool.allocate_buffer(size)
 
     def send_frame(self, frame_number: int, payload: Payload, copy: bool = True) -> Future[None]:
         """Queue one frame. The future is resolved when two receivers have synced it, or holds the error.
 
-        A mutable `payload` is copied, and a view from `allocate_frame` is released instead. With `copy=False` neither
-        happens, and the payload must stay unchanged until the future is done.
+        A view from `allocate_frame` is released, and is copied only if another view or array refers to its buffer.
+        Any other mutable `payload` is copied. With `copy=False` neither happens, and the payload must stay unchanged
+        until the future is done.
         """
         # A view of its own, because the caller may release `payload`.
         frame: Payload = payload if type(payload) is bytes else get_byte_view("payload", payload)
@@ -110,17 +109,16 @@ class Sender:
         if not is_mutable and type(frame_number) is int and (future := self._intake.extend_batch(frame_number, frame)):
             return future
         number = self._validate_frame(frame_number, len(frame))
-        is_allocated = is_mutable and type(payload) is memoryview and is_pooled(payload)
-        if is_mutable and not is_allocated:
+        if is_mutable and type(payload) is memoryview and is_pooled(payload):
+            self._intake.require_open()  # Before the release, so that the caller keeps the frame.
+            del frame  # It would count as another view of the buffer.
+            frame = self._driver.loop.pool.take_buffer(payload)
+        elif is_mutable:
             frame = self._driver.loop.pool.copy_payload(memoryview(frame))
         block_size = self._partition.block_size if self._partition.count > 1 else MAX_FRAME_COUNT
-        future = (is_mutable and self._intake.extend_batch(number, frame)) or self._intake.add_frame(
+        return (is_mutable and self._intake.extend_batch(number, frame)) or self._intake.add_frame(
             number, frame, min(number - number % block_size + block_size, MAX_FRAME_COUNT)
         )
-        if is_allocated and type(payload) is memoryview:
-            with contextlib.suppress(BufferError):  # The caller holds an array over it.
-                payload.release()
-        return future
 
     def send_frames(
         self, first_frame: int, payloads: Iterable[Payload], copy: bool = True
@@ -248,8 +246,7 @@ class Sender:
         if (image_format := self._get_image_format()) is None:
             raise InvalidRequestError(f"run {self._run.name} has no image_format; pass one to create_run")
         with self._image_lock:
-            if self._intake.is_closed:
-                raise InvalidRequestError("the sender is closed")
+            self._intake.require_open()
             if self._image_pipeline is None:
                 self._image_pipeline = ImagePipeline(image_format, self._driver)
             return self._image_pipeline

@@ -9,7 +9,7 @@ Rules:
   been adopted, or written by another sender, in between.
 - New frames never wait for the registry while the session is open.
 
-A batch is in one place at a time: `_suspended`, `_unchecked` (until the registry returns its pinned rows), `queue` or
+A batch is in exactly one of `_suspended`, `_unchecked` (until the registry returns its pinned rows), `queue` and
 `_in_flight`.
 """
 
@@ -353,9 +353,12 @@ class SenderCore:
             self.ledger.record_failure(batch.number_set, error)
 
     def _withdraw_batches(self) -> list[FrameBatch]:
-        """Remove every unresolved batch from its place, and return them in the order of arrival."""
-        for batch_id in self._in_flight:
+        """Remove every unresolved batch from its container, and return them in the order of arrival."""
+        for batch_id, sent in self._in_flight.items():
             self.failover.cancel_batch(batch_id)
+            # A stream may still send it after it has failed and the caller has reused a `copy=False` payload.
+            # With the checksums of the present bytes, receivers then refuse it, so no seal adopts the changed ones.
+            sent.batch.get_table()
         self.queue.remove_batches(lambda _: True)
         self._in_flight, self._unchecked, self._suspended = {}, {}, []
         self._pending_numbers.clear()

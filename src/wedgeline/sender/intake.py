@@ -176,6 +176,10 @@ class Intake:
             self._events.append(event)
         self._wake_driver()
 
+    def require_open(self) -> None:
+        if self.is_closed:
+            raise InvalidRequestError("the sender is closed")
+
     def close(self) -> bool:
         """Make every later or blocked call raise. Return False if that was done before."""
         with self._lock:
@@ -248,8 +252,7 @@ class Intake:
             self._space_waiters.clear()
 
     def _can_admit(self, usage: BufferUsage, size: int, frame_count: int) -> bool:
-        if self.is_closed:
-            raise InvalidRequestError("the sender is closed")
+        self.require_open()
         return usage.has_space(size, frame_count) and not self.is_report_backlog_full
 
     def _can_displace(self, usage: BufferUsage, number: int, size: int) -> bool:

@@ -5,6 +5,7 @@ A socket may still refer to its pages then, if a copy was abandoned on a stalled
 computed before, so the receiver refuses it if the bytes have changed.
 """
 
+import contextlib
 import ctypes
 import mmap
 import os
@@ -68,10 +69,19 @@ _Slot = tuple[_Arena, int]  # With its offset.
 
 
 class _Allocation:
-    """Lives as long as the object that exports the buffer."""
+    """Lives as long as any object that exports the buffer."""
 
-    def __init__(self, slot: _Slot, free_slots: deque[_Slot]) -> None:
-        self.slot, self._free_slots = slot, free_slots
+    def __init__(self, slot: _Slot, capacity: int, free_slots: deque[_Slot]) -> None:
+        self.slot = slot
+        self._capacity = capacity
+        self._free_slots = free_slots
+
+    def create_view(self) -> memoryview:
+        """Return a view of the whole slot, with an exporter of its own."""
+        arena, offset = self.slot
+        exporter = (ctypes.c_ubyte * self._capacity).from_buffer(arena.memory, offset)
+        exporter.__dict__["allocation"] = self
+        return memoryview(exporter).cast("B")
 
     def __del__(self) -> None:
         self._free_slots.append(self.slot)
@@ -96,9 +106,21 @@ class FramePool:
             arena, offset = slot = free_slots.pop() if is_resident else self._create_slot(capacity)
         if not is_resident:
             arena.populate_pages(offset, capacity)  # Without the lock, because it can take longer than filling them.
-        exporter = (ctypes.c_ubyte * capacity).from_buffer(arena.memory, offset)
-        exporter.__dict__["allocation"] = _Allocation(slot, free_slots)
-        return memoryview(exporter).cast("B")[:size]
+        return _Allocation(slot, capacity, free_slots).create_view()[:size]
+
+    def take_buffer(self, view: memoryview) -> Payload:
+        """Release the contiguous, pooled `view`, and return its bytes in a buffer that the caller cannot write to.
+
+        Every view and array over a buffer keeps its exporter alive. If the exporter outlives the release, the caller
+        could still change the bytes before their checksum is computed, so they are copied.
+        """
+        allocation: _Allocation = view.obj.__dict__["allocation"]
+        exporter_reference = weakref.ref(view.obj)
+        slot_view = allocation.create_view()
+        payload = slot_view[_get_address(view) - _get_address(slot_view) :][: view.nbytes]
+        with contextlib.suppress(BufferError):  # The caller holds an array over it.
+            view.release()
+        return payload if exporter_reference() is None else self.copy_payload(payload)
 
     def copy_payload(self, source: memoryview) -> Payload:
         if len(source) < MIN_POOLED_SIZE:
@@ -127,12 +149,13 @@ class FramePool:
 
 
 def is_pooled(view: memoryview) -> bool:
-    return isinstance(getattr(view.obj, "allocation", None), _Allocation)
+    """Whether `view` is a writable view of a buffer of a pool."""
+    return not view.readonly and isinstance(getattr(view.obj, "allocation", None), _Allocation)
 
 
 def locate_payload(payload: Payload) -> tuple[int, int] | None:
     """Return the file descriptor and the offset of a pooled payload that is worth a `sendfile`."""
-    if len(payload) < MIN_POOLED_SIZE or type(payload) is not memoryview or payload.readonly or not is_pooled(payload):
+    if len(payload) < MIN_POOLED_SIZE or type(payload) is not memoryview or not is_pooled(payload):
         return None
     arena = payload.obj.__dict__["allocation"].slot[0]
     return arena.descriptor, _get_address(payload) - arena.address

@@ -246,3 +246,14 @@ def test_short_path_stops_at_each_limit():
     intake.add_frame(3, b"x", number_limit=9)
     intake.take_events(math.inf)
     assert intake.extend_batch(4, b"x") is None
+
+
+def test_abort_fixes_the_checksum_of_a_batch_that_a_stream_has_yet_to_send():
+    """The caller may reuse a `copy=False` payload once its future has failed, and a seal adopts what was stored."""
+    harness = Harness()
+    buffer = bytearray(b"first")
+    future = harness.send_frame(0, memoryview(buffer))
+    harness.handle_event(events.Aborted(errors.UnavailableError("closed")))
+    assert future.done()
+    buffer[:] = b"other"
+    assert harness.sends[0].batch.get_table() == create_table({0: b"first"}).table

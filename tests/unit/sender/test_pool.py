@@ -32,3 +32,15 @@ def test_idle_buffers_of_other_sizes_give_their_memory_back(monkeypatch):
     for size in range(4 << 20, 17 << 20, 2 << 20):
         descriptor, _ = locate_payload(frame_pool.copy_payload(memoryview(bytes(size))))
     assert os.fstat(descriptor).st_blocks * 512 <= 20 << 20
+
+
+def test_only_view_of_a_buffer_is_taken_without_a_copy():
+    frame_pool = FramePool()
+    view = frame_pool.allocate_buffer(2 * MIN_POOLED_SIZE)[8 : 8 + MIN_POOLED_SIZE]
+    view[:] = expected = bytes(range(256)) * (MIN_POOLED_SIZE // 256)
+    location = locate_payload(view)
+    view = view.cast("H", (2, MIN_POOLED_SIZE // 4))
+    payload = frame_pool.take_buffer(view)
+    frame_pool.allocate_buffer(2 * MIN_POOLED_SIZE)[:] = bytes(2 * MIN_POOLED_SIZE)
+    assert locate_payload(payload) == location
+    assert payload == expected
