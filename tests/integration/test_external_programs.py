@@ -93,8 +93,8 @@ def test_killed_attempt_leaves_no_program_and_no_files(workers, tmp_path):
     wait_until(lambda: not list(scratch_directory.rglob("*.h5")))
 
 
-@pytest.mark.parametrize("victim", ["program", "slot", "worker"])
-def test_killed_attempt_leaves_only_other_files_in_shared_memory(workers, tmp_path, victim):
+@pytest.mark.parametrize("killed_role", ["program", "slot", "worker"])
+def test_killed_attempt_leaves_only_other_files_in_shared_memory(workers, tmp_path, killed_role):
     paths = [Path(f"/dev/shm/wedgeline-test-{uuid.uuid4().hex}") for _ in range(4)]
     own_path, old_path, foreign_path, shared_path = paths
     redirections = f"3>{own_path} 4<{old_path} 5>{shared_path}"
@@ -108,8 +108,8 @@ def test_killed_attempt_leaves_only_other_files_in_shared_memory(workers, tmp_pa
         foreign_path.touch()
         wait_until(lambda: list(tmp_path.rglob("shared-memory.json")))
         with shared_path.open():
-            os.kill({"program": int(pids[0]), "slot": int(pids[1]), "worker": worker.pid}[victim], signal.SIGKILL)
-            if victim == "worker":
+            os.kill({"program": int(pids[0]), "slot": int(pids[1]), "worker": worker.pid}[killed_role], signal.SIGKILL)
+            if killed_role == "worker":
                 worker.wait()
                 workers.start_worker(*options)
             run.wait_until_complete(timeout=120)

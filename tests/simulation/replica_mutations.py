@@ -20,7 +20,7 @@ def confirm_unreadable_copies(monkeypatch):
 
 def count_copies_whose_drop_is_pending(monkeypatch):
     monkeypatch.setattr(InventoryChanges, "withhold_records", lambda *_: None)
-    monkeypatch.setattr(InventoryChanges, "release_records", lambda *_: None)
+    monkeypatch.setattr(InventoryChanges, "stop_withholding_records", lambda *_: None)
 
 
 def drop_objects_that_are_merely_absent(monkeypatch):

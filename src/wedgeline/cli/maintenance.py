@@ -16,7 +16,7 @@ from wedgeline.protocol.status import ClusterStatus, ReceiverStatus
 from wedgeline.units import format_size
 
 POLL_INTERVAL = 0.2
-STALL_TIMEOUT = 5.0  # How long a drain may be unable to end before the command stops waiting for it.
+DRAIN_STALL_TIMEOUT = 5.0  # How long a drain may be unable to end before the command stops waiting for it.
 
 
 def verify_run(
@@ -79,7 +79,7 @@ def drain_receiver(
             print(f"{receiver} is in service.")
         if cancel or detach:
             return 0
-        stall_deadline = time.monotonic() + STALL_TIMEOUT
+        stall_deadline = time.monotonic() + DRAIN_STALL_TIMEOUT
         with Console(stderr=True).status("Draining") as spinner:
             while True:
                 status = client.get_status()
@@ -91,7 +91,7 @@ def drain_receiver(
                 if state.state == ReceiverState.ACTIVE:
                     raise PreconditionError(f"the drain of {receiver} was cancelled")
                 if not (obstacle := _describe_obstacle(status, state)):
-                    stall_deadline = time.monotonic() + STALL_TIMEOUT
+                    stall_deadline = time.monotonic() + DRAIN_STALL_TIMEOUT
                 elif time.monotonic() > stall_deadline:
                     raise PreconditionError(obstacle)
                 spinner.update(f"Draining {receiver}: {remaining_count:,} records remain")

@@ -85,8 +85,10 @@ class Lease:
     def __init__(
         self, registry: RegistryClient, records: RecordClient, run_info: control.RunInfo, grant: control.Grant
     ) -> None:
-        self._registry, self._records = registry, records
-        self.run_info, self.grant = run_info, grant
+        self._registry = registry
+        self._records = records
+        self.run_info = run_info
+        self.grant = grant
         self.run_name = run_info.name
         self.wedge_index = grant.wedge_index
         self.token = grant.token

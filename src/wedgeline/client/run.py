@@ -153,7 +153,8 @@ class Attachments(Mapping[str, bytes]):
 
 class Run:
     def __init__(self, registry: RegistryClient, records: RecordClient, info: control.RunInfo) -> None:
-        self._registry, self._records = registry, records
+        self._registry = registry
+        self._records = records
         self.info = info
         self.name = info.name
         self.processor = info.processor

@@ -19,7 +19,7 @@ from wedgeline.rpc.connection_pool import receive_reply
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
 
-SILENCE_TIMEOUT = 30.0
+SCAN_SILENCE_TIMEOUT = 30.0
 
 
 class VerificationReport(msgspec.Struct, kw_only=True):
@@ -71,7 +71,7 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
         try:
             for collection_id in collection_ids:
                 exchange = partial(scan_collection, scan, collection_id)
-                client.records.connections.run_exchange(scan.receiver, SILENCE_TIMEOUT, exchange)
+                client.records.connections.run_exchange(scan.receiver, SCAN_SILENCE_TIMEOUT, exchange)
         except CONNECTION_ERRORS as error:
             scan.error = describe_error(error)
 

@@ -39,7 +39,8 @@ class _NodePlanner:
     """Gives nodes on one host different ports and directories."""
 
     def __init__(self, base_port: int, listen_host: str | None) -> None:
-        self._base_port, self._listen_host = base_port, listen_host
+        self._base_port = base_port
+        self._listen_host = listen_host
         self._used_ports: set[tuple[str, int]] = set()
         self._used_directories: set[tuple[str, str]] = set()
 

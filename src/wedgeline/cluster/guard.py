@@ -71,7 +71,9 @@ class LaunchGuard:
     """The constructor binds `guard_port`, which also keeps a second guard away from the data directory."""
 
     def __init__(self, config: ClusterConfig, node_name: str, binary: EtcdBinary, bootstrap_marker: Path) -> None:
-        self._config, self._binary, self._bootstrap_marker = config, binary, bootstrap_marker
+        self._config = config
+        self._binary = binary
+        self._bootstrap_marker = bootstrap_marker
         self._node = config.get_registry_node(node_name)
         self._credential = config.load_credential()
         self._names = {get_peer_url(node): node.name for node in config.registry_nodes}
@@ -116,7 +118,8 @@ class LaunchGuard:
     async def _run_etcd(self, command: list[str]) -> int:
         self._set_wait_reason(None)
         with start_etcd(command) as process:
-            self._process, self._has_served = process, False
+            self._process = process
+            self._has_served = False
             promotion = asyncio.create_task(self._become_voter())
             try:
                 return await asyncio.to_thread(process.wait)
@@ -263,7 +266,8 @@ class LaunchGuard:
     def _set_wait_reason(self, reason: str | None, needs_operator: bool = False) -> None:
         if reason is not None and reason != self._wait_reason:
             logger.warning("etcd is not started", extra={"reason": reason})
-        self._wait_reason, self._needs_operator = reason, needs_operator
+        self._wait_reason = reason
+        self._needs_operator = needs_operator
 
     async def _get_peer_reports(self, include_log: bool) -> dict[str, GuardReport]:
         probe = functools.partial(get_guard_report, include_log=include_log)

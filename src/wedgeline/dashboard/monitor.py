@@ -48,7 +48,8 @@ class StatusMonitor:
     """Thread-safe. Polls while it is open as a context manager."""
 
     def __init__(self, client: Client, timeout: float) -> None:
-        self._client, self._timeout = client, timeout
+        self._client = client
+        self._timeout = timeout
         self._updated = threading.Condition()  # Guards the next six fields.
         self._view_times: dict[str, float] = {}
         self._cluster: ClusterStatus | None = None
@@ -170,9 +171,11 @@ class StatusMonitor:
         if self._error is not None:
             logger.info("the status is live again")
         with self._updated:
-            self._cluster, self._runs = cluster, runs
+            self._cluster = cluster
+            self._runs = runs
             self._current_run_name = current_run.name if current_run else None
-            self._update_time, self._error = time.monotonic(), None
+            self._update_time = time.monotonic()
+            self._error = None
             self._updated.notify_all()
 
     def _record_samples(self, cluster: ClusterStatus) -> None:

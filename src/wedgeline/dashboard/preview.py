@@ -40,7 +40,9 @@ class Preview(msgspec.Struct, frozen=True):
 
 class _RunPreview:
     def __init__(self, client: Client, run: Run, timeout: float) -> None:
-        self._client, self.run, self._timeout = client, run, timeout
+        self._client = client
+        self.run = run
+        self._timeout = timeout
         self.preview = Preview()
         self.pngs: OrderedDict[str, bytes] = OrderedDict()
         self.next_refresh_time = 0.0
@@ -96,7 +98,8 @@ class PreviewService:
     """Thread-safe."""
 
     def __init__(self, client: Client, timeout: float) -> None:
-        self._client, self._timeout = client, timeout
+        self._client = client
+        self._timeout = timeout
         self._refresh_lock = threading.Lock()
         self._runs: OrderedDict[str, _RunPreview] = OrderedDict()
 

@@ -82,7 +82,8 @@ class DashboardServer(socketserver.ThreadingTCPServer):
         self, monitor: StatusMonitor, host: str, port: int, secret: str, previews: "PreviewService | None" = None
     ) -> None:
         self.previews = previews
-        self.monitor, self.path_prefix = monitor, f"/{secret}"
+        self.monitor = monitor
+        self.path_prefix = f"/{secret}"
         self.files = {
             f"/{file.name}": (CONTENT_TYPES[suffix], file.read_bytes())
             for file in (resources.files(__package__) / "static").iterdir()

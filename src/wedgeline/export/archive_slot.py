@@ -30,7 +30,7 @@ MARKER_NAME = ".wedgeline-archive"  # Its absence tells an unmounted archive fro
 CLAIM_WAIT_SECONDS = 5.0
 INITIAL_BACKOFF = 0.25
 MAX_BACKOFF = 4.0
-STALL_TIMEOUT = 60.0  # A job whose thread gets no CPU time for this long, as on a hung mount, loses its lease.
+JOB_STALL_TIMEOUT = 60.0  # A job whose thread gets no CPU time for this long, as on a hung mount, loses its lease.
 CACHED_RUN_COUNT = 4
 
 logger = logging.getLogger(__name__)
@@ -165,7 +165,7 @@ class ArchiveSlot:
             while not has_ended.wait(ARCHIVE_LEASE_DURATION / 4):
                 if time.clock_gettime(cpu_clock) > cpu_seconds:
                     cpu_seconds, progress_time = time.clock_gettime(cpu_clock), time.monotonic()
-                if time.monotonic() - progress_time < STALL_TIMEOUT:
+                if time.monotonic() - progress_time < JOB_STALL_TIMEOUT:
                     with contextlib.suppress(WedgelineError):  # The commit reports a stale token.
                         self._registry.call(control.RenewArchiveJob(token), control.Done)
 

@@ -64,10 +64,14 @@ class _WedgeQueue:
         partition: Partition,
         report_progress: Callable[[int, int], None],
     ) -> None:
-        self._run, self._pool, self._partition, self._report_progress = run, pool, partition, report_progress
+        self._run = run
+        self._pool = pool
+        self._partition = partition
+        self._report_progress = report_progress
         self._record_frames = record_frames
         self._master_writer = master_writer
-        self._started_wedges, self._waiting_wedges = BitMap(), BitMap()
+        self._started_wedges = BitMap()
+        self._waiting_wedges = BitMap()
         self._frame_count: int | None = None
         self.skipped_frames = BitMap()
         self._verified_frames, self._examined_frames = BitMap(), BitMap()  # Since the last record.
@@ -98,7 +102,8 @@ class _WedgeQueue:
     def _send_record(self) -> None:
         if self._examined_frames:
             self._record_frames(self._verified_frames, self._examined_frames - self._verified_frames)
-            self._verified_frames, self._examined_frames = BitMap(), BitMap()
+            self._verified_frames = BitMap()
+            self._examined_frames = BitMap()
 
     def _record_outcome(self, wedge_index: int, outcome: WedgeOutcome | WedgelineError) -> None:
         if isinstance(outcome, UnavailableError):

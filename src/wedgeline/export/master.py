@@ -49,7 +49,8 @@ def get_frame_extent(status: RunStatus) -> int:
 
 class MasterWriter:
     def __init__(self, directory: ExportDirectory, start: StartMessage | None) -> None:
-        self._directory, self._start = directory, start
+        self._directory = directory
+        self._start = start
         self._summaries: dict[int, WedgeSummary] = {}
 
     def add_summary(self, wedge_index: int, summary: WedgeSummary) -> None:

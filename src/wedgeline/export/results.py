@@ -112,7 +112,8 @@ class ResultExporter:
         output_format: ResultFormat = "raw",
         report_progress: Callable[[int, int], None] = lambda completed_count, total_count: None,
     ) -> None:
-        self._client, self._run = client, run
+        self._client = client
+        self._run = run
         self._requested_path = output_path
         self._path = _resolve_output_path(output_path)
         self._format = output_format

@@ -50,7 +50,9 @@ class WedgeExporter:
     """`directory` must have been prepared for the run."""
 
     def __init__(self, client: Client, run_info: control.RunInfo, directory: ExportDirectory) -> None:
-        self._client, self._run_info, self._directory = client, run_info, directory
+        self._client = client
+        self._run_info = run_info
+        self._directory = directory
         self._start = load_start_message(directory.read_attachments(run_info))
 
     def export_wedge(self, wedge_index: int, frame_numbers: range, needed_frames: BitMap | None = None) -> WedgeOutcome:

@@ -137,7 +137,8 @@ class ImageEncoder:
     """Thread-safe. A message is a header, which ends with the head of a byte string, and then the chunk of pixels."""
 
     def __init__(self, image_format: ImageFormat) -> None:
-        self.shape, self.dtype = image_format.shape, np.dtype(image_format.dtype)
+        self.shape = image_format.shape
+        self.dtype = np.dtype(image_format.dtype)
         self.is_compressed = image_format.compression is not None
         pixel_count = math.prod(self.shape)
         self.image_size = self._max_chunk_size = pixel_count * self.dtype.itemsize

@@ -55,7 +55,8 @@ class MessageParser(Generic[_Message]):
     def __init__(
         self, decoder: "msgspec.msgpack.Decoder[_Message]", size_limit: int = MAX_CONTROL_MESSAGE_SIZE
     ) -> None:
-        self._decoder, self._size_limit = decoder, size_limit
+        self._decoder = decoder
+        self._size_limit = size_limit
         self._buffer = bytearray()
 
     @property

@@ -28,7 +28,8 @@ def _compute_proof(credential: Credential, side: bytes, greeting: bytes, server_
 
 class ClientHandshake:
     def __init__(self, credential: Credential, node_name: str) -> None:
-        self._credential, self._node_name = credential, node_name
+        self._credential = credential
+        self._node_name = node_name
         self.greeting = GREETING.pack(MAGIC, PROTOCOL_VERSION, credential.role, os.urandom(NONCE_SIZE))
 
     def answer_challenge(self, challenge: bytes) -> bytes:

@@ -47,7 +47,9 @@ class ReceiverContext:
     def __init__(self, cluster: ClusterConfig, name: str, create_store: Callable[..., Store]) -> None:
         config = cluster.get_receiver(name)
         pool_size, pool_size_limit = compute_pool_sizes(cluster, config, read_memory_limit())
-        self.config, self.name, self.credential = config, name, cluster.load_credential()
+        self.config = config
+        self.name = name
+        self.credential = cluster.load_credential()
         self.admission = Admission(config.name)
         self.senders = SenderActivity()
         self.reply_window = ReplyWindow()
@@ -107,7 +109,8 @@ class IncomingEntry:
     """
 
     def __init__(self, connection: Connection, pool: BufferPool, series: Series, table: bytes) -> None:
-        self.series, self.table = series, table
+        self.series = series
+        self.table = table
         self.rows, size = parse_table(table)
         self.buffer: Buffer = pool.allocate(layout.get_entry_size(len(self.rows), size))
         start = layout.get_payload_offset(len(self.rows))

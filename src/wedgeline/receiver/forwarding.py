@@ -25,7 +25,9 @@ OutcomeCallback = Callable[[str | None, Failure | None], None]  # (disk_id, fail
 
 class _ForwardedBatch:
     def __init__(self, peer: "_PeerStream", batch_id: int, entry: IncomingEntry) -> None:
-        self._peer, self._batch_id, self._entry = peer, batch_id, entry
+        self._peer = peer
+        self._batch_id = batch_id
+        self._entry = entry
         entry.buffer.retain()
 
     def send_on(self, connection: Connection) -> None:

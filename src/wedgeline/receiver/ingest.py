@@ -27,7 +27,8 @@ class _InboundStream:
     """Replies come from disk and forwarding threads, which must never wait for one peer."""
 
     def __init__(self, connection: Connection, is_copy: bool) -> None:
-        self.connection, self.is_copy = connection, is_copy
+        self.connection = connection
+        self.is_copy = is_copy
         self.credit: data.Credit | None = None
         self._lock = threading.Lock()
         self._is_open = True

@@ -40,12 +40,14 @@ class InventoryChanges:
                 self._record_change(series, BitMap(range(self._highest_numbers.pop(series) + 1)), False)
 
     def withhold_records(self, series: Series, numbers: BitMap) -> None:
-        """Report these records as absent until `release_records`, in this stream and in any later one."""
+        """Report these records as absent until `stop_withholding_records`, in this stream and in any later one."""
         with self._lock:
             self._record_change(series, numbers, False)
             self._withheld.append((series, numbers))
 
-    def release_records(self, series: Series, numbers: BitMap, select_held: Callable[[Series, BitMap], BitMap]) -> None:
+    def stop_withholding_records(
+        self, series: Series, numbers: BitMap, select_held: Callable[[Series, BitMap], BitMap]
+    ) -> None:
         with self._lock:
             self._withheld.remove((series, numbers))
             self._record_change(series, select_held(series, numbers), True)

@@ -34,7 +34,8 @@ class RegistryLink:
         self, cluster: ClusterConfig, context: ReceiverContext, get_health: Callable[[], ReceiverHealth]
     ) -> None:
         config, store = context.config, context.store
-        self._context, self._get_health = context, get_health
+        self._context = context
+        self._get_health = get_health
         self._info = ReceiverInfo(config.name, config.host, config.port, config.domain)
         self._registry = RegistryClient(
             cluster.registry_nodes, context.credential, store.registry_id, store.seen_position

@@ -26,7 +26,9 @@ SOURCE_SILENCE_TIMEOUT = 5.0
 
 class Repairer:
     def __init__(self, context: ReceiverContext, tracker: TaskTracker, on_task_ended: Callable[[], None]) -> None:
-        self._context, self._tracker, self._on_task_ended = context, tracker, on_task_ended
+        self._context = context
+        self._tracker = tracker
+        self._on_task_ended = on_task_ended
         self._connections = ConnectionPool(context.credential)
         # A drop frees space for ingest, so it must not wait behind the tasks that yield to ingest.
         self._copy_executor = ThreadPoolExecutor(THREAD_COUNT, "repair")

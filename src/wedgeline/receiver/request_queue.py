@@ -28,7 +28,8 @@ class RequestQueue:
 
     def __init__(self, name: str, thread_count: int, spare_thread_count: int = 0) -> None:
         self._executor = ThreadPoolExecutor(thread_count + spare_thread_count, name)
-        self._idle_thread_count, self._spare_thread_count = thread_count, spare_thread_count
+        self._idle_thread_count = thread_count
+        self._spare_thread_count = spare_thread_count
         self._waiters: dict[int, asyncio.Future[None]] = {}  # By ticket, oldest first.
         self._heap: list[tuple[int, int]] = []  # (priority, ticket); may hold tickets that have left.
         self._tickets = itertools.count()
@@ -51,7 +52,8 @@ class RequestQueue:
             while self._spare_thread_count and not is_on_spare_thread and not serving.done():
                 await asyncio.wait([serving], timeout=BLOCKED_CHECK_INTERVAL)
                 if not serving.done() and self._spare_thread_count and _is_send_buffer_full(tcp_socket):
-                    self._spare_thread_count, is_on_spare_thread = self._spare_thread_count - 1, True
+                    self._spare_thread_count = self._spare_thread_count - 1
+                    is_on_spare_thread = True
                     self._release_thread()
             return await serving
         finally:

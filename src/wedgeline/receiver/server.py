@@ -37,7 +37,7 @@ from wedgeline.transport.listener import Listener
 
 logger = logging.getLogger(__name__)
 
-STALL_TIMEOUT = 2.0  # A peer that stops in the middle of a message loses its connection, and so its buffer.
+MESSAGE_STALL_TIMEOUT = 2.0  # A peer that stops in the middle of a message loses its connection, and so its buffer.
 MAINTENANCE_INTERVAL = 0.1
 MAX_STREAM_COUNT = 1024
 READ_THREAD_COUNT = 8
@@ -85,11 +85,13 @@ class Receiver:
 
     async def _serve_connection(self, tcp_socket: socket.socket, role: Role) -> None:
         connection = Connection(tcp_socket)
-        connection.set_timeouts(STALL_TIMEOUT, STALL_TIMEOUT)
+        connection.set_timeouts(MESSAGE_STALL_TIMEOUT, MESSAGE_STALL_TIMEOUT)
         read = partial(asyncio.get_running_loop().sock_recv, tcp_socket)
         try:
             while True:
-                request = await read_message(read, data.data_request_decoder, MAX_DATA_HEADER_SIZE, STALL_TIMEOUT)
+                request = await read_message(
+                    read, data.data_request_decoder, MAX_DATA_HEADER_SIZE, MESSAGE_STALL_TIMEOUT
+                )
                 if isinstance(request, data.ReadRecords) and request.origin is None:
                     # Workers that keep up are served from memory, and must not queue behind reads from disk.
                     serve_cached = partial(reads.serve_records, self._context, connection, request, may_read_disk=False)

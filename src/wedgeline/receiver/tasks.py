@@ -45,7 +45,7 @@ class TaskTracker:
                 self._confirmed_ids.append(task.task_id)
 
     def finish_drop(self, drop: Drop, select_held: Callable[[Series, BitMap], BitMap]) -> None:
-        self._inventory.release_records(drop.records.series, drop.records.decode_numbers(), select_held)
+        self._inventory.stop_withholding_records(drop.records.series, drop.records.decode_numbers(), select_held)
 
     def take_report(self) -> tuple[list[int], list[int]]:
         """Return the ids of the running and of the newly confirmed tasks.

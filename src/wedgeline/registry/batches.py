@@ -33,7 +33,8 @@ class BatchQueue:
     def __init__(
         self, last_position: Position, operation_limit: int = BATCH_OPERATION_LIMIT, size_limit: int = BATCH_SIZE_LIMIT
     ) -> None:
-        self._operation_limit, self._size_limit = operation_limit, size_limit
+        self._operation_limit = operation_limit
+        self._size_limit = size_limit
         self._closed: deque[Batch] = deque()
         self._open = Batch(Position(last_position.epoch, last_position.batch + 1))
 

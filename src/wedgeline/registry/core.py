@@ -95,7 +95,9 @@ class CoordinatorCore:
         self, node_name: str, settings: Settings, random_seed: str, operation_limit: int = BATCH_OPERATION_LIMIT
     ) -> None:
         """`random_seed` differs for each start of each node. `operation_limit` is the size at which a batch closes."""
-        self._node_name, self._settings, self._random_seed = node_name, settings, random_seed
+        self._node_name = node_name
+        self._settings = settings
+        self._random_seed = random_seed
         self._operation_limit = operation_limit
         self.phase = Phase.STANDBY
         self.halt_reason: str | None = None  # Being persisted; in the phase HALTED, persisted.
@@ -137,7 +139,8 @@ class CoordinatorCore:
         clock, in_flight, machine = self.clock, self._in_flight, self._active_machine
         elapsed = monotonic - clock.monotonic
         step = min(elapsed, OVERDUE_SECONDS)
-        clock.monotonic, clock.wall = monotonic, wall
+        clock.monotonic = monotonic
+        clock.wall = wall
         clock.service += min(step, max(OVERDUE_SECONDS - in_flight.age, 0.0)) if in_flight else step
         if in_flight:
             in_flight.age += step
@@ -316,7 +319,8 @@ class CoordinatorCore:
             self._seen_position = max(self._seen_position, previous.position)
         if previous and previous.halt_reason:
             if previous.halt_reason != election.RESTORE_HALT_REASON:
-                self.phase, self.halt_reason = Phase.HALTED, previous.halt_reason
+                self.phase = Phase.HALTED
+                self.halt_reason = previous.halt_reason
         elif self._detector.observe_head(previous, self.clock.monotonic):
             self._takeover_count += 1
             epoch = previous.position.epoch + 1 if previous else 1
@@ -347,16 +351,18 @@ class CoordinatorCore:
             self.step_down()
             self._observe_head(result.value)
             return
-        self.head, self.revision = in_flight.head, result.revision
+        self.head = in_flight.head
+        self.revision = result.revision
         if in_flight.head.halt_reason:
             self.step_down()
-            self.phase, self.halt_reason = Phase.HALTED, in_flight.head.halt_reason
+            self.phase = Phase.HALTED
+            self.halt_reason = in_flight.head.halt_reason
         elif in_flight.batch is None:
             self._start_loading(in_flight.head)
         else:
-            self._release_batch(in_flight.batch, in_flight.age)
+            self._finish_confirmed_batch(in_flight.batch, in_flight.age)
 
-    def _release_batch(self, batch: Batch, latency: float) -> None:
+    def _finish_confirmed_batch(self, batch: Batch, latency: float) -> None:
         self.confirmed_batch_count += 1
         machine = self._active_machine
         if machine is None or self.halt_reason:
@@ -379,7 +385,8 @@ class CoordinatorCore:
     def step_down(self) -> None:
         """Discard everything that is not confirmed."""
         was_active = self.phase == Phase.ACTIVE
-        self.phase, self._is_suspended = Phase.STANDBY, False
+        self.phase = Phase.STANDBY
+        self._is_suspended = False
         self.machine = self._in_flight = self._read = self.halt_reason = None
         self._part_requests = []
         if was_active:

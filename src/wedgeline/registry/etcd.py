@@ -132,7 +132,8 @@ class EtcdStore:
                 request.success.add().request_delete_range.key = key
             else:
                 put = request.success.add().request_put
-                put.key, put.value = key, value
+                put.key = key
+                put.value = value
         request.failure.add(request_range={"key": HEAD_KEY})
         hedge_delay = HEDGE_DELAY + request.ByteSize() / HEDGE_BYTES_PER_SECOND
         try:

@@ -26,7 +26,8 @@ class SpaceReport(NamedTuple):
 
 class MemberSpace:
     def __init__(self, node: RegistryNodeConfig, channel: Any, tls_directory: Path) -> None:
-        self._node, self._tls_directory = node, tls_directory
+        self._node = node
+        self._tls_directory = tls_directory
         self._maintenance = rpc_pb2_grpc.MaintenanceStub(channel)
         self._quota_bytes: int | None = None
         self._launch_key: tuple[int, int] | None = None  # The member id or the term changes with each launch.

@@ -334,7 +334,8 @@ class StateMachine:
         if not is_status or call.position != self.state.batches.position:
             return handler(call, request)
         if self._shared_position != self.state.batches.position:
-            self._shared_position, self._shared_outcomes = self.state.batches.position, {}
+            self._shared_position = self.state.batches.position
+            self._shared_outcomes = {}
         if request not in self._shared_outcomes:
             if isinstance(outcome := handler(call, request), Topic):
                 return outcome

@@ -39,8 +39,12 @@ class Overview:
         archive: ArchiveScheduler,
     ) -> None:
         self._archive = archive
-        self._state, self._store_status, self._reporter = state, store_status, reporter
-        self._sessions, self._observer, self._reconciler = sessions, observer, reconciler
+        self._state = state
+        self._store_status = store_status
+        self._reporter = reporter
+        self._sessions = sessions
+        self._observer = observer
+        self._reconciler = reconciler
 
     def get_cluster_status(self, _call: PendingCall, _request: control.GetClusterStatus) -> control.Reply:
         return control.ClusterStatusReply(self.describe_cluster())

@@ -230,7 +230,7 @@ class Packer:
         else:
             frames = decode_bitmap(summary.frames)
         if frames.intersect(frame_set.saved):
-            self._state.locations.release_frames(summary.frame_set_id, frames)
+            self._state.locations.stop_requiring_frames(summary.frame_set_id, frames)
         self._require_records(summary.parts, summary.required)
         frame_set.parts.add_parts(summary.parts, frames)
         frame_set.saved |= frames
@@ -268,4 +268,4 @@ class Packer:
         for part, numbers in self._state.frame_sets[record.frame_set_id].parts.entries:
             if part.pointer.object_id == record.object_id:
                 numbers.clear()
-                self._state.locations.release_object(part.pointer)
+                self._state.locations.stop_requiring_object(part.pointer)

@@ -49,7 +49,9 @@ class StoreStatus:
 class State:
     def __init__(self, head: Head, settings: Settings, clock: Clock, batches: BatchQueue) -> None:
         self.head = head  # As written by the takeover.
-        self.settings, self.clock, self.batches = settings, clock, batches
+        self.settings = settings
+        self.clock = clock
+        self.batches = batches
         # Each takeover starts a new epoch, so the counter needs no persistence.
         self.next_id = head.position.epoch << ID_COUNTER_BITS
         self.runs: dict[int, Run] = {}
@@ -134,7 +136,7 @@ class State:
         """
         numbers = bitmaps.convert_to_bitmap(rows["number"])
         if numbers.intersect(frame_set.saved):
-            self.locations.release_frames(frame_set.frame_set_id, numbers)
+            self.locations.stop_requiring_frames(frame_set.frame_set_id, numbers)
         series = Series(frame_set.frame_set_id, session_id)
         self.locations.require_records(series, numbers, int(rows["size"].sum(dtype=int)), self.batches.position)
         return numbers, frame_set.add_rows(rows, numbers)
@@ -175,14 +177,14 @@ class State:
             self.changed_run_ids.update(frame_set.run_ids)
             frame_set.frame_rate.add_amount(self.clock.monotonic, len(rows))
             frame_set.byte_rate.add_amount(self.clock.monotonic, int(rows["size"].sum(dtype=int)))
-            self.release_wedges(frame_set, int(rows["number"][0]), int(rows["number"][-1]))
+            self.discover_full_wedges(frame_set, int(rows["number"][0]), int(rows["number"][-1]))
         if resent_frames:  # After the report, so that the stored state requires them as soon as they are not released.
             bitmaps.remove_numbers(self.locations.resendable, series, resent_frames)
             copies = self.copies.get_frame_copies(frame_set.frame_set_id)
             for bitmap in (copies.released, copies.get_bitmap(session_id)):
                 bitmap.update_numbers(self.batches, removed=resent_frames)
 
-    def release_wedges(self, frame_set: FrameSet, first_frame: int, last_frame: int) -> None:
+    def discover_full_wedges(self, frame_set: FrameSet, first_frame: int, last_frame: int) -> None:
         for run_id in frame_set.run_ids:
             run = self.runs[run_id]
             if not run.backlog_wedge_count:

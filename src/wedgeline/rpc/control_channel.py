@@ -45,7 +45,8 @@ class OutgoingCall:
     """The constructor raises `InvalidRequestError` if `request` cannot be encoded."""
 
     def __init__(self, request: control.Request, now: float, on_reply: Callable[[control.Reply], None]) -> None:
-        self.request, self.on_reply = request, on_reply
+        self.request = request
+        self.on_reply = on_reply
         self.encoded_request = encode_value(request)
         self.due_time: float = now + getattr(request, "wait_seconds", 0)  # When a parked request stops waiting.
         self.call_id = UNTRACKED_CALL_ID

@@ -48,7 +48,9 @@ class CoordinatorSearch:
         emit_action: Callable[[OpenConnection | CloseConnection], None],
         send_request: Callable[[int, control.Request], None],
     ) -> None:
-        self._node_names, self._emit_action, self._send_request = node_names, emit_action, send_request
+        self._node_names = node_names
+        self._emit_action = emit_action
+        self._send_request = send_request
         self.probes: dict[int, Probe] = {}  # By connection id.
         self.time_scale = 1.0  # Multiplies the interval between rounds, and the delay of a relay.
         # A handshake that its client has given up still costs the server, so retries could keep a busy one saturated.

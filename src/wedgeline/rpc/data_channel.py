@@ -42,8 +42,10 @@ class WriteStream:
         on_disconnect: Callable[[str], None],
     ) -> None:
         self.receiver = receiver  # May be replaced: the next connection uses the new address.
-        self._credential, self._is_copy = credential, is_copy
-        self._on_replies, self._on_disconnect = on_replies, on_disconnect
+        self._credential = credential
+        self._is_copy = is_copy
+        self._on_replies = on_replies
+        self._on_disconnect = on_disconnect
         self._queue: queue.SimpleQueue[OutgoingBatch | None] = queue.SimpleQueue()
         self._connection: Connection | None = None
         self._closed = threading.Event()

@@ -42,7 +42,7 @@ from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, descri
 
 PREFETCH_BYTES = 48 << 20
 PREFETCH_REQUEST_COUNT = 6
-SILENCE_TIMEOUT = 1.0  # This and the next double with each pass over the preference list.
+READ_SILENCE_TIMEOUT = 1.0  # This and the next double with each pass over the preference list.
 QUEUE_TIMEOUT = 5.0
 QUEUED_TIMEOUT_FACTOR = 10  # A read that waits behind ingest has not failed, and gets this many timeouts.
 OBJECT_HEDGE_DELAY = 0.25
@@ -194,7 +194,7 @@ class RecordClient:
                 attempt_timeout = max((deadline - time.monotonic()) / 2, RETRY_DELAY)
                 request = replace(request, table=table or missing_table)
                 exchange = partial(_read_records, request, min(QUEUE_TIMEOUT * scale, attempt_timeout))
-                silence_timeout = min(SILENCE_TIMEOUT * scale, attempt_timeout)
+                silence_timeout = min(READ_SILENCE_TIMEOUT * scale, attempt_timeout)
                 try:
                     payloads |= self.connections.run_exchange(receiver, silence_timeout, exchange)
                     problems.pop(receiver.name, None)

@@ -66,7 +66,9 @@ class Sender:
         if on_overflow not in ("block", "refuse"):
             raise InvalidRequestError(f"on_overflow is {on_overflow!r}, expected 'block' or 'refuse'")
         validate_range("buffer_bytes", buffer_bytes, 1, 1 << 50)
-        self._registry, self._run, self._partition = registry, run, partition
+        self._registry = registry
+        self._run = run
+        self._partition = partition
         self._call_timeout = DEFAULT_TIMEOUT if timeout is None else timeout
         validate_range("timeout", self._call_timeout, 0.1, 1e9)
         registry.get_membership(self._call_timeout)

@@ -34,7 +34,8 @@ class FrameBatch:
     """Its frames are fixed once the core has it. `outcome` and `usage` are the driver's."""
 
     def __init__(self, usage: BufferUsage, outcome: BatchOutcome) -> None:
-        self.usage, self.outcome = usage, outcome
+        self.usage = usage
+        self.outcome = outcome
         self.numbers: list[int] = []
         self.payloads: list[Payload] = []
         self.size = 0

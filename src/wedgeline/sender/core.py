@@ -93,7 +93,8 @@ class SenderCore:
     def __init__(
         self, settings: SenderSettings, opened: control.SessionOpened, membership: Membership, now: float
     ) -> None:
-        self._settings, self._run = settings, settings.run
+        self._settings = settings
+        self._run = settings.run
         self.state = State.OPEN
         self.session_id = opened.session_id
         self.stripe_size = opened.stripe_size
@@ -113,8 +114,9 @@ class SenderCore:
         self._report_waiters: deque[tuple[int, events.FlushRequested]] = deque()  # With the awaited change count.
         self._request: control.Request | None = None  # Unanswered.
         self._retry_time: float | None = None  # When to repeat `_request`, which the registry could not serve.
-        self._is_report_urgent = self._is_closing = self._is_reopened = False
-        self._was_report_last = self._is_report_awaited = False
+        self._is_closing = False
+        self._is_reopened = False
+        self._is_report_urgent = self._was_report_last = self._is_report_awaited = False
         # Senders of other partitions may propose another stripe size. The registry keeps the first.
         self._needs_stripe_size = opened.stripe_size is None and settings.partition.count > 1
         self._closing_error: errors.WedgelineError = errors.UnavailableError("the sender is closed")
@@ -131,7 +133,8 @@ class SenderCore:
             case events.BatchesSubmitted():
                 for batch in event.batches:
                     self._sequence += 1
-                    batch.sequence, batch.arrival_time = self._sequence, now
+                    batch.sequence = self._sequence
+                    batch.arrival_time = now
                     self._unresolved[self._sequence] = [batch]
                     self.ledger.frame_extent = max(self.ledger.frame_extent, batch.number_set.max() + 1)
                 for batch in event.batches:
@@ -360,7 +363,9 @@ class SenderCore:
             # With the checksums of the present bytes, receivers then refuse it, so no seal adopts the changed ones.
             sent.batch.get_table()
         self.queue.remove_batches(lambda _: True)
-        self._in_flight, self._unchecked, self._suspended = {}, {}, []
+        self._in_flight = {}
+        self._unchecked = {}
+        self._suspended = []
         self._pending_numbers.clear()
         return list(itertools.chain.from_iterable(self._unresolved.values()))
 
@@ -419,7 +424,8 @@ class SenderCore:
         self.state = state
 
     def _call_registry(self, request: control.Request) -> None:
-        self._request, self._retry_time = request, None
+        self._request = request
+        self._retry_time = None
         self._was_report_last = isinstance(request, control.ReportFrames)
         self._actions.append(events.CallRegistry(request))
 

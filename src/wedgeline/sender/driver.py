@@ -62,8 +62,10 @@ class SenderDriver:
         is_blocking: bool,
         frame_timeout: float,
     ) -> None:
-        self._registry, self._run_name = registry, run.name
-        self._is_detached = self._is_wake_pending = False
+        self._registry = registry
+        self._run_name = run.name
+        self._is_detached = False
+        self._is_wake_pending = False
         self.get_caller_occupancy: Callable[[], float] = float
         self.on_outcome: OutcomeCallback | None = None
         self.core_lock = threading.RLock()
@@ -186,7 +188,8 @@ class SenderLoop:
     """Ends when its client is closed, or has had no sender for `LINGER_SECONDS`. Create it under `_loops_lock`."""
 
     def __init__(self, registry: RegistryClient, membership: Membership) -> None:
-        self._registry, self._membership = registry, membership
+        self._registry = registry
+        self._membership = membership
         self._poller = Poller()
         self._drivers: dict[int, SenderDriver] = {}
         self._stopped = threading.Event()

@@ -141,7 +141,8 @@ class FailoverPolicy:
 
     def on_credit(self, name: str, byte_count: int, reason: str | None) -> None:
         peer = self._peers[name]
-        peer.credit, peer.problem = byte_count, reason
+        peer.credit = byte_count
+        peer.problem = reason
 
     def on_disconnect(self, name: str, reason: str) -> None:
         self.on_credit(name, 0, reason)

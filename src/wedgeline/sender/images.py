@@ -44,7 +44,9 @@ class _Job:
 class ImagePipeline:
     def __init__(self, image_format: ImageFormat, driver: SenderDriver) -> None:
         self.encoder = ImageEncoder(image_format)
-        self._driver, self._intake, self._pool = driver, driver.intake, driver.loop.pool
+        self._driver = driver
+        self._intake = driver.intake
+        self._pool = driver.loop.pool
         self._idle_arrays: deque[NDArray[Any]] = deque(maxlen=MAX_IDLE_BYTES // self.encoder.image_size)
         self._delivery_lock = threading.Lock()
         self._is_delivery_requested = False

@@ -28,7 +28,9 @@ class Reservation:
     """Space for a frame whose payload is still being produced."""
 
     def __init__(self, number: int, size: int, usage: BufferUsage) -> None:
-        self.number, self.size, self.usage = number, size, usage
+        self.number = number
+        self.size = size
+        self.usage = usage
         self.outcome = BatchOutcome()
         self.future = FrameFuture(self.outcome, 0)
 
@@ -37,7 +39,9 @@ class Intake:
     """`wake_driver` is called without the lock, when `take_events` may have something new."""
 
     def __init__(self, buffer_bytes: int, is_blocking: bool, wedge_size: int, wake_driver: Callable[[], None]) -> None:
-        self.is_blocking, self._wedge_size, self._wake_driver = is_blocking, wedge_size, wake_driver
+        self.is_blocking = is_blocking
+        self._wedge_size = wedge_size
+        self._wake_driver = wake_driver
         self._lock = threading.RLock()
         self.usage = BufferUsage(buffer_bytes)
         # Repeats of saved frames may wait for the registry, and must not take the space of new frames meanwhile.

@@ -27,7 +27,8 @@ class FrameLedger:
         self.frame_extent = 0
         self._receipt_position = Position()
         self.first_error: WedgelineError | None = None
-        self._failed_frames, self._conflicting_frames = BitMap(), BitMap()
+        self._failed_frames = BitMap()
+        self._conflicting_frames = BitMap()
         self._failed_repeats = BitMap()  # Saved before they failed, but perhaps lost since, or with other bytes.
         self._unreported_table = bytearray()
         self._unreported_gaps: defaultdict[str, BitMap] = defaultdict(BitMap)

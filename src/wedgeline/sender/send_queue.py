@@ -19,7 +19,8 @@ class SendQueue:
     """`split_batch` groups the frames of a batch by one key for each frame."""
 
     def __init__(self, wedge_size: int, split_batch: SplitBatch) -> None:
-        self._wedge_size, self._split_batch = wedge_size, split_batch
+        self._wedge_size = wedge_size
+        self._split_batch = split_batch
         self._intact: deque[FrameBatch] = deque()
         self._sheddable: deque[FrameBatch] = deque()
         self._missing_frames = BitMap()

@@ -68,7 +68,9 @@ class StreamSet:
         poller: Poller,
         on_event: Callable[[events.RepliesReceived | events.StreamLost], None],
     ) -> None:
-        self._credential, self._poller, self._on_event = credential, poller, on_event
+        self._credential = credential
+        self._poller = poller
+        self._on_event = on_event
         self._receivers: dict[str, _ReceiverStreams] = {}
         self.connecting_streams: set[tuple[str, int]] = set()  # Those whose first attempt has not ended.
 

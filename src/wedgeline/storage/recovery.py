@@ -129,7 +129,8 @@ class SegmentRecovery:
     def _fill_window(self, offset: int, size: int) -> bool:
         if files.get_read_buffer_size(size) > len(self._buffer):
             self._buffer = files.allocate_buffer(files.get_read_buffer_size(size))
-        self._window_offset, self._window = offset, self._buffer[:0]
+        self._window_offset = offset
+        self._window = self._buffer[:0]
         try:
             self._window = files.read_range(self._descriptor, offset, size, self._buffer)
         except OSError:

@@ -132,7 +132,8 @@ class Store:
                     storage_error = handle_write_error(self._catalog, directory, error)
                     if directory.problem is None:
                         raise storage_error from error
-            self.registry_id, self.seen_position = registry_id, position
+            self.registry_id = registry_id
+            self.seen_position = position
 
     def append(
         self, series: Series, table: bytes, buffer: memoryview, on_done: DoneCallback, *, is_repair: bool = False

@@ -63,7 +63,9 @@ class Detector:
     """Emits the ascending `frame_numbers` once. Other threads may read the attributes and call `stop`."""
 
     def __init__(self, source: FrameSource | ImageSource, frame_numbers: Sequence[int], schedule: Schedule) -> None:
-        self.source, self.frame_numbers, self.schedule = source, frame_numbers, schedule
+        self.source = source
+        self.frame_numbers = frame_numbers
+        self.schedule = schedule
         self.start_time = math.nan  # On the `time.monotonic` clock.
         self.latencies = array("f", [math.nan]) * len(frame_numbers)  # By index. NaN unless acknowledged.
         self.failed_frames = BitMap()

@@ -33,7 +33,8 @@ class DiffractionModel:
     """Each method is a pure function of `shape`, `seed` and its arguments."""
 
     def __init__(self, shape: tuple[int, int], seed: int = 0) -> None:
-        self.shape, self._seed = shape, seed
+        self.shape = shape
+        self._seed = seed
         edge_angle = 2 * math.asin(WAVELENGTH / (2 * EDGE_RESOLUTION))
         self._distance = min(shape) / 2 / math.tan(edge_angle)  # Pixels.
         generator = np.random.default_rng(seed)

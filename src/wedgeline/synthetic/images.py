@@ -24,7 +24,8 @@ class ImageSource:
     """Thread-safe. Square 16-bit images of at least `settings.frame_size` bytes."""
 
     def __init__(self, settings: FrameSettings, integration: IntegrationSettings) -> None:
-        self.settings, self._integration = settings, integration
+        self.settings = settings
+        self._integration = integration
         self._model = _create_model(settings)
         self.image_format = self._model.image_format
         self._encoder = ImageEncoder(self.image_format)

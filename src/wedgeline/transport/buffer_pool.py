@@ -32,7 +32,9 @@ class Buffer:
     __slots__ = ("_pool", "offset", "reference_count", "view")
 
     def __init__(self, pool: "BufferPool", offset: int | None, view: memoryview) -> None:
-        self._pool, self.offset, self.view = pool, offset, view  # `offset` is None outside the arena.
+        self._pool = pool
+        self.offset = offset  # None outside the arena.
+        self.view = view
         self.reference_count = 1
 
     def retain(self) -> "Buffer":

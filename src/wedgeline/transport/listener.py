@@ -41,7 +41,9 @@ class Listener:
     def __init__(self, name: str, host: str, port: int, credential: Credential, handler: ConnectionHandler) -> None:
         if credential.role != Role.ADMIN:
             raise ConfigurationError(f"{name} needs the admin credential, but credential_file is the worker's")
-        self._name, self._credential, self._handler = name, credential, handler
+        self._name = name
+        self._credential = credential
+        self._handler = handler
         try:
             family = socket.AF_INET6 if ":" in host else socket.AF_INET
             self._socket = socket.create_server((host, port), family=family, backlog=4096)

@@ -27,7 +27,9 @@ class Attempt:
     """`count_event` is called with the name of each event that is logged."""
 
     def __init__(self, lease: Lease, worker_id: str, lease_duration: float, count_event: Callable[[str], None]) -> None:
-        self.lease, self._worker_id, self._count_event = lease, worker_id, count_event
+        self.lease = lease
+        self._worker_id = worker_id
+        self._count_event = count_event
         self.start_time = time.monotonic()
         self.fencing_error: StaleTokenError | None = None
         self.has_ended = threading.Event()

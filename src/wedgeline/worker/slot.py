@@ -49,7 +49,8 @@ class Slot:
     """`serve_wedges` runs on its own thread. The supervisor reads the public attributes."""
 
     def __init__(self, context: WorkerContext, index: int, child: ChildProcess) -> None:
-        self._context, self._settings = context, context.settings
+        self._context = context
+        self._settings = context.settings
         self._worker_id = f"{self._settings.name}/{index}"
         self._child = child
         self._attempt: Attempt | None = None

@@ -83,7 +83,9 @@ def describe_refusal(refusal: control.NoWork, processor_name: str) -> str:
 
 class Supervisor:
     def __init__(self, context: WorkerContext, slots: list[Slot]) -> None:
-        self._context, self._settings, self._slots = context, context.settings, slots
+        self._context = context
+        self._settings = context.settings
+        self._slots = slots
         # A signal number, or the error that ended a slot. Unlike an Event, it is safe to use in a signal handler.
         self._stop_requests: queue.SimpleQueue[int | Exception] = queue.SimpleQueue()
         self._threads = [threading.Thread(target=self._serve_slot, args=(slot,), daemon=True) for slot in slots]

@@ -77,7 +77,10 @@ class Archiver:
 
 class ArchiveScheduler:
     def __init__(self, state: State, recorder: ExportRecorder, catalog: Catalog, excluder: Excluder) -> None:
-        self._state, self._recorder, self._catalog, self._excluder = state, recorder, catalog, excluder
+        self._state = state
+        self._recorder = recorder
+        self._catalog = catalog
+        self._excluder = excluder
         self._retention = Retention(state)
         self._archivers: dict[str, Archiver] = {}  # By client id.
         self._plans: dict[int, WedgePlan] = {}  # By frame set id.

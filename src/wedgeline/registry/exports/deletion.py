@@ -41,7 +41,9 @@ FRAME_SET_RECORD_TYPES = (
 
 class Deleter:
     def __init__(self, state: State, sessions: Sessions, scheduler: Scheduler) -> None:
-        self._state, self._sessions, self._scheduler = state, sessions, scheduler
+        self._state = state
+        self._sessions = sessions
+        self._scheduler = scheduler
 
     def plan_deletion(self, _: PendingCall, request: control.PlanDeletion) -> control.Reply:
         return self._list_contents(self._state.get_run(request.run_id))
@@ -110,7 +112,7 @@ class Deleter:
         state.tombstones.add(collection_id)
         state.copies.forget_collection(collection_id)
         state.change_times.pop(collection_id, None)
-        state.locations.release_collection(collection_id)
+        state.locations.stop_requiring_collection(collection_id)
         state.batches.put_record(schema.TombstoneRecord(collection_id))
         for record_type in record_types:
             state.batches.delete_prefix(record_type.format_key(collection_id))

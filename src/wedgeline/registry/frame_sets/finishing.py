@@ -161,7 +161,7 @@ class Finisher:
         self._state.batches.put_record(record)
         self._state.batches.end_group()
         if frame_count:
-            self._state.release_wedges(frame_set, frame_count - 1, frame_count - 1)
+            self._state.discover_full_wedges(frame_set, frame_count - 1, frame_count - 1)
         self._state.notify_frame_set_waiters(frame_set)
 
     def restore_frame_set(self, frame_set: FrameSet) -> None:

@@ -166,7 +166,8 @@ class FrameSet:
         self.log = FrameLog(self.frame_set_id)
         self.parts = PartIndex()
         self.version = 0  # Rises with each change of the frames, the sessions or the frame count.
-        self.frame_rate, self.byte_rate = RateMeter(), RateMeter()
+        self.frame_rate = RateMeter()
+        self.byte_rate = RateMeter()
         self._gap_classes: tuple[int, list[GapClass]] = (-1, [])
 
     @property

@@ -34,7 +34,8 @@ SECOND_COPY_TIMEOUT = 10.0  # How long it waits for second copies of frames that
 
 class Sealer:
     def __init__(self, state: State, sessions: Sessions) -> None:
-        self._state, self._sessions = state, sessions
+        self._state = state
+        self._sessions = sessions
         self._forgotten_runs = ForgottenRuns(state)
         self.single_copy_frames: Inventory = {}  # To be adopted after repair has copied them.
         self._adoptable_frames: Inventory = {}  # To be adopted when a receiver has described them.
@@ -107,7 +108,8 @@ class Sealer:
         self._sessions.adoption_series |= dict.fromkeys(self._forgotten_runs.create_next_run())
         sealing = [session for session in self._sessions.active.values() if session.record.state != SessionState.OPEN]
         examined_series = self._sessions.adoption_series | dict.fromkeys(session.series for session in sealing)
-        self.single_copy_frames, self._adoptable_frames = {}, {}
+        self.single_copy_frames = {}
+        self._adoptable_frames = {}
         for series in examined_series:
             single_copy_frames, adoptable_frames = self._find_candidates(series)
             bitmaps.add_numbers(self.single_copy_frames, series, single_copy_frames)

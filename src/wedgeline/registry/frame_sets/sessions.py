@@ -25,11 +25,11 @@ from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.schema import SessionRecord, SessionState
 from wedgeline.registry.state import State
 
-SILENCE_TIMEOUT = 10.0
+SENDER_SILENCE_TIMEOUT = 10.0
 HEARTBEAT_TIMEOUT = 1.5  # A disconnected sender is alive if a receiver has heard from it within this many seconds.
 CUT_OFF_TIMEOUT = 3.0  # A sender that is alive, and has not reported for this many seconds, cannot reach the registry.
 MAX_REPORT_FAILURE_SIZE = 2 << 20
-# After this many reports over SILENCE_TIMEOUT seconds, a sender has reported each acknowledgment from before them.
+# After this many reports over SENDER_SILENCE_TIMEOUT, a sender has reported each acknowledgment from before them.
 CATCH_UP_REPORT_COUNT = 10
 FORGOTTEN_FRAMES_TIMEOUT = 60.0  # From a takeover: how long a finish or a new session waits for their adoption.
 
@@ -161,7 +161,7 @@ class Sessions:
         elif (
             record.disk_loss_domains
             and session.report_count >= CATCH_UP_REPORT_COUNT
-            and session.contact_time - session.disk_loss_time >= SILENCE_TIMEOUT
+            and session.contact_time - session.disk_loss_time >= SENDER_SILENCE_TIMEOUT
         ):
             record.disk_loss_domains = []
             self._state.batches.put_record(record)
@@ -228,7 +228,8 @@ class Sessions:
 
     def record_disk_loss(self, failure_domain: str) -> None:
         for session in self.active.values():
-            session.disk_loss_time, session.report_count = self._state.clock.service, 0
+            session.disk_loss_time = self._state.clock.service
+            session.report_count = 0
             # Repair may have copied a lost frame to a receiver after its last inventory, so each must answer again.
             session.seal_position = self._state.batches.position
             if failure_domain not in session.record.disk_loss_domains:
@@ -258,12 +259,12 @@ class Sessions:
             if session.is_disconnected and not is_connected:
                 deadline = session.receiver_contact_time + HEARTBEAT_TIMEOUT
             elif is_awaited and not is_connected:
-                # A new coordinator sees no disconnect of a dead sender, and each takeover restarts SILENCE_TIMEOUT.
+                # A new coordinator sees no disconnect of a dead sender, and each takeover restarts its timeout.
                 deadline = max(
                     session.contact_time + CUT_OFF_TIMEOUT, session.receiver_contact_time + HEARTBEAT_TIMEOUT
                 )
             else:
-                deadline = max(session.contact_time, session.receiver_contact_time) + SILENCE_TIMEOUT
+                deadline = max(session.contact_time, session.receiver_contact_time) + SENDER_SILENCE_TIMEOUT
             if now >= deadline:
                 self.start_sealing(session)
 

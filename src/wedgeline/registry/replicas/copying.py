@@ -39,7 +39,9 @@ class Task:
 
 class CopyPlanner:
     def __init__(self, state: State, space: SpaceBudget, task_ids: Iterator[int]) -> None:
-        self._state, self._space, self._task_ids = state, space, task_ids
+        self._state = state
+        self._space = space
+        self._task_ids = task_ids
         self.tasks: dict[str, dict[int, Task]] = {}  # By target name, then by task id.
         self._assigned: Inventory = {}
         self._source_loads: Counter[str] = Counter()

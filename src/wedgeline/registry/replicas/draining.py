@@ -24,7 +24,8 @@ from wedgeline.units import format_size
 
 class Drainer:
     def __init__(self, locations: Locations, space: SpaceBudget) -> None:
-        self._locations, self._space = locations, space
+        self._locations = locations
+        self._space = space
         self._examined_receivers: set[Receiver] = set()
         self.unverified: Inventory = {}  # Required records whose copies elsewhere `trimming` has yet to confirm.
 
@@ -40,11 +41,11 @@ class Drainer:
         for receiver in draining:
             if receiver.is_up and receiver not in self._examined_receivers and locations.has_all_inventories():
                 self._examined_receivers.add(receiver)
-                staying = [other for other in locations.receivers.values() if other.counts_as_replica]
+                replicas = [other for other in locations.receivers.values() if other.counts_as_replica]
                 for series, numbers in receiver.inventory.items():
                     required = series, numbers & locations.required.get(series, BitMap())
                     for current_series, held in (required, *locations.iter_current_addresses(series, numbers)):
-                        replicated = find_copies(current_series, held, staying)[1]
+                        replicated = find_copies(current_series, held, replicas)[1]
                         bitmaps.add_numbers(self.unverified, current_series, replicated)
 
     def validate_drain(self, receiver: Receiver) -> None:

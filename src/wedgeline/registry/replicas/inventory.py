@@ -130,8 +130,8 @@ class Locations(ReplicaPolicy):
         # The results of `assess_series` for required records.
         self.under_replicated: Inventory = {}  # One readable copy.
         self.lost: Inventory = {}  # No readable copy.
-        self.repairable: Inventory = {}  # Fewer than two copies on receivers that stay, and a source that is up.
-        self.unspread_metadata: Inventory = {}  # Two copies on receivers that stay, but fewer than its target.
+        self.repairable: Inventory = {}  # Fewer than two copies that count as replicas, and a source that is up.
+        self.unspread_metadata: Inventory = {}  # Two copies that count as replicas, but fewer than its target.
         self.surplus: Inventory = {}  # The target is met, and there is a further or a quarantined copy.
         # Its results for the other records of receivers that are up, quarantined ones included.
         self.discardable: Inventory = {}  # The target is none.
@@ -260,16 +260,16 @@ class Locations(ReplicaPolicy):
     def _judge_records(self, series: Series, numbers: BitMap, holders: list[Receiver]) -> tuple[BitMap, ...]:
         """Return the members of each of `judgments` among the required `numbers`."""
         readable = [receiver for receiver in holders if receiver.is_readable]
-        staying = [receiver for receiver in holders if receiver.counts_as_replica]
+        replicas = [receiver for receiver in holders if receiver.counts_as_replica]
         writable = [receiver for receiver in holders if receiver.is_writable]
         once, twice = find_copies(series, numbers, readable)
-        replicated = twice if staying == readable else find_copies(series, numbers, staying)[1]
+        replicated = twice if replicas == readable else find_copies(series, numbers, replicas)[1]
         if repairable := numbers - replicated:
             repairable = find_copies(series, repairable, [receiver for receiver in holders if receiver.is_up], 1)[0]
         surplus = self._find_surplus(series, replicated, writable, COPY_COUNT)
         unspread = metadata = replicated & self.metadata.get(series, BitMap())
         if metadata:
-            unspread = metadata - find_copies(series, metadata, staying, self.metadata_copy_count)[-1]
+            unspread = metadata - find_copies(series, metadata, replicas, self.metadata_copy_count)[-1]
             surplus = (surplus - metadata) | self._find_surplus(series, metadata, writable, self.metadata_copy_count)
         return once - twice, numbers - once, repairable, unspread, surplus
 

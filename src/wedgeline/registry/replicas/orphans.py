@@ -23,7 +23,9 @@ MAX_DECISION_COUNT = 4096  # Objects of one series in one scan.
 
 class OrphanCollector:
     def __init__(self, state: State, scheduler: Scheduler, packer: Packer) -> None:
-        self._state, self._scheduler, self._packer = state, scheduler, packer
+        self._state = state
+        self._scheduler = scheduler
+        self._packer = packer
         self._scan_time = 0.0
         self._reservations: dict[int, tuple[int, float]] = {}  # Attachment count and deadline, by run id.
 

@@ -83,24 +83,24 @@ class ReplicaPolicy(ABC):
 
     # Records that become unclaimed
 
-    def release_frames(self, frame_set_id: int, numbers: BitMap) -> None:
+    def stop_requiring_frames(self, frame_set_id: int, numbers: BitMap) -> None:
         """Stop requiring these frames at their present addresses."""
         for series in self.list_series(frame_set_id):
             if series.holds_frames:
-                self._release_records(series, numbers)
+                self._stop_requiring_records(series, numbers)
 
-    def release_object(self, pointer: ObjectPointer) -> None:
-        self._release_records(pointer.series, BitMap([pointer.row[0]]))
+    def stop_requiring_object(self, pointer: ObjectPointer) -> None:
+        self._stop_requiring_records(pointer.series, BitMap([pointer.row[0]]))
 
-    def release_collection(self, collection_id: int) -> None:
+    def stop_requiring_collection(self, collection_id: int) -> None:
         for series in self.list_series(collection_id):
-            self._release_records(series, self.required[series])
+            self._stop_requiring_records(series, self.required[series])
         self._byte_counts.pop(collection_id, None)
         self._discarded_frames.pop(collection_id, None)
         for series in [series for series in self.resendable if series.collection_id == collection_id]:
             del self.resendable[series]
 
-    def _release_records(self, series: Series, numbers: BitMap) -> None:
+    def _stop_requiring_records(self, series: Series, numbers: BitMap) -> None:
         if released := numbers & self.required.get(series, BitMap()):
             byte_counts = self._byte_counts[series.collection_id]
             byte_counts[series] -= byte_counts[series] * len(released) // len(self.required[series])
@@ -116,7 +116,7 @@ class ReplicaPolicy(ABC):
         """Give these frames the target none, at every address. The caller persists that in this group."""
         bitmaps.add_numbers(self._discarded_frames, frame_set_id, numbers)
         self.get_discarded_frames(frame_set_id).run_optimize()
-        self.release_frames(frame_set_id, numbers)
+        self.stop_requiring_frames(frame_set_id, numbers)
         for series in self.list_unclaimed_series(frame_set_id):
             if series.holds_frames:
                 self._record_target_change(series, numbers, None)

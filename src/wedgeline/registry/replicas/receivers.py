@@ -31,7 +31,10 @@ Changes = list[tuple[Series, BitMap]]
 
 class Receivers:
     def __init__(self, state: State, sessions: Sessions, sealer: Sealer, reconciler: Reconciler) -> None:
-        self._state, self._sessions, self._sealer, self._reconciler = state, sessions, sealer, reconciler
+        self._state = state
+        self._sessions = sessions
+        self._sealer = sealer
+        self._reconciler = reconciler
         self._locations = state.locations
 
     def restore_membership(self, record: MembershipRecord) -> None:
@@ -54,13 +57,16 @@ class Receivers:
         if receiver.health:
             written_bytes = max(request.health.written_bytes - receiver.health.written_bytes, 0)
             receiver.write_rate.add_amount(self._state.clock.monotonic, written_bytes)
-        receiver.health, receiver.connection_id = request.health, call.connection_id
+        receiver.health = request.health
+        receiver.connection_id = call.connection_id
         if receiver.is_awaited:
             receiver.deadline = max(receiver.deadline, self._state.clock.service + RECEIVER_SILENCE_TIMEOUT)
         if request.sequence == 0 and request.stream_key != receiver.stream_key:
             if receiver.is_up:
                 self._mark_down(receiver)
-            receiver.stream_key, receiver.next_sequence, receiver.staged_inventory = request.stream_key, 0, {}
+            receiver.stream_key = request.stream_key
+            receiver.next_sequence = 0
+            receiver.staged_inventory = {}
         is_in_stream = request.stream_key == receiver.stream_key and request.sequence <= receiver.next_sequence
         is_next = is_in_stream and request.sequence == receiver.next_sequence
         if is_next:
@@ -113,7 +119,8 @@ class Receivers:
             receiver = self._locations.receivers[info.name] = Receiver(info)
         if not set(receiver.disk_ids or []) <= set(disk_ids) and not receiver.is_retired:
             self._sessions.record_disk_loss(receiver.info.failure_domain)
-        receiver.info, receiver.disk_ids = info, disk_ids
+        receiver.info = info
+        receiver.disk_ids = disk_ids
         self._locations.mark_receiver_dirty(receiver)
         self._state.save_membership()
         return receiver
@@ -162,11 +169,8 @@ class Receivers:
     def _mark_up(self, receiver: Receiver) -> None:
         if receiver.staged_inventory is not None:
             self._locations.mark_receiver_dirty(receiver)
-            previous, receiver.inventory, receiver.staged_inventory = (
-                receiver.inventory,
-                receiver.staged_inventory,
-                None,
-            )
+            previous, receiver.inventory = receiver.inventory, receiver.staged_inventory
+            receiver.staged_inventory = None
             self._detect_lost_frames(receiver, previous)
             receiver.collection_ids = {series.collection_id for series in receiver.inventory}
             receiver.has_inventory = True

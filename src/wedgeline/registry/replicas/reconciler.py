@@ -39,7 +39,9 @@ MAX_DROP_RECORD_COUNT = 65_536  # In each of those series.
 
 class Reconciler:
     def __init__(self, state: State, sessions: Sessions, sealer: Sealer, orphans: OrphanCollector) -> None:
-        self._state, self._locations, self._sealer = state, state.locations, sealer
+        self._state = state
+        self._locations = state.locations
+        self._sealer = sealer
         task_ids = itertools.count(state.next_id)  # They hold the epoch, so no two coordinators use the same.
         self._space = SpaceBudget(state, sessions)
         self.orphans = orphans

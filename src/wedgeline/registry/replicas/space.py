@@ -15,7 +15,8 @@ INGEST_HORIZON = 20.0  # Seconds of ingest that are assumed to remain in a run w
 
 class SpaceBudget:
     def __init__(self, state: State, sessions: Sessions) -> None:
-        self._state, self._sessions = state, sessions
+        self._state = state
+        self._sessions = sessions
 
     def estimate_ingest_bytes(self, receiver_count: int) -> int:
         """Return the bytes that the open senders will still write to each of `receiver_count` receivers."""

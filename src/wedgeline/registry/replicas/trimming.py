@@ -46,7 +46,10 @@ class Trim:
 
 class Trimmer:
     def __init__(self, state: State, sessions: Sessions, task_ids: Iterator[int], unverified: Inventory) -> None:
-        self._state, self._locations, self._sessions, self._task_ids = state, state.locations, sessions, task_ids
+        self._state = state
+        self._locations = state.locations
+        self._sessions = sessions
+        self._task_ids = task_ids
         self._unverified = unverified
         self.trims: dict[int, Trim] = {}  # By task id.
         self._assigned: Inventory = {}
@@ -117,7 +120,8 @@ class Trimmer:
             bitmaps.add_numbers(trim.dropped, receiver, dropped)
         is_useful = bool(trim.numbers if is_for_drain else trim.dropped)
         if is_useful:
-            trim.unasked, trim.unconfirmed = set(trim.kept), set(trim.kept)
+            trim.unasked = set(trim.kept)
+            trim.unconfirmed = set(trim.kept)
             bitmaps.add_numbers(self._assigned, series, trim.numbers)
             self.trims[next(self._task_ids)] = trim
         return is_useful

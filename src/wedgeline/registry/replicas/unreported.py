@@ -18,7 +18,8 @@ SCAN_INTERVAL = 3.0
 
 class UnreportedFrames:
     def __init__(self, state: State, sessions: Sessions) -> None:
-        self._state, self._sessions = state, sessions
+        self._state = state
+        self._sessions = sessions
         self._scan_time = 0.0
         self._previous_frames: Inventory = {}
 
@@ -45,8 +46,8 @@ class UnreportedFrames:
         locations = self._state.locations
         if not locations.unreported_single_copies:
             return {}
-        staying = [receiver for receiver in locations.receivers.values() if receiver.counts_as_replica]
+        replicas = [receiver for receiver in locations.receivers.values() if receiver.counts_as_replica]
         return {
-            series: frames - find_copies(series, frames, staying)[1]
+            series: frames - find_copies(series, frames, replicas)[1]
             for series, frames in locations.unreported_single_copies.items()
         }

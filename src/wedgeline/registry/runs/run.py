@@ -49,7 +49,9 @@ def add_counters(totals: dict[str, int], counters: dict[str, int]) -> None:
 
 class Run:
     def __init__(self, record: RunRecord, frame_set: FrameSet, part_cache: PartCache) -> None:
-        self.record, self.info, self.run_id = record, record.info, record.run_id
+        self.record = record
+        self.info = record.info
+        self.run_id = record.run_id
         self.frame_set = frame_set
         self.part_cache = part_cache
         self.full = BitMap()
@@ -57,7 +59,9 @@ class Run:
         self.exclusions: dict[str, BitMap] = {}  # The same frames, by reason.
         self.skipped = BitMap()  # Wedges that are known to exist, and whose frames are all excluded.
         self._empty: tuple[int | None, BitMap] = (None, BitMap())  # A frame count, and `find_empty_wedges` at it.
-        self.ready, self.leased, self.completed = BitMap(), BitMap(), BitMap()
+        self.ready = BitMap()
+        self.leased = BitMap()
+        self.completed = BitMap()
         self.lease_counts: dict[str, int] = {}  # By worker id.
         self.waiting: dict[int, Retry] = {}  # With the retry time for a healthy worker.
         self._retry_heaps: dict[bool, list[Retry]] = {False: [], True: []}  # By whether the worker is suspect.
@@ -72,7 +76,8 @@ class Run:
         self.idle_start_time = 0.0  # Service time at which a lease last ended, or the backlog began.
         self.counters: dict[str, int] = {}
         self.mean_wedge_seconds: float | None = None
-        self.full_rate, self.completion_rate = RateMeter(), RateMeter()
+        self.full_rate = RateMeter()
+        self.completion_rate = RateMeter()
 
     @property
     def wedge_count(self) -> int:
