@@ -72,3 +72,6 @@ planner or the copy path. 360814c and 0490d7a were then run alternately on an id
 
 The code had not become slower. The ratio moved by a third within these eight runs, because the write rate drifted while repair did
 not follow it. That suggests that repair is bound by reads on this disk, for which the write rate is the wrong reference.
+
+0490d7a and the reconciler were compared only on a heavily loaded machine, with 0.7 GB to repair, in nine alternating pairs: medians of
+1.08 GB/s (0.73 to 1.33) and 0.99 GB/s (0.49 to 1.33). That does not exclude a small loss.

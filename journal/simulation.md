@@ -81,8 +81,20 @@ A seed replays exactly only on the same source: any change to the product or a m
 The first run had 183 million steps, 1.2 million acknowledged frames, 68,224 seals, 69,156 adoptions during sealing, 51,808
 takeovers, 28,669 refused commits, 41,035 empty, old or destroyed disks, 9,437 drains and 132,112 packed collections.
 
+## After a loss
+
+The first fault model stopped at one lost copy, and checked stored bytes only from below. It now also has double losses (of saved frames
+and results, or of packed frame tables), resends of lost frames, transient read errors, all disks full, cancelled drains, abandoned
+reservations, stalled drops and partitions of one client. `copies.py` checks each acknowledgment, drop and retirement against the disks
+at that moment, and `audit.py` waits until every record has exactly its target of copies. [replica-reconciler.md](replica-reconciler.md)
+lists the product bugs that this found. Four further failures were errors of the model or its checks.
+
+A seed now costs about 0.11 processor seconds with `--fast`, against 0.05. The new faults and checks took it to 0.06; the rest came with
+the real sender, the real control channel and the archiver. Its profile is flat. Seeds 6,000,000 to 6,039,999 were clean at 322326a.
+
 ## Not simulated
 
 etcd's own consensus, the launch guard and `registry recover`; the segment store; batches of several frames; inventories
 that span several messages; runs large enough for several archive parts or result pages; several processors or
-priorities; clocks that run at different rates.
+priorities; clocks that run at different rates; the loss of every copy of an unreported frame or of a packed table of results; read errors
+that outlast the 10 s for which the registry waits.

@@ -107,7 +107,9 @@ class Archive(Process):
         assert not (discarded and isinstance(source, control.Grant)), f"release: the discarded {discarded} are granted"
         for row in rows:
             keys = [(run.frame_set_id, each.run_name, row[0] // each.wedge_size) for each in source.archived.locations]
-            is_readable = row[0] not in frames - discarded or any(row in self.files.get(key, ()) for key in keys)
+            stored_rows = [stored for key in keys for stored in self.files.get(key, ()) if stored[0] == row[0]]
+            is_stored = row in stored_rows if row[1] else bool(stored_rows)  # With size 0, the file's checksum is used.
+            is_readable = row[0] not in frames - discarded or is_stored
             if not is_readable and row[0] not in self.history.frame_sets[run.frame_set_id].released:
                 raise UnavailableError(f"the receivers of {row} are down, and its file is damaged")
             assert is_readable, f"release: {row} is at none of the locations {keys}"
