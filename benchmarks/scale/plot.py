@@ -15,7 +15,7 @@ def plot_timeline(timeline_file: Path, image_file: Path):
     timeline = json.loads(timeline_file.read_text())
     samples = timeline["samples"]
     # Each host records its own share of a fault that spans hosts.
-    faults = {(fault["description"], round(fault["start_time"])): fault for fault in timeline["faults"]}.values()
+    faults = {(fault["description"], round(fault["start_time"], -1)): fault for fault in timeline["faults"]}.values()
     minutes = np.array([sample["time"] for sample in samples]) / 60
     figure, axes = plt.subplots(5, sharex=True, figsize=(9, 8), layout="constrained")
     panels = {
@@ -29,9 +29,9 @@ def plot_timeline(timeline_file: Path, image_file: Path):
         if key == "latency":
             for statistic, name, color in (("maximum", "maximum", SECOND_LINE_COLOR), ("p50", "median", LINE_COLOR)):
                 values = [sample[key][statistic] * 1000 if sample[key] else np.nan for sample in samples]
-                panel.semilogy(minutes, values, color=color, linewidth=0.8, label=name)
-            panel.yaxis.set_major_formatter("{x:g}")
-            panel.legend(loc="upper left", frameon=False, labelspacing=0)
+                panel.plot(minutes, values, color=color, linewidth=0.8, label=name)
+            panel.set_ylim(0, 1.3 * panel.get_ylim()[1])
+            panel.legend(loc="upper right", frameon=False, ncols=2)
         else:
             panel.plot(minutes, [sample[key] for sample in samples], color=LINE_COLOR, linewidth=1)
             panel.set_ylim(bottom=0)
@@ -39,8 +39,8 @@ def plot_timeline(timeline_file: Path, image_file: Path):
         panel.spines[["top", "right"]].set_visible(False)
         for fault in faults:
             panel.axvspan(fault["start_time"] / 60, fault["end_time"] / 60, color=FAULT_COLOR, alpha=0.2, linewidth=1)
-    for fault in faults:
-        position = (fault["start_time"] + fault["end_time"]) / 120, 1.03
+    for index, fault in enumerate(sorted(faults, key=lambda fault: fault["start_time"])):
+        position = (fault["start_time"] + fault["end_time"]) / 120, 1.03 + 0.13 * (index % 2)
         axes[0].annotate(
             fault["description"], position, xycoords=("data", "axes fraction"), ha="center", color=FAULT_COLOR
         )

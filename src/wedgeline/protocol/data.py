@@ -24,6 +24,7 @@ class SenderLoad(msgspec.Struct, frozen=True, array_like=True):
 
     queue_delay: Annotated[float, msgspec.Meta(ge=0)] = 0.0  # Age in seconds of its oldest unacknowledged frame.
     buffer_occupancy: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0  # At 1, frames are refused or the caller blocks.
+    refuses_frames: bool = False  # When its buffer is full, instead of blocking.
 
 
 class WriteBatch(Message, frozen=True):

@@ -6,6 +6,7 @@ Rules:
 - Each class of traffic has a rate limit, which a proportional-integral controller moves so that the pressure settles
   at 1. The rest of the sender's buffer stays free for a failover.
 - No limit is a constant in bytes per second. Each has a minimum, which is a share of the measured ingest rate.
+  The minimums shrink by `CRITICAL_RATE_FACTOR` while a sender that refuses frames is above `CRITICAL_OCCUPANCY`.
 
 journal/congestion-control.md has the controllers that lost.
 """
@@ -20,6 +21,8 @@ from dataclasses import dataclass
 from wedgeline.protocol.data import SenderLoad
 
 TARGET_OCCUPANCY = 0.2
+CRITICAL_OCCUPANCY = 0.5
+CRITICAL_RATE_FACTOR = 0.2
 MINIMUM_DELAY_ALLOWANCE = 0.1  # A smaller rise of the queue delay, in seconds, is noise.
 NEGLIGIBLE_PRESSURE = 0.2
 MAXIMUM_PRESSURE = 4.0
@@ -90,5 +93,7 @@ class CongestionController:
             delay = min(delay, baseline_delay * occupancy / baseline_occupancy)
         delay_pressure = (delay - baseline_delay) / max(baseline_delay, MINIMUM_DELAY_ALLOWANCE)
         self.pressure = min(max(occupancy / TARGET_OCCUPANCY, delay_pressure), MAXIMUM_PRESSURE)
+        if any(load.refuses_frames and load.buffer_occupancy > CRITICAL_OCCUPANCY for load in loads):
+            ingest_rate *= CRITICAL_RATE_FACTOR
         for traffic_class, limit in self.limits.items():
             limit.update_rate(self.pressure, ingest_rate, traffic_class in limited_classes, elapsed)

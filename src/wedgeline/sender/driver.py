@@ -155,8 +155,11 @@ class SenderDriver:
     def _get_load(self) -> data.SenderLoad:
         """Called on the thread of a stream."""
         usage = self.intake.usage
-        occupancy = max(usage.byte_count / usage.byte_limit, self.get_caller_occupancy())
-        return data.SenderLoad(self._queue_delay, min(occupancy, 1.0))
+        caller_occupancy = self.get_caller_occupancy()
+        occupancy = max(usage.byte_count / usage.byte_limit, caller_occupancy)
+        return data.SenderLoad(
+            self._queue_delay, min(occupancy, 1.0), caller_occupancy > 0 or not self.intake.is_blocking
+        )
 
     def _handle_answer(self, reply: control.Reply) -> None:
         self.handle_event(events.RegistryAnswered(reply, self.intake.frame_extent))

@@ -19,7 +19,8 @@ CALM_DELAY = 0.05
 class Bottleneck:
     """Background bytes go first, which is the worst case for the sender."""
 
-    def __init__(self, monkeypatch, capacity, buffer_seconds=1.0):
+    def __init__(self, monkeypatch, capacity, buffer_seconds=1.0, refuses_frames=False):
+        self.refuses_frames = refuses_frames
         self.now, self.capacity, self.buffer_seconds = 1000.0, capacity, buffer_seconds
         monkeypatch.setattr(arbiter, "time", SimpleNamespace(monotonic=lambda: self.now))
         self.senders = SenderActivity()
@@ -38,7 +39,9 @@ class Bottleneck:
         for _ in range(round(seconds / STEP_SECONDS)):
             self.now += STEP_SECONDS
             if load:
-                sender_load = data.SenderLoad(self.delays[0], min(self.delays[0] / self.buffer_seconds, 1))
+                sender_load = data.SenderLoad(
+                    self.delays[0], min(self.delays[0] / self.buffer_seconds, 1), self.refuses_frames
+                )
                 self.senders.record_message(data.Heartbeat(1, sender_load), self.now)
                 self.arbiter.record_ingest(load * step_bytes)
                 self.delays.append(CALM_DELAY + self.queued_bytes / (load * self.capacity))
@@ -63,6 +66,13 @@ def test_background_traffic_takes_the_spare_capacity_and_leaves_half_of_the_buff
     assert sum(shares) > 0.85 * (1 - load)
     assert min(shares) > 0.3 * (1 - load)
     assert bottleneck.peak_delay < 0.5
+
+
+def test_minimum_shares_yield_before_frames_are_refused(monkeypatch):
+    bottleneck = Bottleneck(monkeypatch, 1e9, refuses_frames=True)
+    bottleneck.measure_background_share(3, 0.93, [])
+    assert min(bottleneck.measure_background_share(30, 0.93, list(TrafficClass))) > 0
+    assert bottleneck.peak_delay < 0.7
 
 
 def test_large_buffer_does_not_become_latency(monkeypatch):
