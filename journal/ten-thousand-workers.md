@@ -36,6 +36,12 @@ With real reads and writes on 24 receivers, on a VM whose cores were 1.7 times s
 one run, and two more did not end within 90 s. Workers now double a probe's timeout, up to 16 s, and wait in a queue apart
 from receivers and senders. The benchmark was also eased: workers join at 500 a second instead of 1,000.
 
+After that, one run each with real reads and writes: 1,929 commits/s with a claim p99 of 1.4 s and no lost lease at a load
+average of 19 to 48, and 463 commits/s with 1,440 lost leases at a load average of 120. **The target is missed**, and was
+not measured on an idle machine. 2,000 workers gave 1,081 commits/s, against 922 for version 0.1.0 with its lighter clients a
+minute later. With 500 clients in a process instead of 125 they gave 675, so the clients' interpreters also limit the run
+with 10,000.
+
 ## A takeover
 
 10,000 handshakes took longer than a lease on a busy machine, and 5,039 leases expired. A takeover now adds one second for

@@ -17,7 +17,7 @@ from benchmarks.scale.lightweight_clients import (
     get_p99_milliseconds,
     run_clients,
 )
-from benchmarks.scale.nodes import get_leader, measure_resources
+from benchmarks.scale.nodes import get_leader, get_leader_pids, measure_resources
 from benchmarks.workers import Worker
 from wedgeline.synthetic.integration import IntegrationSettings
 
@@ -40,6 +40,7 @@ def measure_workers(settings, worker_count=2000, receiver_count=6, wedge_seconds
         stream = Stream.create(client, worker_count * 200, 200, processor=PROCESSOR, wedge_size=10)
         stream.send_frames()
         start_time = time.monotonic() + SPAWN_SECONDS
+        leader_pids = get_leader_pids(cluster)  # A saturated coordinator answers the probe for it too late.
         join_seconds = 1 if worker_count <= 2000 else worker_count / 1000
         join_time = start_time + join_seconds + 4
         end_time = join_time + join_seconds + 12
@@ -50,7 +51,7 @@ def measure_workers(settings, worker_count=2000, receiver_count=6, wedge_seconds
         ]
         with run_clients(Target.create(client, stream.run), calls, end_time + 1) as samples:
             time.sleep(end_time - 10 - time.monotonic())
-            resources = measure_resources(cluster, client, 10)
+            resources = measure_resources(cluster, client, 10, leader_pids)
         check_wedge_results(stream, len(samples["commit"]))
         assert client.get_status().epoch == 1, "the load caused a takeover"
     commit_times, joins = samples["commit"][:, 0], samples.pop("connect and claim")

@@ -31,7 +31,8 @@ from wedgeline.rpc.framing import open_stream
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.worker.attempt import RENEWALS_PER_LEASE_DURATION
 
-CLIENTS_PER_PROCESS = 500
+CLIENTS_PER_PROCESS = 125
+MAX_PROCESS_COUNT = 20
 THREADS_PER_PROCESS = 32
 PROCESSOR = "checksum"
 CLAIM_TIMEOUT = 5
@@ -168,7 +169,7 @@ def run_clients(target, calls, close_time=0, process_count=None):
 
     It maps each kind to an array of rows (end time, seconds).
     """
-    process_count = process_count or -(-len(calls) // CLIENTS_PER_PROCESS)
+    process_count = process_count or min(-(-len(calls) // CLIENTS_PER_PROCESS), MAX_PROCESS_COUNT)
     samples = {}
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
         futures = [

@@ -34,13 +34,13 @@ def measure_tenths(cluster, detector):
 
 
 def measure_long_run(settings, frame_count=24_000_000):
-    """The sender is closed-loop, and 50 lightweight workers keep up with it. The run stays open."""
+    """The sender is closed-loop, beside 200 lightweight workers. The run stays open."""
     with settings.start_cluster(receiver_settings=SMALL_POOLS) as (cluster, client):
         stream = Stream.create(client, frame_count, FRAME_SIZE, processor=PROCESSOR)
-        calls = [(LightweightClient.run_worker, 0, float("inf"), 0)] * 50
+        calls = [(LightweightClient.run_worker, 0, float("inf"), 0)] * 200
         with (
             stream.run.open_sender() as sender,
-            run_clients(Target.create(client, stream.run), calls, process_count=2),
+            run_clients(Target.create(client, stream.run), calls, process_count=10),
             ThreadPoolExecutor(1) as executor,
         ):
             tenths = executor.submit(measure_tenths, cluster, stream.detector)

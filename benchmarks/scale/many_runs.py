@@ -122,7 +122,9 @@ def start_receivers(argument_lists):
 
 def create_packed_run(client):
     stream = Stream.create(client, 1_320_000, FRAME_SIZE, processor=PROCESSOR)
-    with run_clients(Target.create(client, stream.run), [(LightweightClient.run_worker, 0, float("inf"), 0)] * 50):
+    with run_clients(
+        Target.create(client, stream.run), [(LightweightClient.run_worker, 0, float("inf"), 0)] * 200, process_count=10
+    ):
         stream.send_frames()
     while not stream.run.get_status().is_packed:
         time.sleep(0.2)

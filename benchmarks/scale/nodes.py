@@ -15,10 +15,13 @@ def get_leader(cluster, role):
     return next(node for node in cluster.get_nodes() if node.role == role and node.is_leader)
 
 
-def measure_resources(cluster, client, seconds):
+def get_leader_pids(cluster):
+    return {role: [get_leader(cluster, role).pid] for role in ("coordinator", "etcd")}
+
+
+def measure_resources(cluster, client, seconds, leader_pids=None):
     """The active coordinator, the etcd leader and the busiest receiver, over `seconds`."""
-    pids = {role: [get_leader(cluster, role).pid] for role in ("coordinator", "etcd")}
-    pids["receiver"] = list_pids(cluster, "receiver")
+    pids = (leader_pids or get_leader_pids(cluster)) | {"receiver": list_pids(cluster, "receiver")}
     start_seconds = {pid: get_cpu_seconds([pid]) for role_pids in pids.values() for pid in role_pids}
     time.sleep(seconds)
     figures = {}
