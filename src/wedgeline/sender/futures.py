@@ -4,6 +4,9 @@ A standard `Future` owns a condition and two lists, and costs several microsecon
 methods from the shared outcome. It initializes its base class only when something needs that state, as
 `concurrent.futures.wait` and `as_completed` do, and is then completed with `set_result` or `set_exception`.
 
+`wait` and `as_completed` hold the conditions of earlier futures while they initialize a later one, which takes the lock
+of its outcome. The holder of that lock must therefore never take a condition that another thread can reach.
+
 A thread waits on a `SimpleQueue`, never on a `threading.Event`: that takes its lock in Python code, where a
 `KeyboardInterrupt` leaves the lock held.
 """
@@ -25,6 +28,13 @@ from wedgeline.errors import WedgelineError
 logger = logging.getLogger(__name__)
 
 DoneCallback = Callable[[Future[None]], object]
+
+
+def _complete_future(future: Future[None], error: WedgelineError | None) -> None:
+    if error:
+        future.set_exception(error)
+    else:
+        future.set_result(None)
 
 
 class BatchOutcome:
@@ -50,9 +60,13 @@ class BatchOutcome:
                 self.partial_errors.update(dict.fromkeys(indexes, error))
                 callbacks = [entry for entry in self.callbacks if entry[0].done()]
                 self.callbacks = [entry for entry in self.callbacks if not entry[0].done()]
-            self.initialized_futures = [future for future in self.initialized_futures if not future.update_base()]
-            while self.waiters:
-                self.waiters.pop().put(None)
+            done_futures = [future for future in self.initialized_futures if future.done()]
+            self.initialized_futures = [future for future in self.initialized_futures if not future.done()]
+            waiters, self.waiters = self.waiters, set()
+        for future in done_futures:
+            _complete_future(future, future.exception())
+        for waiter in waiters:
+            waiter.put(None)
         for future, callback in callbacks:
             try:
                 callback(future)
@@ -72,22 +86,14 @@ class FrameFuture(Future[None]):
     def __getattr__(self, name: str) -> Any:
         with object.__getattribute__(self, "_outcome").lock:
             if not self._is_base_initialized:
-                Future.__init__(self)
-                self._is_base_initialized = True
-                self.set_running_or_notify_cancel()
-                if not self.update_base():
+                base: Future[None] = Future()
+                base.set_running_or_notify_cancel()
+                if is_done := self.done():
+                    _complete_future(base, self.exception())
+                vars(self).update(vars(base), _is_base_initialized=True)
+                if not is_done:
                     self._outcome.initialized_futures.append(self)
         return object.__getattribute__(self, name)
-
-    def update_base(self) -> bool:
-        """Give the outcome to the initialized base class. Return False if there is none yet."""
-        if not self.done():
-            return False
-        if error := self.exception():
-            self.set_exception(error)
-        else:
-            self.set_result(None)
-        return True
 
     def cancel(self) -> bool:
         return False

@@ -4,6 +4,7 @@ from concurrent.futures import FIRST_EXCEPTION, as_completed, wait
 
 import pytest
 
+from tests.support import wait_until
 from wedgeline.errors import FrameRefusedError
 from wedgeline.sender.futures import BatchOutcome, FrameFuture, FutureList
 
@@ -70,3 +71,22 @@ def test_future_list_behaves_as_a_list():
     assert [third] + futures[1:] + futures[:1] == [third, second, first]  # noqa: RUF005
     futures.append(third)
     assert (len(futures), futures[-1]) == (3, third)
+
+
+def test_acknowledgment_while_wait_locks_the_futures_of_a_batch_does_not_deadlock():
+    """`wait` holds the condition of the first future while it initializes the second."""
+    outcome = BatchOutcome()
+    resolver = threading.Thread(target=outcome.resolve_frames, args=(None, None), daemon=True)
+
+    class RacingFuture(FrameFuture):
+        def __getattr__(self, name):
+            if outcome.initialized_futures and not outcome.is_resolved:
+                resolver.start()
+                wait_until(lambda: outcome.is_resolved)
+            return super().__getattr__(name)
+
+    futures, results = [RacingFuture(outcome, index) for index in range(2)], []
+    waiter = threading.Thread(target=lambda: results.append(wait(futures)), daemon=True)
+    waiter.start()
+    waiter.join(20)
+    assert results == [(set(futures), set())]
