@@ -214,6 +214,15 @@ def test_hit_of_a_run_that_is_deleted_before_the_archiving_is_kept(harness, admi
     assert archiver.complete_jobs() == [list(range(10))]
 
 
+def test_hit_of_a_run_that_is_deleted_before_the_archive_is_opened_is_kept(harness, admin, run):
+    admin.save_frames(run, range(10))
+    commit_hits(admin, [3])
+    admin.create_run("second", source=run)
+    admin.call(control.DeleteRun(run.run_id, False, admin.call(control.PlanDeletion(run.run_id))))
+    commit_hits(admin, [7])
+    assert ModelArchiver(harness, keeps_only_hits=True).complete_jobs() == [list(range(10))]
+
+
 @pytest.mark.parametrize("failing_count", [1, 2])
 def test_full_archive_stops_releases_and_one_failing_wedge_does_not(harness, admin, run, failing_count):
     admin.save_frames(run, range(10 + 10 * failing_count))

@@ -92,9 +92,9 @@ class Retention:
         return frames
 
     def protect_hits(self, run: Run) -> None:
-        """Call before the deletion of `run`. Its wedges that still wait for other runs are then kept whole."""
-        archive, copies = self._state.copies.archive, self._state.copies.get_frame_copies(run.info.frame_set_id)
-        if archive and archive.keeps_only_hits and len(run.frame_set.run_ids) > 1:
+        """Call before the deletion of `run`. Any archive, also a later one, then keeps its completed wedges whole."""
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        if len(run.frame_set.run_ids) > 1:
             frames = _expand_wedges(run, run.completed) - copies.discarded.numbers
             copies.protected.update_numbers(self._state.batches, frames)
 
