@@ -20,8 +20,8 @@ breaks too. It loses nothing either, and the wedge that arrives when the outage 
 
 | Load | Limit | Whole wedges before (0490d7a) | After |
 |---|---|---|---|
-| 110% | 91% | 21% of 116 | 91.3% of 149 |
-| 200% | 50% | Not measured | 50.0% of 36 |
+| 110% | 91% | 21% of 116 | 91.3% of 149 with the overdraft; 90.6% with the wait, and 91.3% with 300 kB images |
+| 200% | 50% | Not measured | 50.0% of 36 with the overdraft; 63% of 90 with the wait, but the loaded host offered only 177% |
 
 The first two runs showed 97 and 98%, above the limit. At a load average of 70 the benchmark's process could not keep the
 detector's rate, so there was little overload. It now prints the load that it offered; the old version's run predates that.

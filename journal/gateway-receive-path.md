@@ -39,3 +39,20 @@ and 1,430 (alternately, on a loaded host), with as many huge pages.
 
 The layout of an image allowed only its times to vary, so a `pulse_id` in `user_data` sent each message through the full parser.
 Any scalar outside the ids may now vary.
+
+## Results: the goal of 90% is missed in every case
+
+`python -m benchmarks.gateway --discard` on an idle 32-core VM, three times, alternately with 0490d7a. Cores are the gateway's.
+
+| Case | 0490d7a | libzmq, in batches | Plain socket | Reference |
+|---|---|---|---|---|
+| 9 MB, one endpoint, GB/s | 2.19, 2.29, 2.23 on 1.8 cores | 2.22, 2.23, 2.38 on 1.9 | 2.09, 2.15, 2.24 on 1.2 | Raw TCP 2.55, 2.86, 3.66; ZeroMQ 2.79, 2.96, 3.87 |
+| 9 MB, eight endpoints, GB/s | 3.68, 3.97, 3.46 on 3.6 | 3.99, 3.41, 3.98 on 3.9 | 4.44, 4.21, 4.12 on 2.7 | Sender 7.38, 7.33, 7.19; ZeroMQ 13.7, 13.2, 12.8 |
+| 20 kB, thousand images/s | 19.0, 21.6, 20.9 | 27.6, 27.2, 23.7 | 36.1, 31.8, 39.2 | ZeroMQ 50.6, 54.4, 49.4 |
+| 2 kB, thousand images/s | 31.6, 34.1, 34.4 | 48.0, 55.5, 56.6 | 118, 124, 136 | ZeroMQ 315, 260, 229 |
+
+For small images, batches alone gain 1.3 to 1.6 times, and the plain socket another 1.4 to 2.4. One interpreter is then the limit.
+
+The guess for large images was that libzmq's allocation and the second copy set the rate. They set only the cost: the plain socket
+takes a third less CPU for each byte, but one endpoint is 3% slower, and eight are 15% faster. The plain socket is kept for
+its cost and for small images.
