@@ -5,12 +5,23 @@ import struct
 import threading
 from dataclasses import dataclass
 
+import xxhash
 from pyroaring import FrozenBitMap
 
 from wedgeline.protocol.records import ROW, Payload, compute_checksum
 from wedgeline.sender.futures import BatchOutcome
 
 MAX_BUFFERED_FRAME_COUNT = 1 << 21  # The default buffer, in frames of 2 KiB.
+MIN_PIECEWISE_SIZE = 512 << 10  # Of frames this large, only compressed images share a batch.
+CHECKSUM_PIECE_SIZE = 63 << 10  # xxhash keeps the GIL for less than 64 KiB.
+
+
+def _compute_piecewise_checksum(payload: Payload) -> int:
+    """Equal to `compute_checksum`, without a GIL handover."""
+    view, hasher = memoryview(payload), xxhash.xxh3_64()
+    for offset in range(0, len(view), CHECKSUM_PIECE_SIZE):
+        hasher.update(view[offset : offset + CHECKSUM_PIECE_SIZE])
+    return hasher.intdigest()
 
 
 @dataclass(slots=True, eq=False)
@@ -56,7 +67,8 @@ class FrameBatch:
                 fields = [0] * (3 * len(self.numbers))
                 fields[0::3] = self.numbers
                 fields[1::3] = map(len, self.payloads)
-                fields[2::3] = map(compute_checksum, self.payloads)
+                is_image_stripe = len(self.numbers) > 1 and self.size > len(self.numbers) * MIN_PIECEWISE_SIZE
+                fields[2::3] = map(_compute_piecewise_checksum if is_image_stripe else compute_checksum, self.payloads)
                 self._table = struct.pack(ROW.format + ROW.format[1:] * (len(self.numbers) - 1), *fields)
             return self._table
 
