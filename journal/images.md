@@ -49,14 +49,32 @@ row adds to the one above; `copy=False`, a store that discards, 1,100/s offered,
 | Copy the payload to the pool without releasing the GIL | 9 | 887 |
 | One `sendmsg` for the batch instead of a `sendfile` for each image | 8 | 1,092 |
 | Stripes of 16 | 6 | 1,091 |
-| Checksums in pieces that keep the GIL (not kept) | 6 | 1,053 |
+| Checksums in pieces that keep the GIL | 6 | 1,053 |
 
 With the default `copy=True` the best of these gave 842/s, because the caller's copy takes 0.95 ms. Copying in rows of 2 KiB to
-1 MiB was slower than one `memmove`, and a fresh array cost 15 ms in page faults, so arrays are reused and helpers take parts.
+1 MiB was slower than one `memmove`, and a fresh array cost 15 ms in page faults, so arrays are reused. Helper threads were tried.
 
 On the idle VM these changes gave only 406 to 441/s, with disks and workers. With a store that discards and no workers,
 `copy=False` gave 898 to 1,100/s, and `copy=True` 625 to 650 without helpers, 600 to 620 with one and 568 to 577 with two.
-Although 77% of the cores were idle, the threads waited in run queues for about as long as each image took.
+Although 77% of the cores were idle, the threads waited in run queues for about as long as each image took: a thread that is
+woken for the GIL seems to be placed behind one that compresses. The helpers were removed.
+
+Scheduler settings were then tried on a busy host, by mistake without stripes (`copy=False`, images/s, three runs): none 211 to
+435; each encoder pinned 307 to 470; encoders on cores of their own 393 to 665; nice 10, 264 to 317; a 50 ms slice 253 to 379.
+Only separate cores helped, and a library should not pin its caller's threads. The `SCHED_IDLE` runs were void, because they
+inherited the affinity of the previous trial.
+
+Stripes for all frames of this size doubled the latency on capped links, so only images get them. Their effect on images over
+capped links has not been measured. Alternately on an idle VM, 1,100/s offered for 5 s, `copy=False`, disks and ten workers:
+
+| Stripes of 16 | Gaps | Median latency, ms | Peak with `copy=True` |
+|---|---|---|---|
+| Alone | 1,009 (busy host), 0, 0 | 641, 281, 234 | 535, 507, 544 |
+| With checksums that keep the GIL (**chosen**) | 0, 0, 0 | 121, 91, 140 | 399, 552, 341 |
+
+In these runs the last result came 5.2 to 6.3 s after the last frame. One cause: importing h5py runs `uname`, so each worker's
+first wedge counted as having had a subprocess, and its commit waited 5 s. That is fixed, but was not measured again on an idle
+VM. `copy=True` reaches half of the aim. Encoders in separate processes would avoid the GIL, and have not been tried.
 
 ## Invalid pixels
 

@@ -3,6 +3,7 @@
 import io
 import json
 import shlex
+import subprocess
 import sys
 import tarfile
 from dataclasses import replace
@@ -164,3 +165,14 @@ def test_jungfrau_transform_gives_photons_and_keeps_invalid_pixels_and_metadata(
 def test_invalid_result_of_a_transform_is_refused(tmp_path, transform, message):
     with pytest.raises(InvalidRequestError, match=message):
         create_command_processor("true", None, tmp_path, transform)(create_wedge())
+
+
+def test_loading_the_image_codec_does_not_delay_a_commit():
+    program = """
+from wedgeline.formats.compression import load_codec
+from wedgeline.worker.interruption import SignalMonitor
+monitor = SignalMonitor()
+load_codec()
+print(monitor.classify_attempt())
+"""
+    assert subprocess.check_output([sys.executable, "-c", program]) == b"(None, False)\n"

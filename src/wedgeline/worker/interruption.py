@@ -13,6 +13,7 @@ partial result as a success. An attempt is therefore in one of three classes:
 import contextlib
 import ctypes
 import os
+import platform
 import resource
 import signal
 from pathlib import Path
@@ -42,6 +43,7 @@ class SignalMonitor:
         # The supervisor decides whether the wedge finishes. Unlike SIG_IGN, a handler is not inherited by a program.
         signal.signal(signal.SIGTERM, self._absorb_signal)
         self._observable_handlers = {signal.SIG_DFL, signal.SIG_IGN, _get_native_handler(signal.SIGTERM)}
+        platform.processor()  # Cached. Importing h5py would run `uname` for it, and so delay the first commit.
         self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
         os.register_at_fork(
             before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]),
