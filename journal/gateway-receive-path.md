@@ -56,3 +56,12 @@ For small images, batches alone gain 1.3 to 1.6 times, and the plain socket anot
 The guess for large images was that libzmq's allocation and the second copy set the rate. They set only the cost: the plain socket
 takes a third less CPU for each byte, but one endpoint is 3% slower, and eight are 15% faster. The plain socket is kept for
 its cost and for small images.
+
+With eight endpoints the interpreter does not seem to be the limit. Two gateway processes with four endpoints and a run each gave 4.1
+and 4.8 GB/s together, and one process 3.7 and 6.3 (alternately, on a shared host). Receiving and sending one after the other would
+give 4.7 GB/s by the table's references, and the gateway reaches 90% of that. This suggests a resource that the emitters and the
+receivers share on one VM, such as memory bandwidth; it was not isolated. Several gateways that share a run were therefore not built.
+They would help small images, and a detector that is faster than one host's link.
+
+On the shared host, one endpoint reached 114% and 89% of raw TCP. Reads of 4 MiB, and `mallopt` against heap trimming, each won two
+of three pairs with small images while equal runs differed twofold, so neither was adopted.
