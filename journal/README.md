@@ -43,6 +43,7 @@ historical. The current ones are in [performance](../docs/performance.md) and [s
 ## Processing and output
 
 - [worker-supervisor](worker-supervisor.md): Slots, renewal and claiming ahead
+- [worker-prefetch](worker-prefetch.md): Keeping workers' reads off the disk
 - [preemption](preemption.md): Signals to a whole job
 - [external-programs](external-programs.md): CrystFEL and DIALS
 - [export](export.md): NXmx and CrystFEL out
@@ -61,6 +62,8 @@ historical. The current ones are in [performance](../docs/performance.md) and [s
 - [mutations](mutations.md): Evidence that the checks can fail
 - [faults-on-separate-machines](faults-on-separate-machines.md): Power loss, partitions and an hour of random faults
 - [promise-check](promise-check.md): The promises, listed afresh and checked
+- [promise-check-0.2](promise-check-0.2.md): Independent check of the promises, for 0.2.0
 - [bugs-found-by-checks](bugs-found-by-checks.md): Every bug, and how it was found
 - [assumptions](assumptions.md): What the code assumes about other software
 - [manual-and-upgrade](manual-and-upgrade.md): The manual, and the upgrade to 0.2.0
+- [code-review](code-review.md): An independent review of the changes since 0490d7a

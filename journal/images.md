@@ -55,7 +55,7 @@ With the default `copy=True` the best of these gave 842/s, because the caller's 
 1 MiB was slower than one `memmove`, and a fresh array cost 15 ms in page faults, so arrays are reused. Helper threads were tried.
 
 On the idle VM these changes gave only 406 to 441/s, with disks and workers. With a store that discards and no workers,
-`copy=False` gave 898 to 1,100/s, and `copy=True` 625 to 650 without helpers, 600 to 620 with one and 568 to 577 with two.
+`copy=False` gave 898 to 1,100/s, and `copy=True` 625 to 650 without extra threads, 600 to 620 with one and 568 to 577 with two.
 Although 77% of the cores were idle, the threads waited in run queues for about as long as each image took: a thread that is
 woken for the GIL seems to be placed behind one that compresses. The helpers were removed.
 
