@@ -77,11 +77,12 @@ class _ConditionWatcher:
     @property
     def conditions(self) -> Conditions:
         if time.monotonic() >= self._expiry_time:
-            self._expiry_time = time.monotonic() + CACHE_SECONDS
             try:
                 self._conditions = msgspec.json.decode(self._path.read_bytes(), type=Conditions)
             except (FileNotFoundError, msgspec.DecodeError):
                 self._conditions = Conditions()
+            # Set last, or another thread would use the previous conditions while this one reads the file.
+            self._expiry_time = time.monotonic() + CACHE_SECONDS
         return self._conditions
 
 

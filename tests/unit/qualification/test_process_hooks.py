@@ -46,4 +46,5 @@ def test_partition_holds_only_the_bytes_for_blocked_addresses(tmp_path):
 def receive_byte(listener, timeout):
     listener.settimeout(timeout)
     with listener.accept()[0] as connection:
+        connection.settimeout(timeout)
         return connection.recv(1)
