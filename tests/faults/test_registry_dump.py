@@ -76,3 +76,25 @@ def test_restore_refuses_unsafe_input_and_can_be_repeated_after_an_interruption(
         cluster.signal_node(name, signal.SIGKILL)
     with pytest.raises(PreconditionError, match="receiver-0, receiver-1 do not answer"):
         restore_registry(config, path, force=True)
+
+
+def test_running_client_sends_to_a_receiver_that_is_added_after_a_restore(cluster, tmp_path):
+    path = tmp_path / "registry.dump"
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", "processor")
+        with run.open_sender() as sender:
+            sender.send_frame(0, b"first").result(60)
+            dump_registry(cluster.config, path, force=False)
+            cluster.signal_node("receiver-2", signal.SIGSTOP)  # Prevents the drains from completing.
+            for is_cancelled in (False, True) * 3:  # The restore reverts these membership versions.
+                client.drain_receiver("receiver-2", cancel=is_cancelled)
+            cluster.signal_node("receiver-2", signal.SIGCONT)
+            client.create_run("other", "processor").open_sender().close()  # Applies the current membership.
+            restore_registry(cluster.config, path, force=True)
+            cluster.add_receiver()
+            for name in ("receiver-0", "receiver-1"):
+                cluster.signal_node(name, signal.SIGKILL)
+            sender.send_frame(1, b"second").result(30)
+            for name in ("receiver-0", "receiver-1"):
+                cluster.start_node(name)
+        assert [run.read_frame(number) for number in (0, 1)] == [b"first", b"second"]

@@ -74,7 +74,6 @@ class Placement:
 
     def __init__(self, collection_id: int, primaries: Sequence[str], membership: Membership) -> None:
         receivers = {receiver.name: receiver for receiver in membership.receivers}
-        self.membership_version = membership.version
         self._offset = collection_id
         self._primaries = [receivers[name] for name in primaries if name in receivers] or membership.receivers
         self._fallbacks = [receiver for receiver in membership.receivers if receiver not in self._primaries]

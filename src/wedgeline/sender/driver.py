@@ -219,7 +219,7 @@ class SenderLoop:
         is_added.put(None)
 
     def _apply_membership(self, membership: Membership) -> None:
-        if membership.version > self._membership.version:
+        if membership.version != self._membership.version:  # It falls if the registry is restored from a dump.
             self._membership = membership
             self.streams.apply_membership(membership)
             for driver in self._drivers.values():
