@@ -69,8 +69,8 @@ MUTATIONS = {
         [Replacement("registry/frame_sets/sealing.py", "if not self._is_adoptable(series):", "if True:")],
     ),
     "accept-conflicting-duplicate": Mutation(
-        "leases",
-        "acknowledged with other bytes",
+        "tests/integration/test_main_job.py::test_conflicting_duplicate_is_refused",
+        "DID NOT RAISE",
         [Replacement("sender/core.py", "if row == pinned_row else", "if True else")],
     ),
     "skip-read-checksums": Mutation(
