@@ -57,6 +57,23 @@ found on these links with these frames. Elsewhere the rate controller still prot
 Not tried: the round-trip time of the forwarding sockets as a signal, which includes the peer's inbound queue; and a socket priority,
 which needs a queueing discipline that we do not control.
 
+## Ten trials, where single runs had looked clean
+
+A receiver is cut off at 90%, with capped links.
+
+| Source | Trials without a gap | Two copies |
+|---|---|---|
+| 1bf6241 | 7 of 7; the series was stopped early | |
+| de3dbc0 | 8 of 10; the others had 137 and 11 gaps | |
+| 4de5813, on other VMs | 10 of 10 | 45 to 64 s |
+
+In both failed trials, reads and repair were at their minimum, together 21% of the ingest rate, while the sender's buffer kept
+filling. The hosts had probably lost CPU time; that was not measured. The minimum exists so that a blocking sender cannot starve
+the workers, and it had also applied to a sender that was about to refuse frames. Since 4de5813 it falls to a fifth once such a sender's
+buffer is half full. The VMs changed with the source, so the last row does not isolate this change.
+
+Stripes of four frames made the tail latency worse, and were reverted.
+
 ## The cost
 
 A sender whose buffer is always full, such as a blocking one that replays a file, holds the workers to 15% of a receiver's ingest

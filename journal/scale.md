@@ -82,3 +82,23 @@ The whole run of 20 minutes was made before all of these changes, and before the
    1,100 wedges/s. It is also why 30 readers of one result wait 30 ms. Recent results could be cached and served on the event loop.
 5. **Credit.** A receiver divides half of its ingest pool among the senders. Past about 35 senders at the default pool, that is
    one 9 MB frame each, and a sender waits whenever two of its frames share a receiver.
+
+## The whole run of images, and the full rate
+
+A rehearsal of 40 s on 125 receivers passed. In the first whole run, three of 16 senders began to fall behind their schedule after
+278 s. A receiver lost power in the same second, which was the wrong guess. A profile showed the sender's tick holding the GIL half
+the time: it walked every route that had ever been used, and there is one for each pair of receivers, so their number crept towards
+15,000. Idle forwarded routes are now forgotten (51d8501), and the second run, on that commit, passed. The full rate passed at its
+first attempt (4de5813), but with a buffer of 9.5 s and a median latency of 1.4 s: those hosts were near their limit.
+
+## A shift on small receivers
+
+`python -m benchmarks.shift --rate 153` (168 MB/s) on one 8-core VM, with receivers that hold half a run:
+
+| Runs | The receivers hold | Outcome |
+|---|---|---|
+| Ten of 12 s | 6 s of the stream | The disks filled in the second run, and 10,140 of 18,360 frames became gaps. Every saved frame reached the archive |
+| Four of 28 s | 14 s | No gap; the fullest receiver reached 80% |
+
+The first did not recover. A likely cause is that a wedge with a gap has no result, so its frames are not released until someone
+excludes the gap.
