@@ -90,7 +90,8 @@ at that moment, and `audit.py` waits until every record has exactly its target o
 lists the product bugs that this found. Four further failures were errors of the model or its checks.
 
 A seed now costs about 0.11 processor seconds with `--fast`, against 0.05. The new faults and checks took it to 0.06; the rest came with
-the real sender, the real control channel and the archiver. Its profile is flat. Seeds 6,000,000 to 6,039,999 were clean at 322326a.
+the real sender, the real control channel and the archiver. Its profile is flat. Seeds 6,000,000 to 6,039,999 were clean at 322326a,
+and 1,004,300 new seeds, from 10,000,000 up, at 07d4c2c.
 
 ## Not simulated
 

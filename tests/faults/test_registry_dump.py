@@ -1,12 +1,13 @@
 import signal
 
+import msgspec
 import pytest
 
 import wedgeline
 from tests.support import run_cli
 from tests.support.etcd import EtcdMembers
 from wedgeline.cluster.backup import dump_registry, restore_registry
-from wedgeline.cluster.recovery import recover_registry
+from wedgeline.cluster.recovery import collect_seen_epoch, recover_registry
 from wedgeline.errors import InvalidRequestError, PreconditionError, StaleTokenError, WedgelineError
 from wedgeline.registry import dump
 
@@ -23,6 +24,7 @@ def test_restore_after_every_registry_disk_is_lost_reuses_no_token(cluster, tmp_
         revoked_lease.release()
 
         highest_token = revoked_lease.token
+        receivers_only = msgspec.structs.replace(cluster.config, registry_nodes=[])
         for _ in range(2):  # The second restore starts from the same epoch in the dump.
             members.kill(0, 1, 2)
             for index in range(3):
@@ -32,6 +34,7 @@ def test_restore_after_every_registry_disk_is_lost_reuses_no_token(cluster, tmp_
             members.start(0, 1, 2)
             members.wait_for_refusal(0, "registry restore")
             run_cli("registry", "restore", path, cluster=cluster)
+            assert collect_seen_epoch(receivers_only)[0] > highest_token >> 32
 
             with pytest.raises(StaleTokenError):
                 revoked_lease.renew(timeout=60)

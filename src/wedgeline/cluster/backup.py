@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import time
 from pathlib import Path
 
 from wedgeline.cluster import probes
@@ -11,6 +12,9 @@ from wedgeline.config import ClusterConfig
 from wedgeline.errors import PreconditionError
 from wedgeline.registry.dump import count_runs, decode_dump, encode_dump, read_dump, restore_dump
 from wedgeline.units import format_size
+
+ADOPTION_TIMEOUT = 30.0
+POLL_INTERVAL = 0.2
 
 
 def dump_registry(config: ClusterConfig, path: Path, force: bool) -> str:
@@ -37,4 +41,21 @@ def restore_registry(config: ClusterConfig, path: Path, force: bool) -> str:
     if len(reports) == len(nodes) and not any(report.state.log for report in reports.values()):
         probes.permit_bootstrap(nodes[0], credential)
     epoch = asyncio.run(restore_dump(config, dump, seen_epoch, force))
-    return f"Restored {path} and raised the epoch to {epoch}. Runs: {count_runs(dump)}."
+    summary = f"Restored {path} and raised the epoch to {epoch}. Runs: {count_runs(dump)}."
+    if stale_names := _wait_for_receiver_epochs(config, epoch):
+        return f"{summary} {', '.join(stale_names)} have not seen that epoch yet; check that the coordinators run."
+    return summary
+
+
+def _wait_for_receiver_epochs(config: ClusterConfig, epoch: int) -> list[str]:
+    """Return the running receivers that are still below `epoch`.
+
+    If the registry's disks are lost again, only the receivers keep the next restore from reusing `epoch`.
+    """
+    credential, deadline = config.load_credential(), time.monotonic() + ADOPTION_TIMEOUT
+    while True:
+        reports = probes.probe_nodes(probes.get_receiver_report, config.receivers, credential)
+        stale_names = [name for name, report in reports.items() if report.seen_position.epoch < epoch]
+        if not stale_names or time.monotonic() > deadline:
+            return stale_names
+        time.sleep(POLL_INTERVAL)
