@@ -78,3 +78,17 @@ Not built. On an 80 MB/s link, a 9 MB frame takes 0.11 s alone and about twice t
 receiving could save at most about 0.2 s. At 97% of the link the median acknowledgment took 0.8 s and the worst 2.3 s with frames
 of half that size ([sender-flow-control](sender-flow-control.md)): that is queueing, which cut-through does not shorten. It would need
 chunks, whose cost is above, and a sender that pauses inside a frame would block the stream that carries everyone's copies.
+
+## The final timing, and what it left open
+
+[Performance](../docs/performance.md) has the figures.
+
+- `bytes` did not regress: 6.2 to 6.7 GB/s against 5.9 to 6.3. Pooled frames reach 53% of the probe.
+- Once the benchmark waited for pacing to end, reads of 2 kB and 9 MB frames were back at or above the old rates, on another VM.
+- A repeat of spliced replies at 2 GB/s settled nothing, because only 4 to 17 of 45 wedges were served in either variant. The caches
+  held 0.7 s, and with a discarding store one miss blocks a worker for 30 s. Pacing's slow start is the suspect.
+- `failover` had stalls of 9 to 14 s at 1.6 GB/s, and none at 0.7 GB/s. That matches this disk's known slowdown, but the released
+  commit was not run at the higher rate, so it is not proven.
+- **Joining workers now delay acknowledgments far more:** 18 to 40 times the calm p99 in the four runs with a calm baseline, where
+  0.1.0 published 1.5 to 2.0. The released commit was not run beside it. The guess is that reads back off only once the sender's
+  buffer fills or its delay rises by 0.1 s, whereas the old arbiter reacted to the disk's latency.
