@@ -56,8 +56,8 @@ requiring a record, to make a wedge ready and to send a batch's answers; those a
 ## Left as it is
 
 - `FrameFuture` creates the state of its base class in `__getattr__`, so it assumes that `Future` keeps that state in instance attributes.
-- `SenderLoop` ignores a membership with a lower version, which a restored dump can have. A client whose senders stay open through
-  a restore then misses new receivers and addresses until the version has caught up. Found by reading, not reproduced.
+- `SenderLoop` ignored a membership with a lower version, which a restored dump can have, so a sender that stayed open through
+  a restore missed new receivers. Since reproduced and fixed (`test_registry_dump.py`).
 - An export record is matched by path and not by host. An export to the archive's path on a host with another file system there
   could mark released frames as lost until the next verification. Found by reading, not reproduced.
 - "Seal" applies to sessions and segments, and "release" to leases, archived frames and buffers. `ballast` is a metaphor, but names a stored file.

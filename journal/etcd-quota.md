@@ -31,5 +31,9 @@ A restore must start above every epoch ever used, also when one dump is restored
 rejected: tokens would pass 2^53, and a wrong clock would break it. Everything saved under an id is in two failure domains,
 so the restore asks the receivers, and refuses if more than one domain is silent.
 
+That argument missed leases, which save nothing. On two cores, the test lost every registry disk again 1.4 s after a restore,
+before any receiver had reconnected. The second restore chose the same epoch, a client's position exposed it, and the coordinators
+halted. A restore now returns only when the running receivers have seen its epoch, or names those that have not after 30 s.
+
 A lease in a dump may have been revoked since, and a stale token must stay stale. The first coordinator after a restore or
 a `registry recover` therefore revokes every lease of an earlier epoch.
