@@ -112,6 +112,24 @@ False alarms and stalls, all in the new checking code:
 - Two runs (seeds 201 and 202) reported wrong bytes from the first restart of a client on, because the digest function was
   edited under them. They are void, and 202 was repeated. Later runs used a copy of the source.
 
+## The hours
+
+Each ran on its own VM, with the whole cluster on that VM. The developer started and read these runs.
+
+| Scenario | Seed | Source | Minutes | Faults | Outcome |
+|---|---|---|---|---|---|
+| `large-frames-hour` | 2014 | 62d1fc3 | 60 | 1,883 | Held |
+| `double-losses-hour` | 2015 | 62d1fc3 | 37 | 603 | Held |
+| `small-frames-hour` | 2031 | 62d1fc3 | 60 | 1,794 | **Failed**: 8 status reads were "ok" with records lost or missing |
+| `random-faults` | 2033 | 62d1fc3 | 60 | 1,810 | **Failed**: 3 such reads |
+| `dense-faults` | 2030, 2032 | 62d1fc3 | 7 each | 498 | Held |
+| `dense-faults` | 3030, 3032 | 07d4c2c | 7 and 6 | | Held |
+| `large-frames-hour`; `small-frames-hour`, shortened | 4030; 4032 | 07d4c2c | 8 each | | Held |
+
+No other rule was violated. The hours began before the green status was fixed (8c9a284), and their symptom is the same. Each
+count that this rule reads now gives a finding unconditionally. The two histories were not examined further, and no full hour
+has run since the fix.
+
 ## Tests that changed since 0490d7a
 
 | Test | Change | Judgment |

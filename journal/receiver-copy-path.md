@@ -92,3 +92,16 @@ chunks, whose cost is above, and a sender that pauses inside a frame would block
 - **Joining workers now delay acknowledgments far more:** 18 to 40 times the calm p99 in the four runs with a calm baseline, where
   0.1.0 published 1.5 to 2.0. The released commit was not run beside it. The guess is that reads back off only once the sender's
   buffer fills or its delay rises by 0.1 s, whereas the old arbiter reacted to the disk's latency.
+
+The missing control was run afterwards, alternately on an idle VM: `join-storm` fixed at 1.0 GB/s, with etcd on the same disk.
+No run had a gap, and the calm p99 was 17 to 26 ms.
+
+| Source | Acknowledgment p99 in the storm | Connect and claim p99 | Wedges read during ingest, of 150 |
+|---|---|---|---|
+| 0490d7a, three runs | 2.6 to 4.5 s | 85 to 87 ms | 34 to 61 |
+| 202b497, six runs on two VMs | 3.1 to 6.2 s | 0.73 to 3.6 s | 144 to 150 |
+| The same, with reads limited while a write is pending, three runs | 3.0 to 4.8 s | 0.66 to 0.98 s | 150 |
+
+So the released commit stalls on this disk too. The claims are a regression; the probable cause is that reads now ramp up faster, and
+etcd's syncs wait behind them. The third row tested another guess: a receiver lifts every limit after 0.5 s without a frame, also if that is
+because its disk is behind. Closing that gap changed nothing here, and would have needed new slow-disk trials, so it was not kept.
