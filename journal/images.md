@@ -97,3 +97,9 @@ is that NaN spreads through the spot finder's summed-area tables. The export doe
 
 A mean over blocks hides a spot, so each preview pixel is the maximum of its valid pixels. White is three times the 98th
 percentile above the first. At 2.5 times the 97th, a blank had white pixels. A top percentile would make every blank a hit.
+
+## What the preview costs
+
+`simulate --images photons --rate 300 --frames 2400` ran three times each way, alternately, on an idle 32-core VM with six receivers
+and four workers. Acknowledgment p99 was 100 to 105 ms without a dashboard, and 101 to 108 ms with the preview polled twice a second.
+No frame was refused. It was not measured at saturation.
