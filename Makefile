@@ -37,7 +37,7 @@ benchmark: install
 	$(BIN)/python -m benchmarks.suite
 
 # Needs uv. The files hold versions and hashes, and no URL.
-EXPORT := uv export --quiet --no-header --no-annotate --no-emit-project --group build --extra gateway --extra hdf5
+EXPORT := uv export --quiet --no-header --no-annotate --no-emit-project --group build --extra gateway --extra merge
 lock:
 	$(EXPORT) --output-file requirements.txt
 	$(EXPORT) --extra dev --output-file requirements-dev.txt

@@ -23,6 +23,7 @@ from wedgeline.storage.store import EntryLocation, Store
 
 COMMAND = [sys.executable, "-m", "benchmarks.discarding_receiver"]
 FIRST_SEGMENT_ID = 1 << 29  # Above the ids of real segments.
+UNLIMITED_BYTES = 1 << 50
 NULL_DIRECTORY = SimpleNamespace(path=Path(), problem=None, add_used_bytes=lambda _: None)
 
 
@@ -63,6 +64,9 @@ class DiscardingStore(Store):
         if plan.ranges[0].segment_id >= FIRST_SEGMENT_ID:
             raise StorageError("the frame was discarded")
         return super().read(plan, buffer)
+
+    def get_space(self):
+        return super().get_space()._replace(free_bytes=UNLIMITED_BYTES)
 
     def get_inventory(self):
         return super().get_inventory() | self._discarded.get_inventory()

@@ -22,11 +22,11 @@ def measure_peak_rate(settings):
     return measure_disk(settings.directory) / 2 / FRAME_SIZE
 
 
-def measure_failover(settings):
-    """One receiver is killed, or hangs, two seconds into a stream at 70% of the peak."""
+def measure_failover(settings, fixed_rate=None):
+    """One receiver is killed, or hangs, two seconds into a stream at 70% of the peak or `fixed_rate`."""
     figures = {}
     for name, signal_number in (("killed", signal.SIGKILL), ("hung", signal.SIGSTOP)):
-        rate = 0.7 * measure_peak_rate(settings)
+        rate = fixed_rate or 0.7 * measure_peak_rate(settings)
         with settings.start_cluster() as (cluster, client):
             stream = Stream.create(client, int(rate * 6), rate=rate)
             threading.Timer(2, cluster.signal_node, ("receiver-2", signal_number)).start()
@@ -53,20 +53,25 @@ def _join_and_read(config_path, start_times, claim_seconds, worker_count):
         list(executor.map(run_worker, range(worker_count)))
 
 
-def measure_join_storm(settings, process_count=30, worker_count=150, wedge_size=2):
-    """150 clients in 30 processes join in one second and read a backlog from disk, during ingest at 90% of the peak."""
+def measure_join_storm(
+    settings, rate=None, process_count=30, worker_count=150, wedge_size=2, buffer_pool="512MiB", stream_seconds=5
+):
+    """150 clients in 30 processes join in one second and read a backlog from disk, during ingest at `rate`.
+
+    The default is 90% of the peak.
+    """
     context = multiprocessing.get_context("spawn")
     start_times, claim_seconds = context.SimpleQueue(), context.SimpleQueue()
-    rate = 0.9 * measure_peak_rate(settings)
-    with settings.start_cluster(receiver_settings={"buffer_pool": "512MiB"}) as (cluster, client):
+    rate = rate or 0.9 * measure_peak_rate(settings)
+    with settings.start_cluster(receiver_settings={"buffer_pool": buffer_pool}) as (cluster, client):
         arguments = (cluster.worker_config_path, start_times, claim_seconds, worker_count // process_count)
         processes = [context.Process(target=_join_and_read, args=arguments) for _ in range(process_count)]
         for process in processes:
             process.start()
         backlog = Stream.create(client, worker_count * wedge_size, processor="backlog", wedge_size=wedge_size)
         backlog.send_frames()
-        stream = Stream.create(client, int(rate * 5), rate=rate)
-        start_time = time.monotonic() + 2.5
+        stream = Stream.create(client, int(rate * stream_seconds), rate=rate)
+        start_time = time.monotonic() + stream_seconds / 2
         for index in range(process_count):
             start_times.put(start_time + index / worker_count)
         summary = stream.send_frames(on_overflow="refuse")

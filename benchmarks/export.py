@@ -23,8 +23,8 @@ import wedgeline
 from benchmarks.commands import start_command
 from benchmarks.harness import start_cluster
 from benchmarks.roofline import BLOCK_SIZE, allocate_block, measure_disk
-from wedgeline.export.frames import export_frames
-from wedgeline.export.pool import DEFAULT_PROCESS_COUNT
+from wedgeline.archive.export import export_frames
+from wedgeline.archive.pool import DEFAULT_PROCESS_COUNT
 from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
 
 SHAPE = (2120, 2120)  # 9 MB of 16-bit pixels, stored without compression.

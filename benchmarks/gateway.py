@@ -1,4 +1,4 @@
-"""The gateway's highest rate without a gap, against raw TCP, bare ZeroMQ and the sender alone. Prints its figure last.
+"""The gateway's highest rate without a gap, against references from the same run. Prints its figure last.
 
 The gateway never slows a detector, so the emitters keep at most `WINDOW_BYTES` unacknowledged. Each endpoint has an
 emitter process, and the endpoints take the images in turn. The first `WARM_UP_SHARE` of the images is not timed.
@@ -23,6 +23,7 @@ from cbor2 import CBORTag
 
 import wedgeline
 from benchmarks import discarding_receiver
+from benchmarks.gateway_probe import start_probe
 from benchmarks.harness import start_cluster
 from wedgeline.gateway.service import Gateway
 from wedgeline.gateway.settings import GatewaySettings
@@ -35,6 +36,7 @@ WINDOW_FRAME_COUNT = 50_000
 WARM_UP_SHARE = 0.25
 RECEIVER_SETTINGS = {"buffer_pool": "1GiB"}
 RING_LENGTH = 16
+PROBE_WINDOW = 6
 FIRST_WIDE_ID = 1 << 16  # The first integer that CBOR encodes in four bytes.
 PROCESSES = multiprocessing.get_context("spawn")
 
@@ -155,6 +157,18 @@ def measure_zeromq(workload):
     return time_consumers(workload, emit_messages, iter_messages)
 
 
+def measure_probe(workload):
+    """For images of 512 KiB or more."""
+    acknowledged_count = PROCESSES.RawValue("q", 0)
+
+    def count_frames():
+        acknowledged_count.value = count_images()
+        return acknowledged_count.value
+
+    with start_probe(start_emitters(emit_messages, workload, acknowledged_count), PROBE_WINDOW) as count_images:
+        return time_progress(workload, count_frames)
+
+
 def measure_sender(workload):
     payloads = [random.Random(index).randbytes(workload.frame_size) for index in range(4 * RING_LENGTH)]
     with wedgeline.connect(workload.config_path) as client:
@@ -216,7 +230,7 @@ def run_benchmark(
     discard: bool = False,
     reference: Sequence[str] = ("tcp", "zeromq", "sender"),
 ):
-    """With `discard`, the receivers write no frame to disk. A `reference` can also be MODULE:FUNCTION."""
+    """With `discard`, the receivers write no frame to disk. A `reference` can also be probe or MODULE:FUNCTION."""
     command = discarding_receiver.COMMAND if discard else None
     rates = {name: [] for name in (*reference, "gateway")}
     with start_cluster(directory, receiver_command=command, receiver_settings=RECEIVER_SETTINGS) as (cluster, _):

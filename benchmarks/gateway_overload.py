@@ -3,6 +3,7 @@
 Only the second half of the run counts, because the buffers absorb the overload at first.
 """
 
+import os
 import sys
 import threading
 import time
@@ -18,6 +19,7 @@ from wedgeline.config import load_config
 from wedgeline.gateway.service import Gateway
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.records import ROW
+from wedgeline.receiver.interpreter import SWITCH_VARIABLE
 from wedgeline.receiver.server import serve_receiver
 
 RECEIVER_COUNT = 6
@@ -43,6 +45,7 @@ class RateLimitedStore(DiscardingStore):
 
 @app.command(show=False)
 def run_receiver(*, cluster: Path, name: str):
+    os.environ[SWITCH_VARIABLE] = "0"  # The free-threaded interpreter lacks packages that this module imports.
     serve_receiver(load_config(cluster), name, RateLimitedStore)
 
 

@@ -15,10 +15,12 @@ from prometheus_client.parser import text_string_to_metric_families
 
 import wedgeline
 from wedgeline.cluster.local import LocalCluster
+from wedgeline.sender.api import DEFAULT_BUFFER_BYTES
 from wedgeline.synthetic.detector import Detector, DetectorSummary, Schedule
 from wedgeline.synthetic.frames import FrameSettings
 from wedgeline.synthetic.images import create_image_format, load_source
 from wedgeline.synthetic.integration import IntegrationSettings, compute_result
+from wedgeline.synthetic.pooled_frames import PooledFrameSource
 
 NO_INTEGRATION_COST = IntegrationSettings(frame_seconds=0, hit_seconds=0)
 
@@ -105,6 +107,8 @@ class Stream:
     def send_frames(self, **sender_options):
         """Stream every frame and finish the run. The registry must agree with what the sender was told."""
         with contextlib.suppress(wedgeline.UnsavedFramesError), self.run.open_sender(**sender_options) as sender:
+            if isinstance(source := self.detector.source, PooledFrameSource):
+                source.prepare_sender(sender, sender_options.get("buffer_bytes", DEFAULT_BUFFER_BYTES))
             self.summary = self.detector.stream_frames(sender)
             self.resent_bytes = sender.get_status().resent_bytes
         self.run.finish(self.summary.sent_frame_count)

@@ -14,19 +14,22 @@ from pathlib import Path
 import numpy as np
 
 import wedgeline
+from benchmarks import discarding_receiver
 from benchmarks.harness import Stream, get_cpu_seconds, list_pids
 from benchmarks.throughput import DETECTOR_RATE, FRAME_SIZE
 from wedgeline.cluster.local import WEDGELINE_COMMAND
 from wedgeline.formats.compression import CHUNK_HEADER, get_address, load_codec
 from wedgeline.formats.stream_v2 import parse_image, parse_start
 from wedgeline.formats.wedge_file import write_wedge_file
+from wedgeline.qualification.capacity.verdict import Stage, compute_lag_growth, find_lagging_stage
 from wedgeline.synthetic.frames import FrameSettings
 from wedgeline.synthetic.images import ImageSource, create_source
 from wedgeline.synthetic.integration import IntegrationSettings
 from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
 
 WORKER_COUNT = 10
-COMPRESSED_SIZE = 900_000
+COMPRESSED_SIZE = 1_550_000
+DISCARDING_OPTIONS = {"receiver_command": discarding_receiver.COMMAND, "receiver_settings": {"buffer_pool": "3GiB"}}
 
 
 class RandomImageSource(ImageSource):
@@ -39,9 +42,12 @@ class CopyingImageSource(ImageSource):
         return sender.send_image(frame_number, self.get_image(frame_number), self.get_metadata(frame_number))
 
 
-def check_images(stream):
-    stream.check_frames()
-    for frame in stream.run.iter_frames(range(20)):
+def check_images(stream, is_discarded=False):
+    """A discarding store has only the newest frames."""
+    if not is_discarded:
+        stream.check_frames()
+    frame_count = stream.summary.sent_frame_count
+    for frame in stream.run.iter_frames(range(frame_count - 20, frame_count) if is_discarded else range(20)):
         assert np.array_equal(frame.to_array(), stream.detector.source.get_image(frame.number))
 
 
@@ -69,17 +75,39 @@ def view_preview(cluster, run_name):
             process.kill()
 
 
-def measure_photon_images(settings, has_preview=False):
-    """Photon counts, open loop at the detector's rate while workers decode each image; then with copies."""
-    frame_count = int(0.7 * settings.byte_count / COMPRESSED_SIZE)
-    with settings.start_cluster(worker_count=WORKER_COUNT) as (cluster, client):
+def record_result_times(run, result_times):
+    with contextlib.suppress(wedgeline.WedgelineError):
+        for result in run.iter_results(follow=True):
+            result_times[result.wedge_index] = time.monotonic()
+
+
+def compute_lag_growths(stream, result_times):
+    """Return the trends of the backlogs, as `qualify capacity` does."""
+    detector, wedge_size = stream.detector, stream.run.wedge_size
+    frame_times = np.arange(len(detector.latencies)) / detector.schedule.rate
+    wedge_times = frame_times[wedge_size - 1 :: wedge_size]
+    acknowledgment_times = frame_times + np.nan_to_num(detector.latencies, nan=np.inf)
+    done_times = np.array([result_times.get(index, np.inf) for index in range(len(wedge_times))]) - detector.start_time
+    return {
+        Stage.INGEST: compute_lag_growth(frame_times, acknowledgment_times, frame_times[-1]),
+        Stage.WORKERS: compute_lag_growth(wedge_times, done_times, frame_times[-1]),
+    }
+
+
+def measure_photon_images(settings, is_copied=False, has_preview=False, is_discarded=False):
+    """Photon counts, open loop at the detector's rate, while workers decode each image."""
+    frame_count, result_times = int(settings.byte_count / COMPRESSED_SIZE), {}
+    options = {"worker_count": WORKER_COUNT, **(DISCARDING_OPTIONS if is_discarded else {})}
+    with ThreadPoolExecutor(1) as executor, settings.start_cluster(**options) as (cluster, client):
         stream = Stream.create(client, frame_count, rate=DETECTOR_RATE, images="photons")
+        if is_copied:
+            stream.detector.source = CopyingImageSource(stream.detector.source.settings, IntegrationSettings())
+        executor.submit(record_result_times, stream.run, result_times)
         pids = list_pids(cluster, "receiver")
         receiver_start, sender_start = get_cpu_seconds(pids), time.process_time()
         with view_preview(cluster, stream.run.name) if has_preview else contextlib.nullcontext():
             summary = stream.send_frames(on_overflow="refuse")
         figures = {
-            "frames/s": summary.frames_per_second,
             "gaps": summary.failed_frame_count,
             "latency p50 ms": summary.latency_p50_seconds * 1000,
             "latency max ms": summary.latency_max_seconds * 1000,
@@ -87,19 +115,15 @@ def measure_photon_images(settings, has_preview=False):
             "sender cores": (time.process_time() - sender_start) / summary.elapsed_seconds,
             "receiver cores": (get_cpu_seconds(pids) - receiver_start) / summary.elapsed_seconds,
         }
-        stream.run.wait_until_complete(120, allow_gaps=True)
-        drain_seconds = time.monotonic() - stream.detector.start_time - summary.elapsed_seconds
         stream.check_results(allow_gaps=True)
-        check_images(stream)
-        stream = Stream.create(client, frame_count // 2, images="photons")
-        stream.detector.source = CopyingImageSource(stream.detector.source.settings, IntegrationSettings())
-        peak_rate = stream.send_frames().frames_per_second
-        stream.check_results()
+        check_images(stream, is_discarded)
     sizes = [len(stream.detector.source.get_frame(number)) for number in range(1000)]
+    lag_growths = compute_lag_growths(stream, result_times)
     return figures | {
-        "last result after last frame s": drain_seconds,
-        "peak frames/s with copy=True": peak_rate,
         "compression ratio": stream.detector.source.get_size(0) / statistics.mean(sizes),
+        **{f"backlog trend of {stage}": growth for stage, growth in lag_growths.items()},
+        "holds": not (summary.failed_frame_count or find_lagging_stage(lag_growths)),
+        "frames/s": summary.frames_per_second,
     }
 
 

@@ -22,7 +22,7 @@ def measure_workload(client, pids, min_size, max_size, frame_count, read_seconds
         for first_frame in range(0, frame_count, len(payloads)):
             sender.send_frames(first_frame, payloads)
     write_seconds, write_cpu = time.monotonic() - start_time, get_cpu_seconds(pids) - cpu_start
-    time.sleep(1)  # Reads are paced until the receivers count ingest as idle.
+    time.sleep(1)  # The windows for reads grow slowly until the receivers count ingest as idle.
     start_time, cpu_start = time.monotonic(), get_cpu_seconds(pids)
     read_count = 0
     for frame in run.iter_frames(range(frame_count)):

@@ -14,7 +14,8 @@ BLOCK_SIZE = 9_003_008  # 9 MB, rounded up to 4 KiB.
 
 
 def allocate_block():
-    view = BufferPool(32 << 20).allocate(BLOCK_SIZE).view
+    (pool := BufferPool(32 << 20)).populate()  # With huge pages, as in a receiver.
+    view = pool.allocate(BLOCK_SIZE).view
     view[:] = os.urandom(BLOCK_SIZE)
     return view
 

@@ -1,6 +1,8 @@
-"""Every measurement of the main job, with its roofline from the same run. Prints a table, then one line of JSON."""
+"""Every measurement of the main job, with its roofline from the same run. Prints a table, with the main figure last.
 
-import json
+A measurement of a rate with workers has the figure "holds". If that is 0, the exit status is 1.
+"""
+
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -9,20 +11,25 @@ import cyclopts
 from benchmarks import disruptions, harness, images, throughput
 
 MEASUREMENTS = {
-    "ingest": throughput.measure_ingest,
     "main-job": throughput.measure_main_job,
-    "detector-rate": throughput.measure_detector_rate,
+    "six-receivers": throughput.measure_six_receivers,
+    "two-receivers": throughput.measure_two_receivers,
     "one-receiver": throughput.measure_one_receiver,
-    "small-frames": throughput.measure_small_frames,
-    "frame-sizes": throughput.measure_frame_sizes,
-    "low-rate": throughput.measure_low_rate_latency,
+    "ingest-no-workers": throughput.measure_ingest,
+    "detector-rate-no-workers": throughput.measure_detector_rate,
+    "small-frames-no-workers": throughput.measure_small_frames,
+    "frame-sizes-no-workers": throughput.measure_frame_sizes,
     "fetch": throughput.measure_fetch,
     "photon-images": images.measure_photon_images,
+    "copied-images": lambda settings: images.measure_photon_images(settings, is_copied=True, is_discarded=True),
+    "copied-images-synced": lambda settings: images.measure_photon_images(settings, is_copied=True),
     "image-preview": lambda settings: images.measure_photon_images(settings, has_preview=True),
-    "dense-images": images.measure_dense_images,
+    "dense-images-no-workers": images.measure_dense_images,
     "image-readers": images.measure_image_readers,
     "failover": disruptions.measure_failover,
+    "failover-700mb": lambda settings: disruptions.measure_failover(settings, 0.7e9 / throughput.FRAME_SIZE),
     "join-storm": disruptions.measure_join_storm,
+    "join-storm-1gb": lambda settings: disruptions.measure_join_storm(settings, 1e9 / throughput.FRAME_SIZE),
     "overload": disruptions.measure_overload,
     "repair": disruptions.measure_repair,
     "takeover": disruptions.measure_takeover,
@@ -59,10 +66,12 @@ def run_suite(
     """
     if unknown_names := set(names) - MEASUREMENTS.keys():
         raise SystemExit(f"unknown measurements {sorted(unknown_names)}; expected some of {', '.join(MEASUREMENTS)}")
-    settings, results = Settings(directory, gigabytes * 1e9, {"registry_directory": registry_directory}), {}
+    settings, failed_names = Settings(directory, gigabytes * 1e9, {"registry_directory": registry_directory}), []
     for name in (names or tuple(MEASUREMENTS)) * repeats:
-        results.setdefault(name, []).append(run_measurement(name, MEASUREMENTS[name], settings))
-    print(json.dumps(results))
+        if not run_measurement(name, MEASUREMENTS[name], settings).get("holds", True):
+            failed_names.append(name)
+    if failed_names:
+        raise SystemExit(f"the rate did not hold in {', '.join(failed_names)}")
 
 
 if __name__ == "__main__":

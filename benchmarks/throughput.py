@@ -1,19 +1,15 @@
-"""Sustained rates. Each function returns its figures, with the roofline that it measured itself."""
+"""Sustained rates. Each function returns its figures, the main one last."""
 
-import contextlib
+import statistics
 import time
 
-import wedgeline
 from benchmarks import discarding_receiver
-from benchmarks.harness import (
-    Stream,
-    get_cpu_seconds,
-    get_memory_bytes,
-    list_pids,
-    start_cluster,
-    sum_receiver_metric,
-)
+from benchmarks.harness import Stream, get_cpu_seconds, get_memory_bytes, list_pids
 from benchmarks.roofline import measure_disk, measure_tcp
+from wedgeline.cli.qualify_capacity import format_trial
+from wedgeline.qualification.capacity.search import measure_capacity
+from wedgeline.qualification.capacity.trial import Load
+from wedgeline.synthetic.pooled_frames import PooledFrameSource
 
 FRAME_SIZE = 9_000_000
 DETECTOR_RATE = 1100
@@ -44,65 +40,92 @@ def describe_open_loop(stream):
     }
 
 
-def measure_ingest(settings):
-    """9 MB frames as fast as the receivers take them, without workers."""
-    roofline = measure_disk(settings.directory, 2 * settings.byte_count) / 2
-    with settings.start_cluster() as (cluster, client):
-        stream = Stream.create(client, int(settings.byte_count / FRAME_SIZE))
-        figures = stream_with_cpu(cluster, stream)
-        stream.check_frames()
-        memory = max(map(get_memory_bytes, list_pids(cluster, "receiver"))) - cluster.config.receivers[0].buffer_pool
-    share = stream.summary.bytes_per_second / roofline
-    return {"roofline GB/s": roofline / 1e9, "share of roofline": share, **figures, "MB beyond pools": memory / 1e6}
+def run_capacity_trials(cluster, wedge_size=100, **options):
+    """`qualify capacity` with 9 MB frames. A search passes if any rate holds."""
+    load = Load(frame_size=FRAME_SIZE, wedge_size=wedge_size)
+    report = measure_capacity(
+        cluster.config_path, load, lambda trial: print(format_trial(trial, FRAME_SIZE), flush=True), **options
+    )
+    if report.limit:
+        print(f"limit: {report.limit.resource}: {report.limit.evidence}")
+    last_trial = [trial for trial in report.trials if trial.rate == report.rate or not report.holds][-1]
+    return {
+        "holds": report.holds,
+        "share of wedges processed": last_trial.processed_share,
+        "GB/s that hold": report.bytes_per_second / 1e9,
+    }
+
+
+def start_discarding_cluster(settings, receiver_count, buffer_pool):
+    """Workers can read a discarded frame only from the pool, so they fail if they fall behind by its size."""
+    options = {"receiver_command": discarding_receiver.COMMAND, "receiver_settings": {"buffer_pool": buffer_pool}}
+    return settings.start_cluster(receiver_count=receiver_count, **options)
 
 
 def measure_main_job(settings):
-    """9 MB frames, open loop at 92% of the disk roofline with a 1 GB buffer, while workers read every byte."""
+    """The highest rate that holds with 9 MB frames synced twice. A trial at the roofline sends `byte_count`."""
     roofline = measure_disk(settings.directory, 2 * settings.byte_count) / 2
-    with settings.start_cluster(worker_count=4) as (cluster, client):
-        stream = Stream.create(client, int(settings.byte_count / FRAME_SIZE), rate=0.92 * roofline / FRAME_SIZE)
-        summary = stream.send_frames(buffer_bytes=10**9, on_overflow="refuse")
-        start = time.monotonic()
-        stream.run.wait_until_complete(120, allow_gaps=True)
-        drain_seconds = time.monotonic() - start
-        disk_read_bytes = sum_receiver_metric(cluster, "disk_read_bytes_total")
-        stream.check_results(allow_gaps=True)
-    return {
-        "roofline GB/s": roofline / 1e9,
-        "share of roofline": summary.bytes_per_second / roofline,
-        "GB/s": summary.bytes_per_second / 1e9,
-        **describe_open_loop(stream),
-        "last result after last frame s": drain_seconds,
-        "share read from disk": disk_read_bytes / summary.acknowledged_bytes,
+    with settings.start_cluster() as (cluster, _):
+        duration = max(settings.byte_count / roofline, 4)
+        figures = run_capacity_trials(cluster, first_rate=0.7 * roofline / FRAME_SIZE, duration=duration)
+    return {"roofline GB/s": roofline / 1e9, **figures, "share of roofline": figures["GB/s that hold"] * 1e9 / roofline}
+
+
+def measure_six_receivers(settings):
+    """The discarding store: the highest rate that holds."""
+    with start_discarding_cluster(settings, 6, "4GiB") as (cluster, _):
+        return run_capacity_trials(cluster, first_rate=3e9 / FRAME_SIZE, duration=15, slot_count=12)
+
+
+def measure_two_receivers(settings):
+    """The same on two receivers, so that each takes in the whole rate, forwards half and serves half."""
+    with start_discarding_cluster(settings, 2, "8GiB") as (cluster, _):
+        return run_capacity_trials(cluster, first_rate=1.5e9 / FRAME_SIZE, duration=15, slot_count=8)
+
+
+def measure_one_receiver(settings):
+    """Whether each of two receivers holds 4 GB/s, its load at the detector's rate after the loss of one of six."""
+    with start_discarding_cluster(settings, 2, "4GiB") as (cluster, _):
+        return run_capacity_trials(cluster, wedge_size=20, rate=4e9 / FRAME_SIZE, duration=10, slot_count=6)
+
+
+def measure_ingest(settings):
+    """9 MB frames as fast as the receivers take them. The disk is measured before and after."""
+    disk_rates = [measure_disk(settings.directory, 2 * settings.byte_count)]
+    with settings.start_cluster() as (cluster, client):
+        stream = Stream.create(client, int(settings.byte_count / FRAME_SIZE))
+        figures = stream_with_cpu(cluster, stream)
+        assert stream.summary.failed_frame_count == 0
+        stream.check_frames()
+        memory = max(map(get_memory_bytes, list_pids(cluster, "receiver"))) - cluster.config.receivers[0].buffer_pool
+    disk_rates.append(measure_disk(settings.directory, 2 * settings.byte_count))
+    return figures | {
+        "MB beyond pools": memory / 1e6,
+        "roofline GB/s, before": disk_rates[0] / 2e9,
+        "roofline GB/s, after": disk_rates[1] / 2e9,
+        "share of roofline": stream.summary.bytes_per_second / (statistics.mean(disk_rates) / 2),
     }
 
 
 def measure_detector_rate(settings):
-    """The discarding store: 1,100 frames/s of 9 MB from one sender with the default buffer, then the peak."""
+    """The discarding store and one sender: 1,100 frames/s of 9 MB as `bytes` and pooled, then the peaks."""
     figures = {"TCP GB/s": measure_tcp() / 1e9}
     figures["roofline GB/s"] = figures["TCP GB/s"] / 2
     with settings.start_cluster(receiver_command=discarding_receiver.COMMAND) as (cluster, client):
         stream = Stream.create(client, DETECTOR_RATE * 20, rate=DETECTOR_RATE)
         figures |= stream_with_cpu(cluster, stream, on_overflow="refuse") | describe_open_loop(stream)
-        figures["peak GB/s"] = Stream.create(client, DETECTOR_RATE * 8).send_frames().bytes_per_second / 1e9
-    return figures
-
-
-def measure_one_receiver(settings):
-    """The discarding store on two receivers at 4 GB/s: each takes in 4 GB/s, forwards 2 and serves 2.
-
-    In an overload, reads yield to ingest and the discarded frames leave the cache, so not every wedge gets a result.
-    """
-    options = {"receiver_command": discarding_receiver.COMMAND, "receiver_settings": {"buffer_pool": "4GiB"}}
-    with start_cluster(settings.directory, 2, worker_count=6, **options) as (cluster, client):
-        stream = Stream.create(client, 4500, rate=4e9 / FRAME_SIZE, wedge_size=20)
-        figures = stream_with_cpu(cluster, stream, on_overflow="refuse") | describe_open_loop(stream)
-        with contextlib.suppress(wedgeline.UnavailableError):
-            stream.run.wait_until_complete(timeout=2, allow_gaps=True)
-        results = list(stream.run.iter_results())
-        stream.check_payloads(results)
-        figures["share of wedges served"] = len(results) / stream.run.get_status().wedge_count
-    return figures
+        stream = Stream.create(client, DETECTOR_RATE * 20, rate=DETECTOR_RATE)
+        stream.detector.source = PooledFrameSource(stream.detector.source.settings)
+        stream.send_frames(on_overflow="refuse")
+        figures |= {f"allocate_frame: {name}": value for name, value in describe_open_loop(stream).items()}
+        figures["peak GB/s, bytes"] = Stream.create(client, DETECTOR_RATE * 8).send_frames().bytes_per_second / 1e9
+        stream = Stream.create(client, DETECTOR_RATE * 8)
+        stream.detector.source = PooledFrameSource(stream.detector.source.settings)
+        summary = stream.send_frames(buffer_bytes=1 << 30)
+        assert summary.failed_frame_count == 0
+        last_number = summary.sent_frame_count - 1
+        assert stream.run.read_frame(last_number) == stream.detector.source.get_frame(last_number)
+    return figures | {"peak GB/s, allocate_frame": summary.bytes_per_second / 1e9}
 
 
 def measure_small_frames(settings):
@@ -134,17 +157,6 @@ def measure_frame_sizes(settings):
             stream.check_frames()
         figures |= {f"{name} GB/s": summary.bytes_per_second / 1e9, f"{name} frames/s": summary.frames_per_second}
     return figures | {"bursts latency p99 ms": summary.latency_p99_seconds * 1000}
-
-
-def measure_low_rate_latency(settings):
-    """Emission to acknowledgment, far below the peak."""
-    figures = {}
-    with settings.start_cluster() as (_, client):
-        for frame_size, rate in ((20_000, 100), (20_000, 5000), (FRAME_SIZE, 20)):
-            summary = Stream.create(client, rate * 4, frame_size, rate).send_frames()
-            figures[f"{frame_size} bytes at {rate}/s, p50 ms"] = summary.latency_p50_seconds * 1000
-            figures[f"{frame_size} bytes at {rate}/s, p99 ms"] = summary.latency_p99_seconds * 1000
-    return figures
 
 
 def measure_fetch(settings):

@@ -1,4 +1,4 @@
-"""Worker start time, memory, result latency, claiming ahead, and many workers on one host.
+"""Worker start time, memory, claiming ahead, and many workers on one host.
 
 python -m benchmarks.workers [MEASUREMENT ...]
 """
@@ -9,7 +9,7 @@ import json
 import sys
 import tempfile
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from pathlib import Path
 
 import numpy as np
@@ -79,36 +79,6 @@ def integrate_and_time(wedge):
     return result
 
 
-def measure_latency(cluster, client):
-    """From the last acknowledgment of a wedge to its result at a reader, less the processor. 8 slots, 70% busy."""
-    processor, wedge_size, rate = "benchmarks.workers:integrate_and_time", 20, 1000
-    cost = IntegrationSettings(frame_seconds=0, hit_seconds=0, sleep_seconds=0.0053)
-    stream = Stream.create(client, 10_000, 100_000, rate, integration=cost, processor=processor, wedge_size=wedge_size)
-    with Worker(cluster, "--slots", "8", processor=processor) as worker, ThreadPoolExecutor(1) as executor:
-        worker.wait_for_events("no_work")
-        sending = executor.submit(stream.send_frames)
-        results = {result.wedge_index: (time.monotonic(), result) for result in stream.run.iter_results(follow=True)}
-        sending.result()
-        grant_times, output_times, commit_times = (
-            worker.get_event_times(name, len(results)) for name in ("granted", "commit_started", "commit_accepted")
-        )
-    stream.check_results()
-    detector = stream.detector
-    frame_times = detector.start_time + np.arange(len(detector.latencies)) / rate + detector.latencies
-    saved_times = frame_times.reshape(-1, wedge_size).max(axis=1)
-    indexes = range(len(saved_times))
-    processor_seconds = np.array([results[index][1].counters["microseconds"] / 1e6 for index in indexes])
-    visible_times = np.array([results[index][0] for index in indexes])
-    return {
-        "busy_fraction": round(processor_seconds.sum() / 8 / stream.summary.elapsed_seconds, 2),
-        "until_grant_milliseconds": describe_milliseconds(grant_times - saved_times),
-        "supervisor_milliseconds": describe_milliseconds(output_times - grant_times - processor_seconds),
-        "commit_milliseconds": describe_milliseconds(commit_times - output_times),
-        "reader_milliseconds": describe_milliseconds(visible_times - commit_times),
-        "milliseconds": describe_milliseconds(visible_times - saved_times - processor_seconds),
-    }
-
-
 def measure_claim_ahead(cluster, client):
     """Wedges per second of one slot on a backlog, with the commit in the background and in line, alternately."""
     rates = {}
@@ -176,7 +146,6 @@ def measure_detector(cluster, client):
 MEASUREMENTS = {
     "start": measure_start,
     "memory": measure_memory,
-    "latency": measure_latency,
     "claim-ahead": measure_claim_ahead,
     "many-workers": measure_many_workers,
     "detector": measure_detector,

@@ -17,7 +17,7 @@ from pathlib import Path
 
 import numpy as np
 
-__version__ = "2"  # Part of the fingerprint: change it when the results change.
+__version__ = "3"  # Part of the fingerprint: change it when the results change.
 
 DEFAULT_SETTINGS = {"signal_to_noise": 6.0, "min_counts": 10, "min_peaks": 15}
 TILE_SIZE = 16  # The background is the mean of a square of this many pixels a side.
@@ -57,13 +57,18 @@ def encode_lines(records):
     return "".join(json.dumps(record) + "\n" for record in records).encode()
 
 
+def list_hit_frames(records):
+    return [record["frame"] for record in records if record["is_hit"]]
+
+
 def find_hits(wedge):
     settings = {**DEFAULT_SETTINGS, **wedge.metadata}
     records = []
     for frame in wedge.iter_frames():
         image = frame.to_array()
         records.append(describe_frame(frame.number, image, wedge.find_valid_pixels(image), settings))
-    wedge.counters["hits"] += sum(record["is_hit"] for record in records)
+    wedge.hit_frames.update(list_hit_frames(records))
+    wedge.counters["hits"] += len(wedge.hit_frames)
     return encode_lines(records)
 
 
@@ -93,8 +98,9 @@ def process_list_file(list_path, output_path, report_path=None):
         records.append(describe_frame(frame_number, image, is_valid, DEFAULT_SETTINGS))
     Path(output_path).write_bytes(encode_lines(records))
     if report_path:
-        hit_frames = [record["frame"] for record in records if record["is_hit"]]
-        Path(report_path).write_text(json.dumps({"counters": {"hits": len(hit_frames)}, "hit_frames": hit_frames}))
+        hit_frames, processed_frames = list_hit_frames(records), [record["frame"] for record in records]
+        report = {"counters": {"hits": len(hit_frames)}, "hit_frames": hit_frames, "processed_frames": processed_frames}
+        Path(report_path).write_text(json.dumps(report))
 
 
 if __name__ == "__main__":

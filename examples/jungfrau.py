@@ -18,16 +18,19 @@ import numpy as np
 
 import wedgeline
 
-__version__ = "1"  # Part of the fingerprint: change it when the results change.
+__version__ = "2"  # Part of the fingerprint: change it when the results change.
 
 ADC_BIT_COUNT = 14
 GAIN_CODES = (0b00, 0b01, 0b11)  # The two highest bits of a pixel in each gain stage. 0b10 is invalid.
+PADDING_VALUE = 0xFFFF  # The receiver fills the pixels of a lost packet with it.
+SATURATED_VALUE = 0xC000  # The last gain stage counts downward, and has reached an ADC value of 0.
 
 
 def split_pixels(image):
-    """Return the ADC values, and for each gain stage whether a pixel is in it."""
+    """Return the ADC values, and for each gain stage whether a pixel is in it. An invalid pixel is in none."""
     gain_codes = image >> ADC_BIT_COUNT
-    return image & (2**ADC_BIT_COUNT - 1), np.stack([gain_codes == code for code in GAIN_CODES])
+    is_measured = (image != PADDING_VALUE) & (image != SATURATED_VALUE)
+    return image & (2**ADC_BIT_COUNT - 1), np.stack([is_measured & (gain_codes == code) for code in GAIN_CODES])
 
 
 def compute_pedestals(frames):
@@ -46,7 +49,7 @@ def load_array(content):
 
 
 def convert_to_photons(frame, wedge):
-    """A pixel with an invalid gain code, or without a pedestal, becomes NaN, which the worker marks as invalid."""
+    """A pixel that is in no gain stage, or has no pedestal there, becomes NaN, which the worker marks as invalid."""
     adc_values, is_in_stage = split_pixels(frame.to_array())
     pedestal, gain = (
         np.select(is_in_stage, load_array(wedge.attachments[name]), np.nan) for name in ("pedestals.npy", "gains.npy")

@@ -17,14 +17,13 @@ import cyclopts
 from benchmarks import discarding_receiver, throughput
 from benchmarks.harness import Stream, get_cpu_seconds, list_pids
 from benchmarks.suite import Settings, run_measurement
-from experiments import page_cache_receiver, spliced_sends
+from experiments import page_cache_receiver
 from wedgeline.protocol import placement
 from wedgeline.sender import driver, streams
 from wedgeline.sender.failover import FailoverSettings
 from wedgeline.transport.connection import Connection
 
 DISCARDING = Settings(cluster_options={"receiver_command": discarding_receiver.COMMAND})
-COPYING = Settings(cluster_options={"receiver_command": spliced_sends.COPYING_COMMAND})
 PAGE_CACHE = Settings(cluster_options={"receiver_command": page_cache_receiver.COMMAND})
 
 
@@ -138,11 +137,6 @@ COMPARISONS = {
         "fan out": (measure_forwarding, DISCARDING, partial(set_failover, is_forwarding=False)),
     },
     "streams": {f"{count} each": (measure_peak, DISCARDING, partial(set_stream_count, count)) for count in (1, 2, 3)},
-    "splice": {
-        "nowhere": (measure_peak, COPYING, contextlib.nullcontext),
-        "in the sender too": (measure_peak, DISCARDING, spliced_sends.splice_sends),
-        "in the receivers": (measure_peak, DISCARDING, contextlib.nullcontext),
-    },
     "cache": {
         f"{name}, {case}": (measure, settings, contextlib.nullcontext)
         for case, measure in (("keeping up", measure_workers_keeping_up), ("behind", measure_workers_far_behind))

@@ -9,7 +9,7 @@ from unittest import mock
 import zmq
 
 from benchmarks import gateway
-from wedgeline.gateway import service
+from wedgeline.gateway import source
 from wedgeline.gateway.source import READ_SIZE, Source
 
 QUEUE_LENGTH = 64
@@ -35,5 +35,5 @@ class LibzmqSource(Source):
 
 
 def measure_gateway(workload):
-    with mock.patch.object(service, "Source", LibzmqSource):
+    with mock.patch.object(source, "Source", LibzmqSource):
         return gateway.measure_gateway(workload)

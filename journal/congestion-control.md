@@ -1,5 +1,7 @@
 # Keeping background traffic from refusing frames
 
+[scheduler.md](scheduler.md) describes what replaced these controllers.
+
 On the scale model (six receivers capped at 80 MB/s, frames of 1.1 MB, a buffer of 1 s), failover dropped nothing, but the repair
 after it broke up to 47 of 262 wedges at 80% load. The arbiter of [read-path.md](read-path.md) watched the local write latency, which
 a full link does not change, and its minimum of five 8 MB operations a second was five times a receiver's spare rate. On one
@@ -24,7 +26,7 @@ Each row adds one change to the row above.
 The first guess was that reads of workers that keep up are part of the roofline, and so need never yield: a link carries one copy
 and one read out for each two copies in. That holds on average, but a sender that is behind then has no rate to catch up with.
 
-The other design is an on-off gate (`experiments/gated_receiver.py`): no limit below the target pressure, and the minimum above it.
+The other design is an on-off gate (`experiments/gated_receiver.py`, as of c7a183d): no limit below the target pressure, and the minimum above it.
 It needs no gain and no state.
 
 | Controller, as of the fourth row | Gaps | Median, p99 | Backlog at the end | Two copies |

@@ -40,3 +40,12 @@ detector's rate, so there was little overload. It now prints the load that it of
 
 `--exclude-gaps` excludes before it finishes a run, and again afterwards. With only the second, a gateway killed between the two calls
 would leave a finished run with blocked wedges, which its successor does not examine.
+
+## One queue for sender and gateway
+
+The gateway had its own copy of the sender's rules. Both now use `SendQueue`, and the gateway keeps only the budget across its series.
+The sender's copy searched the whole queue when a wedge broke, which would stall a reader behind a backlog of 200,000 batches, so the shared one
+keeps a bitmap of its intact frames and searches from the end. The gateway now sheds the oldest image of a broken wedge, not the newest.
+At 110% load, 90.6% of 149 wedges stay whole, as before.
+
+The gateway's exclusions, described above, were replaced: see [gateway-connections](gateway-connections.md).

@@ -79,3 +79,30 @@ passed once the last frames of a run were filled too (802fe7c). Runs with `fill_
 The history already tells the cases apart: a sender sends a frame that an earlier sender had acknowledged only if status called
 it a gap. The checker now reports that, so earlier records can be judged again. The mutation
 `skip-adoption-before-gaps-are-filled` fails with "acknowledged frames 302-399 are lost, and were sent again".
+
+## Release times
+
+The checker first knew only the final set of released frames, and later also the cancellations. A review by a model that wrote
+none of it built five synthetic histories, and the checker passed each:
+
+| History | Why it passed |
+|---|---|
+| A drop, then the release, then its cancellation | A cancellation excused every earlier drop |
+| A drop, then a release that lasts | Frames in the final set were not checked at all |
+| A drop of a required frame after the read-back | Later releases were unknown, so the replay stopped there |
+| A new run excludes a frame, which is then discarded and restored | The run existed at the cancellation |
+| A new run excludes a frame, which is then discarded for good | It was in the final set. The exclusion itself makes it a non-hit |
+
+Coordinators now record each release and cancellation (`ReleaseChanged`), and the replay excuses a drop only while a release is in
+effect. The hook sees memory, not etcd, so a takeover can undo a change. Each takeover therefore records the whole set, and later
+events of an older epoch are ignored. The whole set at every change would be simpler, but grows with the square of the run's length.
+
+Each event lists the runs over the frames, which orders it against the creation of a run exactly. The driver's clock around
+`reprocess` was the other option, but that interval lasts seconds during a takeover, long enough for a result and a discard.
+
+A real history of `dense-faults` with 2,596 changes in 25 epochs passes. With each change recorded 1 s later it has 3,481 violations,
+and without the discards 22 wrong exclusions.
+
+Not detected: a repeat that is acknowledged during a release and never cancels it. A script found none among the 309 such repeats of
+three histories. Nor is a drop between a release and the etcd transaction that stores it. On an existing cluster there are no hooks, so
+exclusions are still compared with the final set.

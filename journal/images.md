@@ -76,6 +76,51 @@ In these runs the last result came 5.2 to 6.3 s after the last frame. One cause:
 first wedge counted as having had a subprocess, and its commit waited 5 s. That is fixed, but was not measured again on an idle
 VM. `copy=True` reaches half of the aim. Encoders in separate processes would avoid the GIL, and have not been tried.
 
+## A second attempt at 5.8 times compression
+
+The guess was that the caller's serial copy is the limit, and that a parallel copy would remove it. The first half is right: the copy
+takes 1.3 to 1.4 ms (mean 1.7), against the 0.91 ms between images, and `copy=True` gives 538 to 552/s. The second half was wrong.
+All trials ran on idle 32-core VMs, with discarding receivers, ten decoding workers and 1,100/s offered, for 3 to 13 s:
+
+| Copy | Median, mean (ms) | Images/s |
+|---|---|---|
+| Serial | 1.3, 1.7 | 538, 539, 549 |
+| Blosc's native threads at level 0, two | 1.2, 2.0 | 443, 460 |
+| The same, four (`experiments/parallel_image_copy.py`) | 1.9, 3.0 | 297, 311, 312 |
+| Four, and the caller keeps the GIL | 0.8, 2.8 | 292, 301, 311 |
+| Python threads, four | 2.6, 3.5 | 267 |
+
+The second guess was that woken threads queue behind encoders. One run each, images/s:
+
+| Scheduling | Blosc, GIL released | Blosc, GIL kept | Python threads |
+|---|---|---|---|
+| Copy threads and encoders pinned to a core each | 406 | 341 | 316 |
+| And the caller on cores of its own (serial: 552) | 421 | 362 | 383 |
+| Pinned, and encoders under `SCHED_IDLE` | 504 | 432 | 441 |
+| Pinned, and the payload is copied to the pool without the GIL | 475 | 414 | 474 (three threads) |
+
+None beat the serial copy, and full isolation left the mean near 2 ms, so queueing is not the main cause. A quarter of the copy takes
+0.33 ms, yet four pinned native threads took 0.8: waking idle virtual cores seems to cost about as much as the threads save. Other
+alignments, `bitwise_or` and copies in rows were within 15% of `memmove`, or slower.
+
+There is a second limit. With `copy=False` and 1,400/s offered, the rate was 985 to 1,077/s with 11 to 13 cores idle, whatever the
+scheduling. py-spy, on a busy host, found the GIL held for about 1 ms an image, a fifth of it in the copy of the payload to the pool.
+A stream that is the first of its cluster and process reached 706 to 902/s in its 3 to 4 s, and was refused images.
+
+With `copy=False` and 1,400/s offered for 3 s, in three rounds on one VM, images/s:
+
+| Variant | Rate |
+|---|---|
+| 16 encoders, and the payload is copied with the GIL | 990, 1,113, 1,139 |
+| It is copied without the GIL (**chosen**; `copy=True` then gave 568, 633, 606) | 1,038, 1,132, 1,183 |
+| 24 encoders; and with both changes | 1,074, 1,135, 1,150; 1,060, 1,130, 1,193 |
+| 24 encoders that compress straight into the pool, which would need a slot of 10 MB for each 1.6 MB | 1,053, 1,220, 1,227 |
+
+In an otherwise idle process the serial copy takes 0.79 to 0.85 ms and Blosc's 0.52 to 0.68, so even that leaves little of 0.91 ms.
+
+Blosc's bitshuffle is no faster than the present one (6.8 to 8.5 ms an image against 8.3). Encoders in other processes were not built:
+they would lift the second limit, but not the caller's copy.
+
 ## Invalid pixels
 
 `to_array` could have applied the mask, but then it would not return what was sent. So one module states the rules, and

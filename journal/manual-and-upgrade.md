@@ -18,7 +18,7 @@ It takes 19 s, or 79 s with CrystFEL and DIALS, on a busy machine.
 `dials.scale` of DIALS 3.26 failed with `array is not writeable`. The first guess, its minimizer, was wrong: the traceback
 ended in a conversion from pandas 3.0.6, and with pandas 2 it ran. Its overall CC1/2 was then 0.005. That suggested masked pixels in
 the reflections, also wrongly: the largest intensity was 5,162, and one of 25 crystals had been given a scale of 0.004.
-The simulator repeats 16 crystals, which share few reflections, so the page says that these statistics mean nothing.
+The simulator then repeated 16 crystals, which share few reflections. It now gives [distinct ones](merge-validation.md).
 
 ## What 0.1.0's users would meet
 

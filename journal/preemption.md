@@ -13,7 +13,7 @@ every process too, but its program ignored the signal.
 | Discard results that arrive after the supervisor's own signal | Necessary, but not enough: nothing orders the signals, so the program may exit and be committed first |
 | Start programs with SIGTERM ignored | A program that installs a handler overrides that. Not built |
 | Start programs with SIGTERM blocked | The mask is inherited, so `Pool.terminate` inside the program would hang, and a program can clear it. Not built |
-| Trace the slot's descendants with ptrace | It would see each handled signal and its sender at any spacing. But a traced program loses setuid, on which some container runtimes rely, and sites disable ptrace. Not built |
+| Trace the slot's descendants with ptrace | It would see each handled signal and its sender at any spacing. But a traced program loses setuid, on which some container runtimes rely, and sites disable ptrace. Built later for `--command`, with a fallback: see [result-completeness](result-completeness.md) |
 | A wakeup descriptor in the slot's process | Chosen for Python handlers. It is exact at any spacing, even for a handler that is removed again before the processor returns |
 | Delay the commit | Chosen for whatever the slot cannot observe: subprocesses, asyncio and native handlers. 5 s |
 
@@ -23,7 +23,7 @@ A plain Python processor pays nothing, and still finishes its wedge after SIGTER
 
 A process whose handler has run is replaced: a typical handler sets a global flag, which would truncate the next wedge.
 
-What remains: a signal that reaches only a subprocess, and not the supervisor within 5 s of the result. That cannot be
+What remains: a signal that reaches only an untraced subprocess, and not the supervisor within 5 s of the result. That cannot be
 told from a program that ended normally. `--format` still refuses output that lacks a frame.
 
 ## A real pre-emption

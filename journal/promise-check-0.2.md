@@ -128,7 +128,7 @@ Each ran on its own VM, with the whole cluster on that VM. The developer started
 
 No other rule was violated. The hours began before the green status was fixed (8c9a284), and their symptom is the same. Each
 count that this rule reads now gives a finding unconditionally. The two histories were not examined further, and no full hour
-has run since the fix.
+has run since the fix. [The symptom was later produced again, and traced](green-status.md#the-histories-that-said-ok-with-records-lost).
 
 ## Tests that changed since 0490d7a
 
@@ -148,3 +148,14 @@ has run since the fix.
 
 The rewritten tests of the arbiter and of the dashboard's verdict, and the simulation's new oracles, were not compared
 case by case.
+
+## Loosened checks, restored
+
+- **The drop oracle** of the simulation no longer counts the lost copies of a content whose verified holder was drained.
+- **`unreported-losses`** loses two disks in turn without waiting for the sender's reports. Its mutation, which does not
+  repair unreported frames, survived at first. The reason was worse than the loosened wait: **no injected partition had ever
+  cut a process off from the registry.** The hook replaced `socket.socket.connect`, and the registry client connects through
+  uvloop, which never calls it. Every local history with `peers` leader or registry had tested nothing there. The hook now
+  covers `asyncio.open_connection`, and a test shows that a blocked client cannot connect.
+- **A scenario that timed out** had no read-back, so none of its runs was checked. It is now read back, and a run that cannot
+  be gets the checks that need no read-back.

@@ -17,6 +17,8 @@ with `sendfile` from a memfd. The plan was to count a receiver's passes over mem
 
 ## Each change by itself
 
+These trials measured the GIL: [past-the-gil](past-the-gil.md) reverses three of their verdicts. Their script is in commit c7a183d.
+
 `python -m experiments.receiver_variants compare VARIANT...`: 9 MB frames, a discarding store, an idle 32-core VM, three
 alternating runs of 2 s. Compare only within a group; A and B ran on different VMs.
 

@@ -36,6 +36,21 @@ dropped. Instead, any other address is kept until the required one is verified, 
 still has its bytes. A frame can therefore return to an earlier session. The frame log merges reports by session and would
 have lost that order, so a restoration closes the log's tail.
 
+## Cancelling a release
+
+A stale copy of a released frame cannot be told from an unreported repeat, so it cancels the release. In `dense-faults`, a late repair copy did
+that while two drops were pending, and 11 required frames had one copy for 0.28 s.
+
+| Option | Verdict |
+|---|---|
+| Remember each copy task until its copy appears | No. A takeover forgets the tasks, and a rolled-back disk has the same effect without one |
+| Wait until the drops have been executed | No. A receiver reports a drop when it accepts it, and a paused one executes it at any later time |
+| Cancel only once two failure domains list a copy | Chosen. A copy whose drop is pending is never listed. Discarded frames already had this rule |
+
+The second copy yields to ingest, as it did when the frame was required first. It may therefore never be made, and only a further release
+frees a stale copy. So one copy cancels the release of an archived frame after 30 s, and at once if the archive has lost the frame. A drop that
+is still pending then leaves one copy. So does one that races a sender's late report, which cancels a release while any copy is listed.
+
 ## Orphans
 
 Recording each object id when its lease is revoked or its job is abandoned would miss the orphans that 0490d7a has left, and

@@ -15,7 +15,7 @@ scattered over nine wedges in ten.
 - **A receiver that is behind is passed over**: if its oldest copy is three median latencies old, or it owes half as much again as the
   least loaded one. That resends nothing. If the primary is passed over, the secondary takes its place, which is where readers ask next.
 - **A wedge with a refused frame is broken.** Its unsent frames go last, and give way to frames of intact wedges.
-- **In overload, half of the frames stay unsent.** The receivers' credit exceeds a 1 s buffer on such links, so otherwise every
+- **In overload, half of a full buffer stays unsent.** The receivers' credit exceeds a 1 s buffer on such links, so otherwise every
   frame would be in a socket, and none could be shed.
 - **Partitions share their gaps** through the receipts of reports. Eight senders that each shed 9% of the wedges independently would leave
   47% whole. That figure is computed, and the remedy is tested only in unit tests.
@@ -38,8 +38,20 @@ Shedding first took the newest sheddable frames. The oldest then lingered: the w
 | `--load 1.1`, again, at a load average of 100 | | 40 of 48 |
 | `--load 2`, at a load average of 60 | 1 to 2% (separate machines) | 40 of 87 |
 
+## The outbound link
+
+The policy balanced only the inbound side, and counted a late forwarded copy against its target. A primary sends each frame out twice, so its
+outbound link fills as soon as it gets 11% more than its share at 90% load. Its forwarded copies were then late on every other receiver, all of
+those were passed over, and it got still more.
+
+- Only a receiver's direct copies now make it behind by their age. A late forwarded copy excludes that pair of receivers.
+- A receiver that has half as many copies again to forward as the mean is passed over as a primary, and still takes second copies.
+
+The two rules were measured together: 87.3% of the wedges whole at 110% load instead of 82.9%, and 207 to 211 MB/s of reads and repair at 90% instead of
+159 to 213. [scheduler.md](scheduler.md#repair-overload-and-the-outbound-link) has the trials.
+
 ## Open: latency at 97% of a link
 
 With 4.5 MB frames, a 3 s buffer and workers, there was no gap, but the median acknowledgment took 0.8 s and the worst 2.3 s. The guess was
 that three parallel streams delay each other on a slow link. One stream to each receiver gave 1.1 and 3.0 s, in one run, so it was not kept.
-Another guess is untested: a receiver's outbound link is as full as its inbound one, and the policy balances only the inbound side.
+It has not been measured since the outbound link is balanced too.

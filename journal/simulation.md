@@ -93,9 +93,77 @@ A seed now costs about 0.11 processor seconds with `--fast`, against 0.05. The n
 the real sender, the real control channel and the archiver. Its profile is flat. Seeds 6,000,000 to 6,039,999 were clean at 322326a,
 and 1,004,300 new seeds, from 10,000,000 up, at 07d4c2c.
 
+## The archive
+
+The first model of the archive was a set of rows for each file, and its seeds were clean while 21 scripts lost data. It had no
+mounts, directories, derived files, restores or deletions without force, which is where those faults were.
+
+| Part | Model |
+|---|---|
+| Files | Directories with hard links to inodes, master and results files with a generation, a marker; each host has the archive or a local directory with no marker or a stale one |
+| Archiver | The steps of `Slot` in their order, with a pause or crash between any two. Half of them never compare markers, and all commit after their lease, so that the registry's fences are tested |
+| Faults | Unmounts, damaged rows, removed links, derived files and directories of deleted runs; in some seeds, damage after the release |
+| Restore | To a dump from up to 9 s earlier. Receivers, coordinators and archivers live through it; an operator finishes, resends and deletes afterwards |
+| Absent workers | None starts, and one sender stays open, until the receivers hold no acknowledged frame |
+
+**Running the real slot was rejected.** It blocks in file and socket calls, and h5py alone would cost more than a whole seed. So
+a fault in `archive/` itself shows only in `tests/faults/`.
+
+**Two ways to check "acquisition never waits".** Receivers with a real capacity would test it most directly, but any other fault
+then also refuses frames, and the check needs a time limit. Withholding the workers makes it a plain liveness condition.
+
+**Clients restart at a restore.** A reply from before it would otherwise be compared with the history from after it. The shift
+in `tests/faults/test_shift.py` keeps a real sender open across one instead.
+
+The rebuilt archive had passed its own tests and the 21 scripts. The seeds found:
+
+| Bug | Seeds |
+|---|---|
+| A run that was reprocessed with another wedge size never got its files | 20 of 160 |
+| After a restore, `finish` fixed the frame count before the archive's frames were adopted, and `exclude_gaps` took them for gaps | 1 of 160 |
+| Frames on the receivers were never adopted if their run returned from the archive first. A real shift showed this too | 4 of 640 |
+| Adoption took a packed part for a copy of the frame with the same number | 1 of 640 |
+| A corrupt copy on a receiver kept the archived frame from ever returning | 2 of 2,400 |
+| A recovered run stayed beside the run that returned, or had guessed the id of another, which then could not return | 4 of 4,000 |
+| A run was finished while the registry had forgotten the archive itself. Nothing can wait for that, so status now warns | 1 of 2,400 |
+| A copy that was compared with an unreadable row counted as conflicting for the rest of the epoch | 1 of 8,000 |
+| A lost frame whose repeat was unreadable too awaited adoption for ever, and blocked the release of its wedge | 1 of 17,000 |
+| One scrub job that stalled for 10 s stopped the scrub for 500 s, so a removed master file stayed away | 4 of 15,000 |
+| A dump from before the first sync of a receiver let `run delete` erase its forgotten frames, which no inventory had listed yet | 1 of 6,000 |
+| A report that arrived just after a takeover was taken for a repeat, and made a discarded frame a lost one | 1 of 25,000 |
+| A repeat whose copies were unreadable at its report was taken for a late report, and dropped | 1 of 25,000 |
+| After a restore, `run delete` erased a forgotten frame whose two copies both had a transient read error | 1 of 35,000 |
+
+Writing the model found one more, which no seed had reached: a paused archiver could link an older file over a newer one in the
+directory of a reprocessed run. About as many failures were errors of the checks. Most took an undetected fault, or a decision
+that a restore had forgotten, for a wrong answer.
+
+One check was narrowed. An unacknowledged copy with other bytes than a released frame stays until its run is deleted, and the
+audit now allows that: dropping it would rest on a comparison with a row that can be unreadable.
+
+The first guard against the early finish reused the condition of `run delete`, that the master file is current. That is false
+most of the time while frames arrive, so a finish would have waited for the whole backlog. It is now one stored epoch.
+
+`archive_mutations.py` has 15 mutations, at least one for each rule. The one that finishes before the adoption survived 514 seeds,
+because a dump rarely lacked the release of a run's last frames. Half of the restores now wait until the receivers are empty, and seed 33 caught it.
+A seed costs about 0.2 processor seconds with `--fast` on a saturated machine, against 0.15 before on the same.
+
+**The goal of 200,000 clean seeds was reached only later** ([rare-seeds.md](rare-seeds.md)). Ten niced cores ran about 40 seeds a second. On 351c0b7, seeds 6,000,000 to about
+6,017,000 are clean. The 35,000 before that fix had one failure of the product and two of the model, so more seeds will probably find more.
+
+The shift failed once, after 153 s at a load of 110 on 32 cores, and its output was not kept. It passed the next 40 times,
+and 39 more at loads of 150 to 300: 19 were pinned to two cores, and about 17 had the fix below. Reading found one race, in the test: it expected every
+forgotten run to return under its name, which needs the run's description in the archive. With the archiver paused from the last run
+until the restore, that run returned as `recovered-1-134`, and the test timed out after 60 s. It now waits for the descriptions, and
+passes with a pause of 20 s. Whether this was the original failure is unknown.
+
+The same shift passed once with 2,000 images of 200 kB in each run, in wedges of 50, on 6b62244 at a load of about 230. A run had
+369 MB, and the three receivers of 150 MB held at most 225 MB of frames. All 20,306 saved frames of the eleven runs, the reprocessed one
+included, were compared pixel by pixel through the client, and again through the master files after the runs were deleted. It took 10 min.
+
 ## Not simulated
 
-etcd's own consensus, the launch guard and `registry recover`; the segment store; batches of several frames; inventories
+etcd's own consensus, the launch guard; exports, `archive --forget` and a change of the archive's path; a restore together with a drain or a double loss; the segment store; batches of several frames; inventories
 that span several messages; runs large enough for several archive parts or result pages; several processors or
 priorities; clocks that run at different rates; the loss of every copy of an unreported frame or of a packed table of results; read errors
 that outlast the 10 s for which the registry waits.

@@ -1,14 +1,21 @@
 """Local clusters for tests. Each is stopped and its data deleted afterwards; its logs stay in pytest's directory."""
 
 import contextlib
+import os
 import shutil
 
 import pytest
 
 from wedgeline import connect
 from wedgeline.cluster.local import LocalCluster
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
+from wedgeline.sender.api import Sender
 
 SMALL_RECEIVER_SETTINGS = {"buffer_pool": "64MiB", "result_reserve": "16MiB"}
+
+# The tests start thousands of interpreters. Each would compile its imports, and spin a BLAS thread on each core.
+os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
+os.environ["OPENBLAS_THREAD_TIMEOUT"] = "4"
 
 
 @contextlib.contextmanager
@@ -34,6 +41,18 @@ def create_cluster(tmp_path_factory):
 def cluster(create_cluster):
     """A running cluster with three receivers, for one test."""
     return create_cluster()
+
+
+@pytest.fixture
+def default_registry_timeout(monkeypatch):
+    """Keep a short `timeout`, which a test sets for a wait on receivers, from also limiting calls to the registry."""
+    call_any = RegistryClient.call_any
+
+    def call_with_default_timeout(registry, request, timeout=DEFAULT_TIMEOUT):
+        return call_any(registry, request, None if timeout is None else max(timeout, DEFAULT_TIMEOUT))
+
+    monkeypatch.setattr(RegistryClient, "call_any", call_with_default_timeout)
+    monkeypatch.setattr(Sender, "_call_timeout", property(lambda _: DEFAULT_TIMEOUT, lambda *_: None), raising=False)
 
 
 @pytest.fixture(scope="session")

@@ -9,10 +9,18 @@ import cyclopts
 from benchmarks.scale import clients, long_run, many_runs
 from benchmarks.suite import Settings, run_measurement
 
+measure_10000_workers = partial(clients.measure_workers, worker_count=10_000, receiver_count=24, wedge_seconds=2.8)
+measure_connected_workers = partial(measure_10000_workers, wedge_seconds=3.2, final_seconds=32)
+
 MEASUREMENTS = {
     "200-workers": partial(clients.measure_workers, worker_count=200),
     "2000-workers": clients.measure_workers,
-    "10000-workers": partial(clients.measure_workers, worker_count=10_000, receiver_count=24, wedge_seconds=2.8),
+    "10000-workers": measure_10000_workers,
+    "10000-slower-workers": partial(measure_10000_workers, wedge_seconds=3.2),
+    "10000-slower-workers-pinned": partial(measure_10000_workers, wedge_seconds=3.2, coordinator_cpu_count=2),
+    "10000-connected-workers": measure_connected_workers,
+    "10000-connected-workers-pinned": partial(measure_connected_workers, coordinator_cpu_count=2),
+    "10000-slower-workers-archive": partial(measure_10000_workers, wedge_seconds=3.2, has_archive=True),
     "10000-workers-takeover": clients.measure_takeover_under_load,
     "20-readers": partial(clients.measure_readers, reader_count=20),
     "200-readers": clients.measure_readers,

@@ -5,9 +5,11 @@ import signal
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import numpy as np
 
+from benchmarks.commands import start_command
 from benchmarks.harness import Stream
 from benchmarks.scale.lightweight_clients import (
     PROCESSOR,
@@ -17,7 +19,7 @@ from benchmarks.scale.lightweight_clients import (
     get_p99_milliseconds,
     run_clients,
 )
-from benchmarks.scale.nodes import get_leader, get_leader_pids, measure_resources
+from benchmarks.scale.nodes import get_leader, get_leader_pids, measure_resources, reserve_cpus
 from benchmarks.workers import Worker
 from wedgeline.synthetic.integration import IntegrationSettings
 
@@ -34,16 +36,35 @@ def check_wedge_results(stream, expected_count):
         assert result.payload == compute_wedge_result(map(stream.detector.source.get_frame, numbers))
 
 
-def measure_workers(settings, worker_count=2000, receiver_count=6, wedge_seconds=1.7):
-    """Half of the lightweight workers run first. The others join within 1 s; if they are over 1,000, at 500/s."""
-    with settings.start_cluster(receiver_count=receiver_count, receiver_settings=SMALL_POOLS) as (cluster, client):
+def measure_workers(
+    settings,
+    worker_count=2000,
+    receiver_count=6,
+    wedge_seconds=1.7,
+    has_archive=False,
+    coordinator_cpu_count=0,
+    final_seconds=12,
+):
+    """Half of the lightweight workers run first. The others join within 1 s; if they are over 1,000, at 500/s.
+
+    The run ends `final_seconds` after the last has joined.
+    With `coordinator_cpu_count`, no other process runs on the active coordinator's CPUs.
+    """
+    with (
+        reserve_cpus(coordinator_cpu_count) as move_process,
+        settings.start_cluster(receiver_count=receiver_count, receiver_settings=SMALL_POOLS) as (cluster, client),
+        ExitStack() as stack,
+    ):
         stream = Stream.create(client, worker_count * 200, 200, processor=PROCESSOR, wedge_size=10)
         stream.send_frames()
+        if has_archive:
+            stack.enter_context(start_command(cluster, "archive", cluster.config_path.parent / "archive", "--slots", 2))
         start_time = time.monotonic() + SPAWN_SECONDS
         leader_pids = get_leader_pids(cluster)  # A saturated coordinator answers the probe for it too late.
+        move_process(*leader_pids["coordinator"])
         join_seconds = 1 if worker_count <= 2000 else worker_count / 1000
         join_time = start_time + join_seconds + 4
-        end_time = join_time + join_seconds + 12
+        end_time = join_time + join_seconds + final_seconds
         fractions = np.arange(worker_count // 2) / (worker_count // 2)
         calls = [
             (LightweightClient.run_worker, first_time, end_time, wedge_seconds)
@@ -54,6 +75,7 @@ def measure_workers(settings, worker_count=2000, receiver_count=6, wedge_seconds
             resources = measure_resources(cluster, client, 10, leader_pids)
         check_wedge_results(stream, len(samples["commit"]))
         assert client.get_status().epoch == 1, "the load caused a takeover"
+        assert has_archive == bool(stream.run.get_status(gap_limit=0).archived_frame_count)
     commit_times, joins = samples["commit"][:, 0], samples.pop("connect and claim")
     return {
         "commits/s": np.count_nonzero((commit_times > end_time - 10) & (commit_times <= end_time)) / 10,

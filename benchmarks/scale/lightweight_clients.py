@@ -1,11 +1,12 @@
 """Lightweight workers and readers: hundreds of coroutines in a process.
 
-Each has a `ControlDriver`, and so a connection to the coordinator, of its own. Those of a process share the threads and
-connections of one `RecordClient`. Each returns its samples as (kind, end time, seconds).
+Each has a `ControlDriver`, and so a connection to the coordinator, of its own. Those of a process share their
+connections to the receivers. Each returns its samples as (kind, end time, seconds).
 """
 
 import asyncio
 import contextlib
+import gc
 import itertools
 import multiprocessing
 import random
@@ -18,8 +19,8 @@ from dataclasses import dataclass
 import numpy as np
 import uvloop
 
+from benchmarks.scale.record_streams import RecordStreams
 from wedgeline.client.client import DEFAULT_LEASE_DURATION
-from wedgeline.client.lease import Lease
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import StaleTokenError
 from wedgeline.protocol import control, data
@@ -34,6 +35,7 @@ from wedgeline.worker.attempt import RENEWALS_PER_LEASE_DURATION
 CLIENTS_PER_PROCESS = 125
 MAX_PROCESS_COUNT = 20
 THREADS_PER_PROCESS = 32
+GC_THRESHOLD = 50_000
 PROCESSOR = "checksum"
 CLAIM_TIMEOUT = 5
 RENEWAL_INTERVAL = DEFAULT_LEASE_DURATION / RENEWALS_PER_LEASE_DURATION
@@ -56,20 +58,17 @@ class Target:
 
 
 class LightweightClient:
-    def __init__(self, target, credential, records):
+    def __init__(self, target, credential, records, streams):
         self._target = target
         self._run = target.run
         self._credential = credential
         self._records = records
+        self._streams = streams
         self._registry = ControlDriver(target.config.registry_nodes, credential)
         self._samples = []
 
     def _record_sample(self, kind, start_time):
         self._samples.append((kind, time.monotonic(), time.monotonic() - start_time))
-
-    def _compute_result(self, grant):
-        lease = Lease(None, self._records, self._run, grant)
-        return compute_wedge_result(frame.payload for frame in lease.iter_frames())
 
     async def _renew_lease(self, grant):
         while True:
@@ -79,9 +78,19 @@ class LightweightClient:
                 await self._registry.call(control.RenewLease(grant.run_id, grant.wedge_index, grant.token))
             self._record_sample("renewal", start_time)
 
+    async def _commit_result(self, grant, payload, renewals):
+        commit_time = time.monotonic()
+        pointer = await self._streams.write_result(grant, payload)
+        renewals.cancel()
+        try:
+            await self._registry.call(control.CommitResult(grant.wedge_index, pointer, {"wedges": 1}))
+            self._record_sample("commit", commit_time)
+        except StaleTokenError:
+            self._record_sample("refused commit", commit_time)
+
     async def run_worker(self, end_time, wedge_seconds):
-        """Claim, read the frames, sleep, store two copies of the result and commit, until `end_time` or idle."""
-        kind, worker_id = "connect and claim", secrets.token_hex(8)
+        """As a `Slot`, until `end_time` or idle: claim, read the frames, sleep, and commit in the background."""
+        kind, worker_id, committing = "connect and claim", secrets.token_hex(8), asyncio.create_task(asyncio.sleep(0))
         while (claim_time := time.monotonic()) < end_time:
             terms = PROCESSOR, PROCESSOR, DEFAULT_LEASE_DURATION, CLAIM_TIMEOUT
             grant = await self._registry.call(control.ClaimWedge(secrets.token_hex(16), worker_id, *terms))
@@ -90,19 +99,12 @@ class LightweightClient:
             self._record_sample(kind, claim_time)
             kind, read_time = "claim", time.monotonic()
             renewals = asyncio.create_task(self._renew_lease(grant))
-            payload = await asyncio.to_thread(self._compute_result, grant)
+            payload = compute_wedge_result(await self._streams.read_frames(grant))
             self._record_sample("read", read_time)
             await asyncio.sleep(wedge_seconds * random.uniform(0.5, 1.5))
-            commit_time = time.monotonic()
-            pointer = await asyncio.to_thread(
-                self._records.write_object, grant.run_id, grant.token, payload, self._run.primaries
-            )
-            try:
-                await self._registry.call(control.CommitResult(grant.wedge_index, pointer, {"wedges": 1}))
-                self._record_sample("commit", commit_time)
-            except StaleTokenError:
-                self._record_sample("refused commit", commit_time)
-            renewals.cancel()
+            await committing
+            committing = asyncio.create_task(self._commit_result(grant, payload, renewals))
+        await committing
 
     async def poll_status(self, end_time, run_id, interval):
         """Poll the status of a run, or of the cluster if `run_id` is None. No watermark may fall."""
@@ -153,11 +155,13 @@ class LightweightClient:
 def _run_process(target, close_time, calls):
     async def run_calls():
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS_PER_PROCESS))
+        streams = RecordStreams(target.run, target.membership, credential)
         return await asyncio.gather(
-            *(LightweightClient(target, credential, records).run_until(close_time, *call) for call in calls)
+            *(LightweightClient(target, credential, records, streams).run_until(close_time, *call) for call in calls)
         )
 
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    gc.set_threshold(GC_THRESHOLD)  # A full collection would count as latency of every client of this process.
     credential = target.config.load_credential()
     with contextlib.closing(RecordClient(credential, lambda: target.membership)) as records:
         return [sample for samples in uvloop.run(run_calls()) for sample in samples]

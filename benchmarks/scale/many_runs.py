@@ -64,7 +64,7 @@ async def copy_run_keys(config, offsets):
     head = await store.read_head()
     for record_type in schema.LOAD_ORDER[schema.LOAD_ORDER.index(schema.FrameSetRecord) :]:
         page = await store.read_page(ReadPage(record_type.format_key(), record_type.format_key(), 1000, head.revision))
-        records += [schema.decode_stored(value, record_type) for value in page.values]
+        records += [schema.decode_stored(value, record_type) for value in page.values.values()]
     for offset in offsets:
         writes = {copy.key: schema.encode_stored(copy) for copy in (shift_record(record, offset) for record in records)}
         await store.commit_transaction(Transaction(head.value, head.value, writes))

@@ -1,5 +1,6 @@
 """What the nodes of a local cluster consume, and how long a takeover stops the workers."""
 
+import contextlib
 import os
 import signal
 import threading
@@ -17,6 +18,23 @@ def get_leader(cluster, role):
 
 def get_leader_pids(cluster):
     return {role: [get_leader(cluster, role).pid] for role in ("coordinator", "etcd")}
+
+
+@contextlib.contextmanager
+def reserve_cpus(cpu_count):
+    """Keep this process and its later children off `cpu_count` CPUs. Yield a function that moves a process to them."""
+    cpus = sorted(os.sched_getaffinity(0))
+
+    def move_process(pid):
+        for thread_id in os.listdir(f"/proc/{pid}/task") if cpu_count else ():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread_id), cpus[:cpu_count])
+
+    os.sched_setaffinity(0, cpus[cpu_count:])
+    try:
+        yield move_process
+    finally:
+        os.sched_setaffinity(0, cpus)
 
 
 def measure_resources(cluster, client, seconds, leader_pids=None):

@@ -20,7 +20,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_value
 from wedgeline.protocol.records import ROW_FIELDS, ObjectPointer
 from wedgeline.registry.core import SendAnswer
-from wedgeline.registry.packed_parts import ReadPart, WritePart
+from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 
 BATCH_SECONDS = 0.01
 

@@ -48,7 +48,7 @@ def run_model(
     Parameters
     ----------
     hosts
-        Separated by commas: the sender, three registry nodes, the receivers and the worker hosts.
+        Separated by commas: the senders, three registry nodes, the receivers and the worker hosts.
     output_directory
         For the logs, and each trial's gaps, latency, resent bytes and backlog by second.
     """

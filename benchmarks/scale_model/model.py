@@ -4,7 +4,9 @@ import math
 from dataclasses import dataclass
 from typing import Literal
 
-Fault = Literal["none", "kill", "hang", "cut-receiver", "cut-coordinator", "slow-link", "external"]
+Fault = Literal[
+    "none", "kill", "hang", "cut-receiver", "cut-coordinator", "slow-link", "half-cpu", "external", "external-slowdown"
+]
 
 WEDGE_SIZE = 100
 REGISTRY_NODE_COUNT = 3
@@ -13,6 +15,8 @@ WORKER_MARGIN = 1.25
 
 @dataclass(frozen=True, kw_only=True)
 class Model:
+    sender_count: int = 1
+    """They take turns frame by frame. Latencies, resent bytes and the gaps by second are those of the first."""
     receiver_count: int = 6
     worker_host_count: int = 4
     receiver_rate: float = 80e6
@@ -25,13 +29,17 @@ class Model:
     """The length of the stream in one trial."""
     trial_count: int = 1
     fault: Fault = "none"
-    """With `external`, the operator removes one receiver, as by a power cut. Cuts and `slow-link` need root."""
+    """With `external`, the operator removes receiver-2, as by a power cut, and with `external-slowdown` makes its link
+    or disk five times slower. Cuts and `slow-link` need root."""
     fault_seconds: float = 10.0
     """When the fault starts. It lasts until the end of the stream."""
     wedge_seconds: float = 18.0
     """How long a worker takes for a wedge."""
     join_seconds: float | None = None
-    """If set, there is no worker before this time, and all join then."""
+    """If set, only the first `early_host_count` worker hosts have workers before this time."""
+    early_host_count: int = 0
+    pause_seconds: float = 0.0
+    """One more worker is paused for this long, from the time of the fault."""
     worker_count: int | None = None
     """Default: a quarter more than the stream needs."""
     buffer_pool: str | None = None
@@ -44,7 +52,7 @@ class Model:
     @property
     def roles(self):
         return [
-            "sender",
+            *["sender"] * self.sender_count,
             *["registry"] * REGISTRY_NODE_COUNT,
             *["receiver"] * self.receiver_count,
             *["workers"] * self.worker_host_count,
@@ -52,8 +60,8 @@ class Model:
 
     @property
     def roofline(self):
-        lost_share = {"none": 0, "cut-coordinator": 0, "slow-link": 0.8}.get(self.fault, 1)
-        return (self.receiver_count - lost_share) * self.receiver_rate / 2
+        lost_shares = {"none": 0, "cut-coordinator": 0, "slow-link": 0.8, "external-slowdown": 0.8, "half-cpu": 0.5}
+        return (self.receiver_count - lost_shares.get(self.fault, 1)) * self.receiver_rate / 2
 
     @property
     def frame_rate(self):

@@ -11,7 +11,8 @@ import wedgeline
 from benchmarks.harness import Stream
 from benchmarks.scale_model.model import WEDGE_SIZE
 from wedgeline.synthetic.detector import Detector, Schedule
-from wedgeline.synthetic.frames import FrameSettings, FrameSource
+from wedgeline.synthetic.frames import FrameSettings
+from wedgeline.synthetic.images import load_source
 from wedgeline.synthetic.integration import IntegrationSettings
 
 START_DELAY = 2.0  # For the other hosts to find the run.
@@ -22,6 +23,28 @@ def format_run_name(trial_index):
     return f"trial-{trial_index}"
 
 
+class PartitionStream:
+    """The frames of one sender. Leaving the context closes the sender."""
+
+    def __init__(self, model, run, index):
+        rate = model.frame_rate / model.sender_count
+        numbers = range(index, model.frame_count, model.sender_count)
+        self.run, self.detector = run, Detector(load_source(run.metadata), numbers, Schedule(rate))
+        self.start_time = time.monotonic() + run.metadata["start_time"] - time.time() + index / model.frame_rate
+        buffer_bytes = round(model.buffer_seconds * rate * model.frame_size)
+        self.sender = run.open_sender(buffer_bytes, "refuse", wedgeline.Partition(index, model.sender_count))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        with contextlib.suppress(wedgeline.UnsavedFramesError):
+            self.sender.close()
+
+    def send_frames(self):
+        return self.detector.stream_frames(self.sender, self.start_time)
+
+
 def _wait_for_empty_receivers(client, model):
     while True:
         receivers = [receiver for receiver in client.get_status().receivers if receiver.is_up]
@@ -30,9 +53,9 @@ def _wait_for_empty_receivers(client, model):
         time.sleep(0.2)
 
 
-def _sample_cluster(client, stream, sender, start_time, samples, stopped):
+def _sample_cluster(client, stream, samples, stopped):
     for second in itertools.count(1):
-        if stopped.wait(start_time + second - time.monotonic()):
+        if stopped.wait(stream.start_time + second - time.monotonic()):
             return
         with contextlib.suppress(wedgeline.UnavailableError):
             status = client.get_status(timeout=0.9)
@@ -42,21 +65,42 @@ def _sample_cluster(client, stream, sender, start_time, samples, stopped):
                 {
                     "second": second,
                     "gaps": len(stream.detector.failed_frames),
-                    "resent_bytes": sender.get_status().resent_bytes,
+                    "resent_bytes": stream.sender.get_status().resent_bytes,
                     "backlog_wedges": run_status.backlog_wedge_count,
                     "single_copies": status.under_replicated_record_count,
                     "read_bytes": sum(health.read_bytes for health in healths),
+                    "repaired_bytes": sum(health.repaired_bytes for health in healths),
                     "disk_read_bytes": sum(health.disk_read_bytes for health in healths),
                 }
             )
 
 
-def _measure_longest_pause(run, wedge_indexes, start_time, end_time):
-    """Return the longest time without a grant or a commit between two Unix times."""
-    events = [event for index in wedge_indexes for event in run.get_wedge_history(index).events]
-    times = [event.event_time for event in events if event.kind in ("granted", "committed")]
-    pause = np.diff(np.clip([start_time, *sorted(times), end_time], start_time, end_time)).max()
-    return {"longest_pause_s": pause, "lost_leases": len(events) - len(times)}
+def _summarize_wedges(model, run, wedge_indexes, start_time):
+    """`wedge_indexes` are the whole wedges, and `start_time` is the Unix time of the first frame."""
+    events = {index: run.get_wedge_history(index).events for index in wedge_indexes}
+    commit_seconds = np.array(
+        [max(event.event_time for event in events[index] if event.kind == "committed") for index in events]
+    )
+    commit_seconds -= start_time
+    last_frame_seconds = (np.array(list(events)) + 1) * WEDGE_SIZE / model.frame_rate
+    delays = commit_seconds - last_frame_seconds
+    is_due = last_frame_seconds < model.seconds - model.wedge_seconds  # No worker could finish a later one in time.
+    all_events = list(itertools.chain.from_iterable(events.values()))
+    seconds = sorted(event.event_time - start_time for event in all_events if event.kind in ("granted", "committed"))
+    bounds = model.fault_seconds, model.seconds
+    return {
+        "share_processed_in_stream": np.mean(commit_seconds < model.seconds),
+        "share_of_due_processed_in_stream": np.mean(commit_seconds[is_due] < model.seconds),
+        "result_delay_p50_s": np.median(delays),
+        "result_delay_max_s": delays.max(),
+        "longest_pause_s": np.diff(np.clip([bounds[0], *seconds, bounds[1]], *bounds)).max(),
+        "lost_leases": len(all_events) - len(seconds),
+    }
+
+
+def _fit_slope(samples, key):
+    """Return the trend of `key` for each second."""
+    return np.polyfit([sample["second"] for sample in samples], [sample[key] for sample in samples], 1)[0]
 
 
 def _summarize_samples(model, samples):
@@ -65,12 +109,27 @@ def _summarize_samples(model, samples):
     figures["share_read_from_disk"] = disk_read_bytes / max(read_bytes, 1)
     if seconds := [sample["second"] for sample in samples if sample["single_copies"]]:
         figures["two_copies_after_s"] = None if samples[-1]["single_copies"] else seconds[-1] - seconds[0] + 1
-    if model.join_seconds is not None:
-        first, *_, last = [sample for sample in samples if sample["second"] >= model.join_seconds + 5]
-        read_rate = (last["read_bytes"] - first["read_bytes"]) / (last["second"] - first["second"])
-        # A receiver's link carries one copy and one read for each frame.
-        figures["share_of_spare_link"] = (read_rate / model.roofline - model.load) / (2 - 2 * model.load)
+    settled_second = max(model.fault_seconds, model.join_seconds or 0) + model.wedge_seconds
+    if len(settled := [sample for sample in samples if sample["second"] >= settled_second]) > 1:
+        figures["backlog_wedges_per_minute"] = 60 * _fit_slope(settled, "backlog_wedges")
+        # A receiver's link carries one copy and one read for each frame. The bytes of repair count as reads.
+        read_share = _fit_slope(settled, "read_bytes") / model.roofline
+        if model.load < 1:
+            figures["share_of_spare_link"] = (read_share - model.load) / (2 - 2 * model.load)
     return figures
+
+
+def _check_results(model, stream):
+    """Return the frames that no sender saved."""
+    stream.run.finish(model.frame_count, timeout=120)
+    stream.run.wait_until_complete(timeout=120, allow_gaps=True)
+    detector = Detector(stream.detector.source, range(model.frame_count), Schedule())
+    for gap in stream.run.get_status().gaps:
+        detector.failed_frames.add_range(gap.first_frame, gap.last_frame + 1)
+    own_gaps = [number for number in detector.failed_frames if number in stream.detector.frame_numbers]
+    assert own_gaps == list(stream.detector.failed_frames), "the gaps are not the failed frames"
+    Stream(stream.run, detector).check_results(allow_gaps=True)
+    return detector.failed_frames
 
 
 def run_trial(client, model, trial_index):
@@ -78,30 +137,26 @@ def run_trial(client, model, trial_index):
     _wait_for_empty_receivers(client, model)
     time.sleep(POOL_POPULATION_SECONDS if trial_index == 0 or model.fault == "kill" else 0)
     frames = FrameSettings(frame_size=model.frame_size, seed=trial_index)
-    detector = Detector(FrameSource(frames), range(model.frame_count), Schedule(model.frame_rate))
     integration = IntegrationSettings(frame_seconds=0, hit_seconds=0, sleep_seconds=model.wedge_seconds / WEDGE_SIZE)
-    start_time, unix_start_time = time.monotonic() + START_DELAY, time.time() + START_DELAY
+    start_time = time.time() + START_DELAY
     metadata = frames.to_metadata() | integration.to_metadata()
-    metadata |= {"start_time": unix_start_time, "coordinator": client.get_status().coordinator}
-    stream = Stream(client.create_run(format_run_name(trial_index), "synthetic", metadata=metadata), detector)
+    metadata |= {"start_time": start_time, "coordinator": client.get_status().coordinator}
+    run = client.create_run(format_run_name(trial_index), "synthetic", metadata=metadata)
     samples, stopped = [], threading.Event()
-    buffer_bytes = round(model.buffer_seconds * model.frame_rate * model.frame_size)
-    with contextlib.suppress(wedgeline.UnsavedFramesError), stream.run.open_sender(buffer_bytes, "refuse") as sender:
-        arguments = (client, stream, sender, start_time, samples, stopped)
-        threading.Thread(target=_sample_cluster, args=arguments, daemon=True).start()
-        summary = stream.summary = detector.stream_frames(sender, start_time)
+    with PartitionStream(model, run, 0) as stream:
+        threading.Thread(target=_sample_cluster, args=(client, stream, samples, stopped), daemon=True).start()
+        summary = stream.send_frames()
         stopped.set()
-        resent_bytes = sender.get_status().resent_bytes
-    stream.run.finish(model.frame_count, timeout=120)
-    stream.check_results(allow_gaps=True)
+        resent_bytes = stream.sender.get_status().resent_bytes
+    failed_frames, detector = _check_results(model, stream), stream.detector
     wedge_indexes = set(range(model.frame_count // WEDGE_SIZE))
-    whole_indexes = wedge_indexes - {number // WEDGE_SIZE for number in detector.failed_frames}
+    whole_indexes = wedge_indexes - {number // WEDGE_SIZE for number in failed_frames}
     for sample in samples:
-        first, last = (round(second * model.frame_rate) for second in (sample["second"] - 1, sample["second"]))
+        first, last = (round(second * detector.schedule.rate) for second in (sample["second"] - 1, sample["second"]))
         sample["max_latency_s"] = round(float(np.nanmax([0, *detector.latencies[first:last]])), 3)
     figures = {
         "offered_mb_s": model.load * model.roofline / 1e6,
-        "gaps": summary.failed_frame_count,
+        "gaps": len(failed_frames),
         "wedges": len(wedge_indexes),
         "broken_wedges": len(wedge_indexes - whole_indexes),
         "latency_p50_s": summary.latency_p50_seconds,
@@ -109,9 +164,7 @@ def run_trial(client, model, trial_index):
         "latency_max_s": summary.latency_max_seconds,
         "resent_share": resent_bytes / summary.acknowledged_bytes,
         **_summarize_samples(model, samples),
+        **_summarize_wedges(model, run, whole_indexes, start_time),
     }
-    if model.fault != "none":
-        times = (unix_start_time + model.fault_seconds, unix_start_time + model.seconds)
-        figures |= _measure_longest_pause(stream.run, whole_indexes, *times)
-    stream.run.delete(force=True)
+    run.delete(force=True)
     return {name: value and round(float(value), 3) for name, value in figures.items()}, samples

@@ -4,5 +4,5 @@
 set -eu
 
 # dials.stills_process writes a log into its working directory.
-command='env -C {scratch} dials.stills_process {input_file} {attachment:stills.phil} output.output_dir={output}'
+command='env -C {scratch} dials.stills_process {input_file} {input_phil} {attachment:stills.phil} output.output_dir={output}'
 exec wedgeline worker --processor dials --format dials --command "$command" "$@"

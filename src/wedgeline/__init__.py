@@ -25,10 +25,13 @@ from wedgeline.errors import (
 _LAZY_NAMES = {
     "client.client": ("Client", "connect"),
     "client.lease": ("Frame", "Lease"),
-    "client.run": ("Result", "Run"),
+    "client.run": ("Run",),
+    "client.run_reader": ("Result",),
+    "client.stage": ("Stage",),
     "sender.api": ("Sender",),
     "formats.geometry": ("Geometry", "Module"),
     "formats.image_format": ("ImageFormat",),
+    "protocol.groups": ("GroupStatus",),
     "protocol.placement": ("Partition",),
     "protocol.status": ("ClusterStatus", "Gap", "RunStatus"),
 }
@@ -36,9 +39,12 @@ _LAZY_NAMES = {
 if TYPE_CHECKING:
     from wedgeline.client.client import Client, connect
     from wedgeline.client.lease import Frame, Lease
-    from wedgeline.client.run import Result, Run
+    from wedgeline.client.run import Run
+    from wedgeline.client.run_reader import Result
+    from wedgeline.client.stage import Stage
     from wedgeline.formats.geometry import Geometry, Module
     from wedgeline.formats.image_format import ImageFormat
+    from wedgeline.protocol.groups import GroupStatus
     from wedgeline.protocol.placement import Partition
     from wedgeline.protocol.status import ClusterStatus, Gap, RunStatus
     from wedgeline.sender.api import Sender
@@ -66,6 +72,7 @@ __all__ = [
     "FrameRefusedError",
     "Gap",
     "Geometry",
+    "GroupStatus",
     "ImageFormat",
     "IncompleteRunError",
     "InvalidRequestError",
@@ -81,6 +88,7 @@ __all__ = [
     "RunNotFoundError",
     "RunStatus",
     "Sender",
+    "Stage",
     "StaleTokenError",
     "UnavailableError",
     "UnsavedFramesError",

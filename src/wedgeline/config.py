@@ -7,6 +7,7 @@ import enum
 import hmac
 import os
 import re
+import sysconfig
 import tomllib
 from collections import Counter
 from pathlib import Path
@@ -18,6 +19,7 @@ from wedgeline.errors import ConfigurationError
 from wedgeline.units import parse_duration, parse_size
 
 CLUSTER_VARIABLE = "WEDGELINE_CLUSTER"
+IS_FREE_THREADED = bool(sysconfig.get_config_var("Py_GIL_DISABLED"))
 
 _HOST = re.compile(r"([\w-]{1,63}\.)*[\w-]{1,63}\.?|([0-9A-Fa-f]{0,4}:){2,7}[0-9A-Fa-f.]*(%[\w.-]+)?", re.ASCII)
 
@@ -86,7 +88,7 @@ class RegistryNodeConfig(NodeConfig, frozen=True, kw_only=True):
 
 class ReceiverConfig(NodeConfig, frozen=True, kw_only=True):
     data_directories: Annotated[list[Path], msgspec.Meta(min_length=1)]
-    failure_domain: str | None = None  # Default: `host`.
+    failure_domain: str | None = None  # Default: the machine, under the name of one of its receivers' `host`.
     buffer_pool: ByteCount | None = None  # Default: a share of the host's memory.
     result_reserve: ByteCount = ByteCount(1 << 30)  # Free space in each directory that frames may not use.
     capacity: ByteCount | None = None  # Limit on the bytes stored in each directory. Default: the file system's.
@@ -94,7 +96,7 @@ class ReceiverConfig(NodeConfig, frozen=True, kw_only=True):
 
     @property
     def domain(self) -> str:
-        return self.failure_domain or self.host
+        return (self.failure_domain or self.host).casefold().removesuffix(".")
 
 
 class EtcdConfig(_Section, frozen=True, kw_only=True):
@@ -178,6 +180,12 @@ def load_toml(path: Path, schema: type[_Schema], kind: str) -> _Schema:
         ) from None
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"invalid {kind} file {path}: {error}") from None
+
+
+def get_cache_directory() -> Path:
+    directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "wedgeline"
+    directory.mkdir(parents=True, exist_ok=True)
+    return directory
 
 
 def resolve_config_path(path: str | os.PathLike[str] | None) -> Path:

@@ -2,10 +2,29 @@
 
 import logging
 from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
 
 from pythonjsonlogger.msgspec import MsgspecFormatter
 
-from wedgeline.errors import ConfigurationError
+from wedgeline.errors import ConfigurationError, WedgelineError
+
+Labels = tuple[tuple[str, str], ...]  # Pairs of name and value.
+MetricValue = float | Mapping[Labels, float]
+
+
+class LoggingExecutor(ThreadPoolExecutor):
+    """For tasks whose futures nobody reads. A plain executor would hide their exceptions."""
+
+    def submit(self, function: Callable[..., Any], /, *arguments: Any, **options: Any) -> Future[Any]:
+        def log_failure(future: Future[Any]) -> None:
+            if not future.cancelled() and (error := future.exception()):
+                logger, is_expected = logging.getLogger(function.__module__), isinstance(error, WedgelineError)
+                logger.error("%s failed: %s", function.__name__, error, exc_info=None if is_expected else error)
+
+        future = super().submit(function, *arguments, **options)
+        future.add_done_callback(log_failure)
+        return future
 
 
 def configure_logging(node_name: str) -> None:
@@ -18,7 +37,7 @@ def configure_logging(node_name: str) -> None:
 
 
 def start_metrics_server(
-    host: str, port: int | None, get_metrics: Callable[[], Mapping[str, float]]
+    host: str, port: int | None, get_metrics: Callable[[], Mapping[str, MetricValue]]
 ) -> Callable[[], None]:
     """Serve `get_metrics()` from a thread, unless `port` is None. Return a function that stops the server.
 
@@ -34,7 +53,10 @@ def start_metrics_server(
         def collect(self) -> Iterator[Metric]:
             for name, value in get_metrics().items():
                 family = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
-                yield family(f"wedgeline_{name}", name.replace("_", " "), value=value)
+                metric = family(f"wedgeline_{name}", name.replace("_", " "))
+                for labels, sample in value.items() if isinstance(value, Mapping) else [((), value)]:
+                    metric.add_sample(f"wedgeline_{name}", dict(labels), sample)
+                yield metric
 
     REGISTRY.register(collector := Collector())
     try:

@@ -27,8 +27,8 @@ def create_image(number):
 
 
 @contextlib.contextmanager
-def run_archiver(cluster):
-    options = "--release", "--keep", "hits", "--slots", "1", "--cluster", cluster.config_path
+def run_archiver(cluster, kept_frames="hits"):
+    options = "--release", "--keep", kept_frames, "--slots", "1", "--cluster", cluster.config_path
     with subprocess.Popen([*WEDGELINE_COMMAND, "archive", cluster.directory / ARCHIVE_NAME, *options]) as process:
         try:
             yield

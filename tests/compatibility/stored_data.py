@@ -22,10 +22,9 @@ from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 import wedgeline
 from tests.compatibility.archived_run import ARCHIVE_NAME, write_archived_run
-from tests.support import wait_until
+from tests.support import run_cli, wait_until
 from wedgeline.cluster.etcd_member import EtcdMember
 from wedgeline.cluster.local import LocalCluster
-from wedgeline.export.frames import export_frames
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.schema import HEAD_KEY
 from wedgeline.registry.store import Transaction
@@ -70,12 +69,13 @@ def commit_wedges(client, run, wedge_count):
         lease.commit(create_result(run.name, lease.wedge_index), {"hits": 1})
 
 
-def write_runs(client):
+def write_runs(cluster, client):
+    write_archived_run(cluster, client)
     packed_run = write_run(client, "packed", PACKED_FRAMES)
     packed_run.finish(reason="the shutter closed")
     commit_wedges(client, packed_run, 3)
     with tempfile.TemporaryDirectory() as directory:
-        export_frames(client, packed_run.name, Path(directory))
+        run_cli("export", "frames", packed_run.name, directory, cluster=cluster)
     wait_until(lambda: packed_run.get_status().is_packed)
     packed_run.reprocess("reprocessed", "reprocessed", wedge_size=5).set_priority(7)
     open_run = write_run(client, "open", OPEN_FRAMES)
@@ -84,16 +84,16 @@ def write_runs(client):
     write_run(client, "deleted", range(1)).delete(force=True)
 
 
-def write_archive(path):
+def write_archive(path, write_contents=write_runs):
     with tempfile.TemporaryDirectory() as directory, tarfile.open(path, "x:xz") as archive:
         with create_cluster(directory, pack_delay="1s") as cluster:
             with wedgeline.connect(cluster.config_path) as client:
-                write_archived_run(cluster, client)
-                write_runs(client)
+                write_contents(cluster, client)
             for node in cluster.get_nodes():
                 if node.role != "etcd":  # Killed, so that the newest segments are left unsealed.
                     cluster.signal_node(node.name, signal.SIGKILL)
-            records = relocate_archive(asyncio.run(read_registry(cluster.config)), cluster.directory, STORED_ROOT)
+            records = asyncio.run(read_registry(cluster.config))
+            records = relocate_archive(records, cluster, cluster.directory, STORED_ROOT)
         records = msgspec.msgpack.encode(replace_field(records, socket.gethostname(), "archiver"))
         entry = tarfile.TarInfo(REGISTRY_FILE)
         entry.size = len(records)
@@ -109,8 +109,9 @@ def replace_field(records, old_value, new_value):
     return {key: value.replace(old_bytes, new_bytes) for key, value in records.items()}
 
 
-def relocate_archive(records, old_root, new_root):
-    for name in (ARCHIVE_NAME, f"{ARCHIVE_NAME}/images"):
+def relocate_archive(records, cluster, old_root, new_root):
+    paths = (cluster.directory / ARCHIVE_NAME).rglob("*")
+    for name in (ARCHIVE_NAME, *(path.relative_to(cluster.directory) for path in paths)):
         records = replace_field(records, bytes(old_root / name), bytes(new_root / name))
     return records
 
@@ -138,7 +139,7 @@ def restore_archive(path, cluster):
     for name in ("etcd-0", "etcd-1", "etcd-2"):
         cluster.start_node(name)
     records = msgspec.msgpack.decode((cluster.directory / REGISTRY_FILE).read_bytes())
-    asyncio.run(write_registry(cluster.config, relocate_archive(records, STORED_ROOT, cluster.directory)))
+    asyncio.run(write_registry(cluster.config, relocate_archive(records, cluster, STORED_ROOT, cluster.directory)))
 
 
 if __name__ == "__main__":

@@ -11,8 +11,8 @@ import h5py
 import pytest
 
 import wedgeline
-from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
-from wedgeline.formats.wedge_file import iter_intact_frames
+from tests.support import WEDGELINE_COMMAND, find_paths, run_cli, wait_until
+from wedgeline.formats.wedge_file import iter_intact_frames, read_contents, write_wedge_file
 
 FRAME_SIZE = 1_000_000
 WEDGE_SIZE = 5
@@ -40,16 +40,16 @@ def archive(tmp_path):
 
 @pytest.fixture
 def start_archiver(cluster, archive):
-    def start(*options):
-        command = [*WEDGELINE_COMMAND, "archive", archive, "--slots", "2", "--cluster", cluster.config_path, *options]
+    def start(*options, directory=archive):
+        command = [*WEDGELINE_COMMAND, "archive", directory, "--slots", "2", "--cluster", cluster.config_path, *options]
         process = stack.enter_context(subprocess.Popen(command, start_new_session=True))
         stack.callback(kill_group, process)
         return process
 
     with contextlib.ExitStack() as stack:
         yield start
-    for path in archive.parent.rglob("*.h5"):
-        path.unlink()
+    for path in find_paths(archive.parent, "**/*.h5"):  # A killed slot process may not have ended yet.
+        path.unlink(missing_ok=True)
 
 
 def kill_group(process):
@@ -76,6 +76,20 @@ def create_run(client, name, frame_count, **options):
     send_frames(run, range(frame_count))
     run.finish()
     return process_run(client, run, **options)
+
+
+def wait_for_release(client, run):
+    """Add frames whenever space is not short: releases of later runs can end the shortage before that of `run`."""
+
+    def is_released():
+        status = run.get_status()
+        if status.released_frame_count == status.saved_frame_count:
+            return True
+        if not client.get_status().archive.is_release_due:
+            create_run(client, f"filler-{len(client.list_runs())}", WEDGE_SIZE)
+        return False
+
+    wait_until(is_released, interval=0.5, description=f"the release of {run.name}")
 
 
 def restore_frames(directory):
@@ -109,13 +123,30 @@ def test_every_run_is_archived_until_it_can_be_deleted(client, archive, start_ar
         assert restore_frames(archive / name) == list(range(9))
         assert (archive / name / f"{name}_results.bin").read_bytes() == b"0;1;"
         assert (archive / name / f"{name}_master.h5").exists()
-    assert (archive / "second" / "second_data_000000.h5").is_symlink()
+    assert (archive / "second" / "run_data_000000.h5").samefile(archive / "run" / "run_data_000000.h5")
 
     same_name = create_run(client, "run", 3)
     wait_until(lambda: try_deletion(same_name))
     assert [restore_frames(path) for path in sorted(archive.glob("run*"))] == [list(range(9)), list(range(3))]
     archiver.terminate()
     assert archiver.wait(60) == 0
+
+
+def test_wedge_job_keeps_a_frame_that_only_the_reprocessed_run_has(client, archive, start_archiver):
+    start_archiver()
+    run = client.create_run("run", "processor", WEDGE_SIZE)
+    send_frames(run, [0, 1, 4])
+    run.finish()
+    second = run.reprocess("second")
+    wait_until(lambda: run.get_status().is_archived and second.get_status().is_archived)
+    path, temporary_path = archive / "second" / "run_data_000000.h5", archive.parent / "replacement.h5"
+    frames = [(number, create_frame(number)) for number in (0, 1, 3, 4)]
+    write_wedge_file(temporary_path, "run", range(WEDGE_SIZE), frames, None, read_contents(path).origin)
+    temporary_path.replace(path)
+    send_frames(run, [2])
+    wait_until(lambda: 2 in dict(iter_intact_frames(path)))
+    assert restore_frames(archive / "second") == list(range(WEDGE_SIZE))
+    wait_until(lambda: second.get_status().archived_frame_count >= 4)
 
 
 def test_runs_larger_than_the_receivers_pass_through_killed_and_paused_archivers(
@@ -134,6 +165,7 @@ def test_runs_larger_than_the_receivers_pass_through_killed_and_paused_archivers
     dark_run = client.create_run("dark", None, WEDGE_SIZE)
     send_frames(dark_run, range(150))
     os.killpg(second.pid, signal.SIGCONT)
+    wait_for_release(client, run)
     wait_until(
         lambda: run.get_status().released_frame_count == 60 and dark_run.get_status().archived_frame_count == 150
     )
@@ -167,6 +199,7 @@ def test_unmounted_or_damaged_archive_loses_no_frame(client, archive, start_arch
     os.truncate(unmounted / "run" / "run_data_000000.h5", 1000)
     (unmounted / "run" / "run_data_000001.h5").unlink()
     unmounted.rename(archive)  # Fails unless the mount point has stayed empty.
+    wait_for_release(client, run)
     wait_until(lambda: run.get_status().released_frame_count == 10 and not find_warning(client))
     assert restore_frames(archive / "run") == list(range(10)), "released without a new verification"
 
@@ -175,8 +208,9 @@ def test_only_hits_are_kept_and_the_others_are_listed(cluster, client, archive, 
     def find_hits(numbers):
         return None if 0 in numbers else [number for number in numbers if number % 10 == 7]
 
-    start_archiver("--release", "--keep", "hits")
     run = create_run(client, "run", 60, find_hits=find_hits)
+    # The run makes space short, so an earlier archiver could release wedges whole before their results.
+    start_archiver("--release", "--keep", "hits")
     kept_frames = [*range(5), *range(7, 60, 10)]
     send_frames(client.create_run("dark", None, WEDGE_SIZE), range(60))
     status = wait_until(lambda: (status := run.get_status()).released_frame_count == 60 and status)

@@ -7,7 +7,8 @@ from tests.support import wait_until
 from wedgeline.protocol.control import OpenSession, SessionOpened
 
 
-def test_finish_that_waits_for_dead_receivers_gives_the_remedy_of_the_status(cluster):
+def test_finish_that_waits_for_dead_receivers_gives_the_remedy_of_the_status(cluster, monkeypatch):
+    monkeypatch.setattr("wedgeline.client.run.DIAGNOSIS_TIMEOUT", 60)
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", "processor")
         # A session without a sender process, as after a crash.

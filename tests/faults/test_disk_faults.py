@@ -39,6 +39,7 @@ def get_health(client, name):
     return next(receiver.health for receiver in client.get_status().receivers if receiver.name == name)
 
 
+@pytest.mark.usefixtures("default_registry_timeout")
 def test_last_copy_on_a_read_only_disk_outlasts_read_errors(create_cluster, tmp_path):
     cluster = create_cluster(receiver_count=2, receiver_settings={"scrub_rate": 0})
     with wedgeline.connect(cluster.config_path) as client:

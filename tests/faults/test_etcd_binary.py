@@ -6,6 +6,7 @@ import os
 import pytest
 
 from tests.conftest import run_cluster
+from tests.support import wait_until
 from tests.support.etcd import EtcdMembers
 from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.etcd_log import read_log_summary
@@ -34,6 +35,8 @@ def assert_start_is_refused(members, directory, version, script, message):
 def test_unsuitable_executable_is_refused_before_any_change(members, tmp_path, killed_indexes):
     binary = ensure_etcd_binary(members.config)
     members.write_keys(0, range(3))
+    # etcd decides the cluster version some seconds after its first election.
+    wait_until(lambda: (log := read_log_summary(get_etcd_directory(members.nodes[0]))) and log.cluster_version)
     members.kill(*killed_indexes)
     members.start(*killed_indexes[1:])
     log = read_log_summary(get_etcd_directory(members.nodes[0]))

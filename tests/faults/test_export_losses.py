@@ -8,8 +8,9 @@ import pytest
 import wedgeline
 from tests.conftest import run_cluster
 from tests.support import run_cli, wait_until
+from tests.support.placement import is_placed_on, pin_placement
 from tests.support.streams import format_chunk, format_header
-from wedgeline.export.losses import LostRecords
+from wedgeline.archive.losses import LostRecords
 from wedgeline.formats.wedge_file import iter_intact_frames
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE
@@ -17,6 +18,8 @@ from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE
 FRAMES = [bytes([number]) * 2_000_000 for number in range(12)]
 RESULTS = [(format_header("clen = 0.1\n") + format_chunk(f"{index}.h5", 0)).encode() for index in range(6)]
 ATTACHMENTS = {f"attachment-{index}": b"content %d" % index for index in range(12)}
+SURVIVOR = "receiver-2"
+CLUSTER_SETTINGS = {"repair_delay": "1h", "pack_delay": "1h"}
 
 
 @pytest.fixture(scope="module")
@@ -30,16 +33,17 @@ def damaged_run(tmp_path_factory):
 
     directory = tmp_path_factory.mktemp("exports")
     with (
-        run_cluster(tmp_path_factory.mktemp("cluster"), cluster_settings={"repair_delay": "1h"}) as cluster,
+        run_cluster(tmp_path_factory.mktemp("cluster"), cluster_settings=CLUSTER_SETTINGS) as cluster,
         wedgeline.connect(cluster.config_path) as client,
     ):
         run = client.create_run("run", "processor", wedge_size=2, attachments=ATTACHMENTS)
-        with run.open_sender() as sender:
+        with pin_placement(), run.open_sender() as sender:
             sender.send_frames(0, FRAMES)
         run.finish()
         for _ in RESULTS:
-            lease = client.claim_wedge("processor", timeout=60)
-            lease.commit(RESULTS[lease.wedge_index])
+            lease = client.claim_wedge("processor", timeout=60, lease_duration=600)
+            with pin_placement():
+                lease.commit(RESULTS[lease.wedge_index])
             # Uses up one stripe of ids, so that the next result is placed on other receivers.
             client.registry.call(control.ReserveRun("unused", OBJECT_STRIPE_SIZE - 2), control.RunReservation)
         export("frames", "frames", "--jobs", 1)
@@ -47,11 +51,18 @@ def damaged_run(tmp_path_factory):
             export("results", name, "--format", output_format)
         for name in ("receiver-0", "receiver-1"):
             cluster.signal_node(name, signal.SIGKILL)
-        wait_until(lambda: sum(receiver.is_up for receiver in client.get_status().receivers) == 1)
+        wait_until(
+            lambda: [receiver.name for receiver in client.get_status().receivers if receiver.is_up] == [SURVIVOR]
+        )
         wait_until(lambda: not run.get_status().uncounted_record_count)
         lost = LostRecords(client, run.info.run_id)
         lost_wedges = {entry.wedge_index for entry in run.list_accepted_results() if lost.has_object(entry.pointer)}
         lost_names = {name for name, pointer in run.info.attachments.items() if lost.has_object(pointer)}
+        assert list(lost.frames) == [
+            number
+            for number in range(len(FRAMES))
+            if not is_placed_on(client, run, run.info.frame_set_id, number, SURVIVOR)
+        ]
         assert 0 < len(lost.frames) < len(FRAMES) and 0 < len(lost_wedges) < len(RESULTS)
         yield export, directory, set(lost.frames), lost_wedges, lost_names
 

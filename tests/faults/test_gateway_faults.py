@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import wedgeline
-from tests.support import wait_until
+from tests.support import get_leader_name, wait_until
 from tests.support.gateway import Detector, assert_images, create_series, list_gaps, manage_gateways
 from wedgeline.gateway.service import SPARE_WRITER_THREAD_COUNT
 from wedgeline.protocol import data
@@ -155,6 +155,20 @@ def test_overflow_gives_up_a_broken_wedge_to_keep_the_next_one_whole(cluster, st
     assert gateway.list_events("stopped")[0]["gateway_buffered_bytes"] == 0
 
 
+def test_dropped_images_are_excluded_while_the_series_runs(cluster, start_gateway, detector):
+    gateway = start_gateway(cluster, "--buffer", "4MiB", "--wedge-size", 20, "--exclude-gaps")
+    series = create_series(100, **LARGE_IMAGES)
+    signal_nodes(cluster, "coordinator", signal.SIGSTOP)
+    detector.send_messages(series.encode_start(pixel_mask=None), *map(series.encode_image, range(20)), b"malformed")
+    gateway.wait_for_events("rejected_message")
+    signal_nodes(cluster, "coordinator", signal.SIGCONT)
+    with wedgeline.connect(cluster.config_path) as client:
+        frames = list(client.claim_wedge(gateway.prefix, timeout=60).iter_frames())
+        (run,) = gateway.list_runs(client)
+        assert 0 < len(frames) < 20 and list_gaps(run) == [(len(frames), 19)]
+        assert not run.get_status().is_finished
+
+
 def test_second_interrupt_ends_the_wait_for_the_cluster(cluster, start_gateway, detector):
     gateway = start_gateway(cluster)
     signal_nodes(cluster, "coordinator", signal.SIGSTOP)
@@ -169,8 +183,8 @@ def test_no_gap_when_a_receiver_and_the_coordinator_are_killed(cluster, start_ga
     gateway, series = start_gateway(cluster), create_series(600, shape=(256, 256))
     detector.send_messages(series.encode_start(), *map(series.encode_image, range(200)))
     gateway.wait_for_events("run_created")
-    leader = next(node for node in cluster.get_nodes() if node.role == "coordinator" and node.is_leader)
-    for name, image_ids in [("receiver-0", range(200, 400)), (leader.name, range(400, 600))]:
+    leader_name = get_leader_name(cluster, "coordinator")
+    for name, image_ids in [("receiver-0", range(200, 400)), (leader_name, range(400, 600))]:
         cluster.signal_node(name, signal.SIGKILL)
         detector.send_images(series, image_ids)
     detector.send_messages(series.encode_end())
@@ -206,7 +220,8 @@ def test_credit_returns_after_torn_frames(cluster, start_gateway, detector):
     with wedgeline.connect(cluster.config_path) as client:
         receivers, payload = client.registry.get_membership().receivers, bytes(4 << 20)
         run = client.create_run("torn", processor="unused")
-        initial_credit = wait_until(lambda: get_credit(client, receivers[0]))
+        initial_credit = 20 << 20  # Half of the ingest pool, once all of that is resident.
+        wait_until(lambda: get_credit(client, receivers[0]) == initial_credit)
         table = pack_rows([(0, len(payload), compute_checksum(payload))])
         batch = data.WriteBatch(1, Series(run.info.frame_set_id, run.info.run_id + 1000), table, receivers[1].name)
         for _ in range(40):  # Their buffers add up to more than twice the pool.

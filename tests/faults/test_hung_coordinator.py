@@ -2,6 +2,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import wedgeline
+from tests.support import get_leader_name
 
 
 def test_concurrent_calls_keep_a_lease_while_the_previous_coordinator_stays_hung(cluster):
@@ -10,7 +11,7 @@ def test_concurrent_calls_keep_a_lease_while_the_previous_coordinator_stays_hung
         run = client.create_run("run", processor="run", wedge_size=1)
         with run.open_sender() as sender:
             sender.send_frame(0, b"frame")
-        leader = next(node.name for node in cluster.get_nodes() if node.role == "coordinator" and node.is_leader)
+        leader = get_leader_name(cluster, "coordinator")
         lease = client.claim_wedge("run", lease_duration=8)
         cluster.signal_node(leader, signal.SIGSTOP)
         statuses = [executor.submit(run.get_status) for _ in range(100)]

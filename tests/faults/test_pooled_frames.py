@@ -32,6 +32,7 @@ def test_buffer_that_is_reused_during_a_hang_never_gives_wrong_bytes(cluster, la
     with wedgeline.connect(cluster.config_path) as client:
         runs = {method: client.create_run(method, processor="run") for method in ("pooled", "copied", "borrowed")}
         senders = {method: run.open_sender() for method, run in runs.items()}
+        wait_until(lambda: not senders["pooled"]._driver.loop.streams.connecting_streams)  # The senders share them.
         cluster.signal_node("receiver-0", signal.SIGSTOP)
         for method, sender in senders.items():
             send_frames(sender, range(12), method)
@@ -79,3 +80,17 @@ def test_write_through_an_alias_of_a_sent_buffer_does_not_change_the_frame(clien
             sender.send_frame(number, buffer)
             alias[0] ^= 1
     assert [frame.payload == payloads[frame.number] for frame in run.iter_frames(range(20))] == [True] * 20
+
+
+def test_internal_error_on_the_thread_of_a_stream_fails_the_sender(cluster, monkeypatch):
+    def fail_checksum(_):
+        raise ValueError("operation forbidden on released memoryview object")
+
+    monkeypatch.setattr("wedgeline.sender.batch.compute_checksum", fail_checksum)
+    with (
+        wedgeline.connect(cluster.config_path) as client,
+        pytest.raises(wedgeline.WedgelineError),
+        client.create_run("run", None).open_sender() as sender,
+    ):
+        error = sender.send_frame(0, b"frame").exception(60)
+    assert "internal error in the sender: ValueError" in str(error)

@@ -49,6 +49,24 @@ def test_output_of_an_interrupted_program_is_not_committed(pool, is_command, ord
     assert_nothing_is_committed(run, worker)
 
 
+def test_program_that_alone_is_signalled_fails_and_its_retry_is_committed(pool):
+    run = pool.create_run(1)
+    command = shlex.join(["sh", "-c", f"if [ -e pids ]; then echo whole; else {SCRIPT}; fi"])
+    worker = pool.start_worker("--command", command, "--scratch", pool.directory)
+    os.kill(pool.wait_for_processor_pids()[1], signal.SIGTERM)
+    run.wait_until_complete(120)
+    assert bytes(run.get_result(0).payload) == b"whole\n"
+    assert "received SIGTERM" in worker.wait_for_events("failed")[0]["reason"]
+
+
+def test_program_has_no_tracer_on_request(pool):
+    run = pool.create_run(1)
+    command = "grep TracerPid /proc/self/status"
+    pool.start_worker("--command", command, "--no-trace-signals", "--scratch", pool.directory)
+    run.wait_until_complete(120)
+    assert bytes(run.get_result(0).payload) == b"TracerPid:\t0\n"
+
+
 @pytest.mark.parametrize("action", ["truncate_in_event_loop", "truncate_in_native_handler"])
 def test_result_after_a_signal_that_the_slot_cannot_observe_is_not_committed(pool, action):
     run = pool.create_run(2, {0: action})

@@ -10,9 +10,10 @@ import pytest
 
 import wedgeline
 from tests.support import run_cli, wait_until
+from tests.support.placement import pin_placement
 from wedgeline.client.verification import verify_run
 
-FRAME_SIZE = 600_000  # One frame per stripe, so that every receiver holds some.
+FRAME_SIZE = 600_000  # One frame per stripe.
 QUICK_REPAIR = {"repair_delay": "500ms"}
 
 
@@ -33,6 +34,12 @@ def create_complete_run(client, name="run", frame_count=40):
     while lease := client.claim_wedge(name, timeout=0):
         lease.commit(b"wedge %d" % lease.wedge_index)
     return run
+
+
+def create_pinned_run(client, **options):
+    """Create a complete run in which each frame has exactly two copies, and each receiver holds an equal share."""
+    with pin_placement():
+        return create_complete_run(client, **options)
 
 
 def check_complete_run(client, name="run", frame_count=40):
@@ -74,6 +81,7 @@ def test_stream_continues_without_one_receiver(cluster, signal_number):
         check_complete_run(client, frame_count=100)
 
 
+@pytest.mark.usefixtures("default_registry_timeout")
 def test_nothing_is_acknowledged_with_one_receiver(cluster):
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", processor="run")
@@ -93,6 +101,7 @@ def test_nothing_is_acknowledged_with_one_receiver(cluster):
         assert run.read_frame(0) == create_payload(0)
 
 
+@pytest.mark.usefixtures("default_registry_timeout")
 def test_two_receivers_in_one_failure_domain_are_one_copy(create_cluster):
     cluster = create_cluster(receiver_count=2, receiver_settings={"failure_domain": "one-host"})
     with wedgeline.connect(cluster.config_path) as client:
@@ -108,7 +117,7 @@ def test_repair_restores_two_copies(create_cluster, tmp_path, disk):
     directory = get_data_directory(cluster, "receiver-0")
     shutil.copytree(directory, tmp_path / "old")
     with wedgeline.connect(cluster.config_path) as client:
-        create_complete_run(client)
+        create_pinned_run(client)
         cluster.signal_node("receiver-0", signal.SIGKILL)
         shutil.rmtree(directory)
         if disk == "old":
@@ -135,7 +144,7 @@ def flip_payload_bit(cluster, name, payload):
 def test_corrupt_copy_is_found_and_replaced(create_cluster, finder):
     cluster = create_cluster(receiver_settings={"scrub_rate": "1GB" if finder == "scrub" else 0})
     with wedgeline.connect(cluster.config_path) as client:
-        create_complete_run(client)
+        create_pinned_run(client)
         number = next(number for number in range(40) if flip_payload_bit(cluster, "receiver-0", create_payload(number)))
         if finder == "verify":
             report = json.loads(run_cli("verify", "run", "--json", cluster=cluster, expected_status=1).stdout)
@@ -144,11 +153,12 @@ def test_corrupt_copy_is_found_and_replaced(create_cluster, finder):
         assert "two valid copies" in run_cli("verify", "run", cluster=cluster).stdout
 
 
+@pytest.mark.usefixtures("default_registry_timeout")
 def test_frame_with_two_corrupt_copies_is_reported_and_can_be_sent_again(cluster):
     with wedgeline.connect(cluster.config_path) as client:
-        create_complete_run(client)
+        create_pinned_run(client)
     cluster.stop()
-    assert sum(flip_payload_bit(cluster, f"receiver-{index}", create_payload(7)) for index in range(3)) >= 2
+    assert sum(flip_payload_bit(cluster, f"receiver-{index}", create_payload(7)) for index in range(3)) == 2
     cluster.start()
     with wedgeline.connect(cluster.config_path) as client:
         run = client.get_run("run")
@@ -161,18 +171,21 @@ def test_frame_with_two_corrupt_copies_is_reported_and_can_be_sent_again(cluster
         check_complete_run(client)
 
 
+@pytest.mark.usefixtures("default_registry_timeout")
 def test_full_disks_refuse_frames_and_saved_wedges_still_complete(create_cluster):
     cluster = create_cluster(receiver_settings={"capacity": "40MB", "result_reserve": "10MB"})
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", processor="run", wedge_size=10)
+        with pin_placement():
+            send_frames(run, range(66))  # Most of the space: a busy machine cannot fill it within the timeout.
         with pytest.raises(wedgeline.UnsavedFramesError, match="full"):
-            send_frames(run, range(120), timeout=3)
+            send_frames(run, range(66, 120), timeout=3)
         run.finish()
         assert any("full" in problem or "fill" in problem for problem in client.get_status().problems)
         while lease := client.claim_wedge("run", timeout=0):
             lease.commit(b"result")
         status = run.wait_until_complete(timeout=60, allow_gaps=True)
-        assert status.completed_wedge_count >= 3
+        assert status.completed_wedge_count >= 6
         assert status.saved_frame_count + status.missing_frame_count == 120
         run.delete(force=True)
         create_complete_run(client, "next")
@@ -200,7 +213,7 @@ def test_receiver_is_replaced_by_adding_one_and_draining_it(cluster):
 def test_dead_receiver_is_retired_without_waiting_for_the_repair_delay(create_cluster):
     cluster = create_cluster(cluster_settings={"repair_delay": "1h"})
     with wedgeline.connect(cluster.config_path) as client:
-        run = create_complete_run(client)
+        run = create_pinned_run(client)
         cluster.signal_node("receiver-2", signal.SIGKILL)
         wait_until(lambda: run.get_status().under_replicated_frame_count)
         assert client.get_status().repair_bytes > 0
@@ -210,8 +223,8 @@ def test_dead_receiver_is_retired_without_waiting_for_the_repair_delay(create_cl
 
 def test_returning_receiver_deletes_only_the_run_with_a_tombstone(cluster):
     with wedgeline.connect(cluster.config_path) as client:
-        create_complete_run(client)
-        deleted_run = create_complete_run(client, "deleted", 100)
+        create_pinned_run(client)
+        deleted_run = create_pinned_run(client, name="deleted", frame_count=100)
         cluster.signal_node("receiver-0", signal.SIGKILL)
         deleted_run.delete(force=True)
         cluster.start_node("receiver-0")

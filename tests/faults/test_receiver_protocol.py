@@ -34,6 +34,7 @@ CORRUPTING_RECEIVER_PROGRAM = """
 import sys
 from wedgeline.cli.main import main
 from wedgeline.protocol import data
+from wedgeline.receiver import reads
 from wedgeline.transport.connection import Connection
 
 send_message = Connection.send_message
@@ -43,7 +44,7 @@ def send_corrupt_message(connection, message, payloads=()):
         payloads = [bytes([payload[0] ^ 1]) + bytes(payload[1:]) for payload in payloads]
     send_message(connection, message, payloads)
 
-Connection.send_message = send_corrupt_message
+Connection.send_message = reads.send_without_copy = send_corrupt_message
 main()
 """
 

@@ -4,12 +4,13 @@ import msgspec
 import pytest
 
 import wedgeline
-from tests.support import run_cli
+from tests.support import run_cli, wait_until
 from tests.support.etcd import EtcdMembers
 from wedgeline.cluster.backup import dump_registry, restore_registry
 from wedgeline.cluster.recovery import collect_seen_epoch, recover_registry
 from wedgeline.errors import InvalidRequestError, PreconditionError, StaleTokenError, WedgelineError
-from wedgeline.registry import dump
+from wedgeline.registry import dump, schema
+from wedgeline.registry.frame_sets.forgotten import format_recovered_name
 
 
 def test_restore_after_every_registry_disk_is_lost_reuses_no_token(cluster, tmp_path):
@@ -101,3 +102,30 @@ def test_running_client_sends_to_a_receiver_that_is_added_after_a_restore(cluste
             for name in ("receiver-0", "receiver-1"):
                 cluster.start_node(name)
         assert [run.read_frame(number) for number in (0, 1)] == [b"first", b"second"]
+
+
+def test_restore_ends_the_damage_of_a_run_record(cluster, tmp_path):
+    earlier_path, damaged_path, new_path = (tmp_path / name for name in ("earlier", "damaged", "new"))
+
+    def list_titles():
+        return [finding.title for finding in client.get_status(60).findings]
+
+    with wedgeline.connect(cluster.config_path) as client:
+        for name in ("intact", "damaged"):
+            run = client.create_run(name, None)
+            with run.open_sender() as sender:
+                sender.send_frame(0, name.encode())
+        dump_registry(cluster.config, earlier_path, force=False)
+        records = dump.decode_dump(earlier_path.read_bytes(), "earlier")
+        damaged_path.write_bytes(dump.encode_dump(records | {schema.RunRecord.format_key(run.info.run_id): b"\x03"}))
+        recovered_name = format_recovered_name(run.info.frame_set_id)
+        for arguments, name in (([earlier_path], "damaged"), ([new_path, "--omit-damaged"], recovered_name)):
+            restore_registry(cluster.config, damaged_path, force=True)
+            wait_until(lambda: "Registry record damaged" in list_titles())
+            assert [run.name for run in client.list_runs(timeout=60)] == ["intact"]
+            run_cli("registry", "dump", new_path, "--force", cluster=cluster)
+            run_cli("registry", "restore", *arguments, "--force", cluster=cluster)
+            runs = wait_until(lambda: len(runs := client.list_runs(timeout=60)) == 2 and runs)
+            wait_until(lambda runs=runs: runs[1].get_status().saved_frame_count == 1)
+            assert {run.name: run.read_frame(0) for run in runs} == {"intact": b"intact", name: b"damaged"}
+            assert "Registry record damaged" not in list_titles()

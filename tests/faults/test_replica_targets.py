@@ -7,9 +7,11 @@ from tests.faults.test_receiver_faults import (
     QUICK_REPAIR,
     check_complete_run,
     create_complete_run,
+    create_pinned_run,
     send_frames,
 )
 from tests.support import run_cli, wait_until
+from tests.support.placement import pin_placement
 from wedgeline import connect
 from wedgeline.client.verification import verify_run
 from wedgeline.errors import RunNotFoundError
@@ -23,7 +25,7 @@ def count_stored_frames(client, names=("receiver-0", "receiver-1", "receiver-2")
 def test_surplus_copies_superseded_frames_and_orphans_return_their_space(create_cluster):
     cluster = create_cluster(cluster_settings=QUICK_REPAIR)
     with connect(cluster.config_path) as client:
-        run = create_complete_run(client)
+        run = create_pinned_run(client)
         cluster.signal_node("receiver-0", signal.SIGSTOP)
         wait_until(lambda: count_stored_frames(client, ("receiver-1", "receiver-2")) == 80)
         cluster.signal_node("receiver-0", signal.SIGCONT)
@@ -40,7 +42,8 @@ def test_surplus_copies_superseded_frames_and_orphans_return_their_space(create_
 def test_neither_a_drain_nor_repair_takes_the_last_space(create_cluster):
     cluster = create_cluster(receiver_settings={"capacity": "30MB", "result_reserve": "2MB"})
     with connect(cluster.config_path) as client:
-        send_frames(client.create_run("run", None), range(54))
+        with pin_placement():
+            send_frames(client.create_run("run", None), range(54))
         drain = run_cli("drain", "receiver-0", expected_status=1, cluster=cluster)
         assert "for the copies on receiver-0" in drain.stderr
         assert client.get_status().receivers[0].state == "active"

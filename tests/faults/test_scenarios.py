@@ -4,10 +4,12 @@ import contextlib
 import json
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import wedgeline
-from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
+from tests.support import WEDGELINE_COMMAND, find_paths, run_cli, wait_until
+from wedgeline.qualification.process_hooks import Conditions, apply_conditions, get_hook_variables
 
 DISTRIBUTED_SCENARIO = """
 load = { frame_count = 605, frame_rate = 100, frame_size = "5kB", wedge_size = 10, run_count = 2 }
@@ -35,7 +37,7 @@ def run_scenario(name, directory):
 
 def list_processes_using(directory):
     pids = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    for path in find_paths("/proc", "[0-9]*/cmdline"):
         with contextlib.suppress(OSError):
             if bytes(directory) in path.read_bytes():
                 pids.append(path.parent.name)
@@ -73,6 +75,33 @@ def test_lost_frames_are_sent_again_after_a_double_loss(tmp_path):
     assert counts["read_back_frame_count"] == 203
 
 
+def test_unreported_frames_survive_two_successive_disk_losses(tmp_path):
+    counts = run_scenario("unreported-losses", tmp_path)
+    assert (counts["faults"]["empty-disk receiver"], counts["read_back_frame_count"]) == (2, 203)
+
+
+def test_scenario_that_times_out_is_read_back_and_checked(tmp_path):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(LATE_CRASH_SCENARIO.replace('"2s"', '"10min"') + 'checks = { timeout = "20s" }')
+    result = run_cli("qualify", "run", scenario, tmp_path / "output", "--json", expected_status=1, timeout=500)
+    report = json.loads(result.stdout)
+    assert "sender-0 is absent or hangs" in report["coverage"]["violations"][0]
+    assert [verdict["violations"] for verdict in report["promises"]] == [[]] * 5
+    assert report["counts"]["read_back_frame_count"] >= report["counts"]["acknowledged_send_count"] > 0
+
+
+def test_interrupted_scenario_gets_a_verdict(tmp_path):
+    command = [*WEDGELINE_COMMAND, "qualify", "run", "random-faults", tmp_path, "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            wait_until(lambda: b"accepted" in b"".join(map(Path.read_bytes, tmp_path.glob("logs/worker-*.log"))), 180)
+        finally:
+            process.terminate()
+        report = json.loads(process.stdout.read())
+    assert (process.returncode, report["is_passed"]) == (130, False)
+    assert report["counts"]["acknowledged_send_count"] > 0
+
+
 def test_full_disks_read_errors_and_drains(tmp_path):
     assert run_scenario("failing-disks", tmp_path)["read_back_frame_count"] == 403
     assert (tmp_path / "server-logs" / "receiver-3.log").exists()
@@ -89,6 +118,12 @@ def test_hits_survive_release_by_killed_and_paused_archivers(tmp_path):
     counts = run_scenario("archive-release", tmp_path)
     assert 0 < counts["archived_frame_count"] <= 1206 - counts["discarded_frame_count"] < 1206
     assert counts["dropped_copy_count"] > 0
+
+
+def test_stages_process_the_hits_while_workers_and_the_coordinator_fail(tmp_path):
+    counts = run_scenario("stages", tmp_path)
+    assert 0 < counts["stage_result_count"] <= counts["result_count"]
+    assert counts["discarded_frame_count"] > 0
 
 
 def test_frames_past_the_highest_saved_one_are_filled_after_a_sender_crash(tmp_path):
@@ -160,9 +195,17 @@ def test_other_hosts_exit_when_the_driver_fails(shared_cluster, tmp_path):
 def test_demo_cleans_up_after_ctrl_c(tmp_path):
     with subprocess.Popen([*WEDGELINE_COMMAND, "demo", "--directory", tmp_path]) as demo:
         try:
-            wait_until(lambda: list(tmp_path.rglob("*.segment")), timeout=180)
+            wait_until(lambda: find_paths(tmp_path, "**/*.segment"), timeout=180)
         finally:
             demo.send_signal(signal.SIGINT)
         assert demo.wait(120) == 130
     assert list(tmp_path.iterdir()) == []
     wait_until(lambda: not list_processes_using(tmp_path))
+
+
+def test_injected_partition_cuts_a_client_off_from_the_registry(shared_cluster, tmp_path):
+    source = f"import wedgeline; wedgeline.connect({str(shared_cluster.config_path)!r}, timeout=3)"
+    command = ["env", *get_hook_variables(tmp_path, True, "client"), sys.executable, "-c", source]
+    addresses = frozenset((node.host, node.port) for node in shared_cluster.config.registry_nodes)
+    with apply_conditions(tmp_path, "client", Conditions(blocked_addresses=addresses)):
+        assert "UnavailableError" in subprocess.run(command, capture_output=True, text=True).stderr

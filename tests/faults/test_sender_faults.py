@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 import wedgeline
-from tests.support import is_running, wait_until
+from tests.support import find_paths, is_running, pause_process, wait_until
 
 # Sends the frame numbers that it reads from stdin, and prints each outcome.
 SENDER_PROGRAM = """
@@ -79,7 +79,7 @@ def test_paused_sender_wakes_and_continues_in_a_new_session(cluster):
         run = client.create_run("run", processor="run")
         with start_sender(cluster) as process:
             assert send_frame(process, 0) == "NoneType"
-            os.kill(process.pid, signal.SIGSTOP)
+            pause_process(process.pid)
             wait_until(lambda: run.get_status().sender_count == 0)
             with run.open_sender() as substitute:
                 substitute.send_frames(1, [b"frame 1", b"other bytes"])
@@ -102,7 +102,7 @@ def test_paused_sender_cannot_write_while_another_holds_its_partition(cluster):
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", processor="run")
         with start_sender(cluster) as process:
-            os.kill(process.pid, signal.SIGSTOP)
+            pause_process(process.pid)
             wait_until(lambda: run.get_status().sender_count == 0)
             with run.open_sender():
                 os.kill(process.pid, signal.SIGCONT)
@@ -170,6 +170,7 @@ def test_repeat_restores_a_frame_that_was_lost_while_the_sender_was_open(cluster
         assert run.read_frame(0) == b"frame"
 
 
+@pytest.mark.usefixtures("default_registry_timeout")
 def test_frames_that_timed_out_but_reached_the_receivers_are_adopted_after_close(cluster):
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", processor="run")
@@ -180,7 +181,9 @@ def test_frames_that_timed_out_but_reached_the_receivers_are_adopted_after_close
                 cluster.signal_node(f"receiver-{index}", signal_number)
             if signal_number == signal.SIGSTOP:
                 assert isinstance(sender.send_frame(1, b"frame 1").exception(60), wedgeline.UnavailableError)
-        wait_until(lambda: sum(b"frame 1" in path.read_bytes() for path in cluster.directory.rglob("*.segment")) >= 2)
+        wait_until(
+            lambda: sum(b"frame 1" in path.read_bytes() for path in find_paths(cluster.directory, "**/*.segment")) >= 2
+        )
         with pytest.raises(wedgeline.UnsavedFramesError):
             sender.close()
         run.finish()
@@ -230,6 +233,7 @@ def test_duplicates_do_not_stop_ingest_while_the_registry_is_down(cluster):
         assert run.read_frame(1) == b"frame 1"
 
 
+@pytest.mark.usefixtures("default_registry_timeout")
 def test_duplicate_that_could_not_be_compared_fails_the_close_unless_it_is_sent_again(cluster):
     with wedgeline.connect(cluster.config_path) as client:
         run = create_run_with_two_frames(client)

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from tests.support import is_running, wait_until
+from tests.support import is_running, pause_process, wait_until
 from tests.support.workers import WorkerPool, assert_results_are_correct, list_event_kinds
 from wedgeline.worker.settings import DEFAULT_SHUTDOWN_TIMEOUT
 
@@ -113,7 +113,7 @@ def test_paused_worker_has_its_commit_refused_and_carries_on(pool):
     run = pool.create_run(1, {0: "wait_until_fixed"})
     paused_worker = pool.start_worker("--lease-duration", "2s")
     pool.wait_for_processor_pids()
-    paused_worker.send_signal(signal.SIGSTOP)
+    pause_process(paused_worker.pid)
     pool.fix_processor()
     pool.run_worker("--exit-when-idle", "--name", "successor")
     paused_worker.send_signal(signal.SIGCONT)

@@ -87,6 +87,11 @@ def test_service_files_quote_the_directory(directory):
     assert 'cluster.toml" %f' in (directory / "systemd/wedgeline-archive@.service").read_text()
 
 
+def test_only_the_archiver_writes_files_that_the_group_can_read(directory):
+    for role, umask in (("archive", "0027"), ("receiver", "0077"), ("registry", "0077")):
+        assert f"\nUMask={umask}\n" in (directory / f"systemd/wedgeline-{role}@.service").read_text()
+
+
 def test_init_never_overwrites_credentials(directory):
     secret = (directory / "admin.key").read_text()
     (directory / "cluster.toml").unlink()

@@ -1,13 +1,10 @@
 """`wedgeline dashboard` on a local cluster, through HTTP and in Chromium."""
 
 import contextlib
-import http.client
 import json
 import re
-import shutil
 import signal
 import socket
-import subprocess
 import threading
 import time
 import urllib.request
@@ -15,13 +12,15 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urljoin, urlsplit
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 import wedgeline
-from tests.support import run_cli, wait_until
+from tests.support import allocate_port, run_cli, wait_until
+from tests.support.dashboard import LIST_CLIPPED_ELEMENTS_SCRIPT, open_page, send_request, start_dashboard
 from tests.support.monitoring import (
     UNSAFE_TEXT,
     claim_wedge,
+    create_failing_run,
     create_mixed_run,
     create_unique_run,
     send_frames,
@@ -33,8 +32,6 @@ from wedgeline.protocol.control import WedgeHistory
 from wedgeline.protocol.status import Finding, Health, WedgeEvent
 from wedgeline.synthetic.diffraction import DiffractionModel
 
-# Playwright itself disables background networking, component updates and sync.
-CHROMIUM_FLAGS = ["--disable-gpu", "--disable-quic"]
 FIND_COLOR_SCRIPT = """(state) => {
   const canvas = document.getElementById("map");
   const color = getComputedStyle(canvas).getPropertyValue(`--${state}`);
@@ -50,20 +47,6 @@ FIND_COLOR_SCRIPT = """(state) => {
   }
   return sum.count ? { x: sum.x / sum.count, y: sum.y / sum.count } : null;
 }"""
-LIST_CLIPPED_ELEMENTS_SCRIPT = """() => [...document.querySelectorAll("body *")].filter((element) => {
-  const overflows = element.scrollWidth > element.clientWidth + 1 || element.scrollHeight > element.clientHeight + 1;
-  return element.getBoundingClientRect().right > 390 || (overflows && getComputedStyle(element).overflow !== "visible");
-}).map((element) => element.outerHTML.slice(0, 100))"""
-
-expect.set_options(timeout=60_000)
-
-
-@contextlib.contextmanager
-def start_dashboard(cluster, *options, port=0):
-    """Yield the URL of a dashboard that has only the worker credential."""
-    arguments = ("dashboard", "--port", port, *options)
-    with start_command(*arguments, config_path=cluster.worker_config_path, stderr=subprocess.DEVNULL) as process:
-        yield process.stdout.readline().strip()
 
 
 @contextlib.contextmanager
@@ -76,36 +59,21 @@ def serve_in_process(client):
             server.shutdown()
 
 
+@pytest.fixture
+def page():
+    with open_page() as page:
+        yield page
+
+
 @pytest.fixture(scope="module")
 def url(shared_cluster):
     with start_dashboard(shared_cluster) as url:
         yield url
 
 
-@pytest.fixture
-def page():
-    """A page on which a script error or a violation of the content security policy fails the test."""
-    executable = shutil.which("chromium")
-    if executable is None:
-        pytest.skip("chromium is not on PATH")
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=executable, args=CHROMIUM_FLAGS)
-        page = browser.new_page(viewport={"width": 1920, "height": 1080})
-        script_errors, messages = [], []
-        page.on("pageerror", lambda error: script_errors.append(error))
-        page.on("console", lambda message: message.type == "error" and messages.append(message))
-        yield page
-        browser.close()
-    assert script_errors == []
-    # Chromium logs each failed API request, which is expected for a deleted run or during an outage.
-    assert [message.text for message in messages if "/api/" not in message.location["url"]] == []
-
-
-def send_request(url, path, method="GET"):
-    with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=60)) as connection:
-        connection.request(method, urlsplit(url).path.rstrip("/") + path)
-        response = connection.getresponse()
-        return response.status, response.read()
+def read_metrics(config):
+    urls = [f"http://127.0.0.1:{node.metrics_port}/metrics" for node in config.registry_nodes]
+    return b"".join(send_request(url, "")[1] for url in urls).decode()
 
 
 def click_state(page, state):
@@ -206,6 +174,8 @@ def test_page_finds_one_leased_wedge_among_240000(page, url, client):
         lease = claim_wedge(client, run)
         page.goto(f"{url}?run={run.name}")
         expect(page.locator("#map-scale")).to_contain_text("most urgent")
+        for state in ("done", "leased"):  # The first snapshot can be from when wedge 0 was the leased one.
+            expect(page.locator(f"#legend [data-state={state}] b")).to_have_text("1")
         click_state(page, "leased")
         expect(page.locator("#wedge-index")).to_have_value("123457")
         expect(page.locator("#history .token")).to_have_text(f"token {lease.token}")
@@ -213,7 +183,6 @@ def test_page_finds_one_leased_wedge_among_240000(page, url, client):
         page.get_by_role("button", name="Zoom to selection").click()
         expect(page.locator("#map-scale")).to_have_text("Wedges 121,000 to 125,999")
         page.locator("#wedge-index").fill("0")
-        page.keyboard.press("Enter")
         expect(page.locator("#history .value")).to_have_text(["committed", "granted"])
 
 
@@ -236,11 +205,70 @@ def test_page_shows_the_exact_percentage_and_every_gap(page, url, client):
     page.goto(f"{url}?run={run.name}")
     expect(page.locator("#tile-progress .caption")).to_have_text("29%")
     expect(page.locator("#faults button")).to_have_count(20)
-    expect(page.locator("#faults .empty")).to_have_text("Not listed: 5 missing frames")
+    expect(page.locator("#fault-counts")).to_have_text("25 missing frames")
     page.get_by_role("button", name="Next gaps").click()
     expect(page.locator("#faults .label")).to_have_text([f"Frame {number} missing" for number in range(90, 100, 2)])
     page.get_by_role("button", name="Frame 98 missing").click()
     expect(page.locator("#history .missing")).to_have_text("Frame 98 missing: no sender saved it")
+    run.delete(force=True)
+
+
+def test_page_lists_every_failing_wedge_and_has_room_for_them_on_a_laptop(page, url, client):
+    run = create_failing_run(client, 130)
+    page.set_viewport_size({"width": 1280, "height": 800})
+    page.goto(f"{url}?run={run.name}")
+    expect(page.locator("#fault-counts")).to_have_text("130 failing wedges")
+    for first_index in range(0, 130, 20):
+        labels = [f"Wedge {index} fails" for index in range(first_index, min(first_index + 20, 130))]
+        expect(page.locator("#faults .label")).to_have_text(labels)
+        assert (
+            page.locator("#faults").bounding_box()["height"]
+            >= 5 * page.locator("#faults li").last.bounding_box()["height"]
+        )
+        page.get_by_role("button", name="Next gaps").dispatch_event("click")
+    run.delete(force=True)
+
+
+def test_page_does_not_list_excluded_frames_as_missing(page, url, client):
+    run = create_unique_run(client)
+    send_frames(run, {*range(30)} - {5, 6, 7, 25})
+    run.exclude_frames([5, 6], reason="beam dump")
+    page.goto(f"{url}?run={run.name}")
+    expect(page.locator("#faults .label")).to_have_text(["Frame 7 missing", "Frame 25 missing"])
+    page.get_by_role("button", name="Frame 7 missing").click()
+    expect(page.locator("#history .missing")).to_have_text("Frame 7 missing: no sender saved it")
+    expect(page.locator("#history .excluded")).to_have_text("Frames 5-6 excluded: beam dump")
+    run.delete(force=True)
+
+
+def test_fault_is_listed_only_when_the_map_has_its_wedge(page, url, client):
+    def truncate_map(route):
+        snapshot = route.fetch().json()
+        if snapshot.get("run"):
+            snapshot["run"] |= {"map_states": [], "map_lengths": [], "planned_wedge_count": 1}
+        route.fulfill(json=snapshot)
+
+    run = create_unique_run(client)
+    send_frames(run, {*range(30)} - {7, 25})
+    page.route("**/api/snapshot*", truncate_map)
+    page.goto(f"{url}?run={run.name}")
+    expect(page.locator("#faults .label")).to_have_text(["Frame 7 missing"])
+    page.unroute_all(behavior="wait")
+    page.get_by_role("button", name="Frame 25 missing").click()
+    expect(page.locator("#history .missing")).to_have_text("Frame 25 missing: no sender saved it")
+    run.delete(force=True)
+
+
+def test_wedge_that_is_tapped_on_a_phone_opens_on_the_screen(page, url, client):
+    run = create_failing_run(client, 30)
+    page.set_viewport_size({"width": 390, "height": 700})
+    page.goto(f"{url}?run={run.name}")
+    page.get_by_role("button", name="Wedge 19 fails").click()
+    expect(page.locator("#history .value").first).to_be_in_viewport()
+    page.evaluate("scrollTo(0, 0)")
+    page.locator("#map").click(position={"x": 50, "y": 15})
+    expect(page.locator("#wedge-index")).to_have_value("0")
+    expect(page.locator("#history .value").first).to_be_in_viewport()
     run.delete(force=True)
 
 
@@ -295,15 +323,13 @@ def test_narrow_page_clips_nothing(page, url, client):
 
 
 def test_page_command_and_metric_show_the_same_health_through_faults(page, cluster):
-    def read_metrics():
-        urls = [f"http://127.0.0.1:{node.metrics_port}/metrics" for node in client.config.registry_nodes]
-        return b"".join(send_request(url, "")[1] for url in urls).decode()
-
     def assert_health(health, title, text):
         expect(page.locator("#verdict-value")).to_have_text(title)
         expect(page.locator("#verdict-detail")).to_contain_text(text)
         expect(page.locator("#verdict")).to_have_attribute("data-level", "good" if health == "ok" else health)
-        wait_until(lambda: f"wedgeline_health {['ok', 'warning', 'critical'].index(health)}.0" in read_metrics())
+        wait_until(
+            lambda: f"wedgeline_health {['ok', 'warning', 'critical'].index(health)}.0" in read_metrics(client.config)
+        )
         output = run_cli("status", "--check", cluster=cluster, expected_status=int(health == "critical")).stdout
         assert f"({health}): {title}" in output
 
@@ -339,10 +365,37 @@ def test_page_command_and_metric_show_the_same_health_through_faults(page, clust
         expect(page.locator("#verdict-value")).to_have_text("Finished with gaps")
 
 
+def test_page_commands_and_metric_show_whether_a_run_is_archived(page, cluster, tmp_path):
+    def assert_archive_state(is_archived):
+        expect(page.locator("#replication .value").last).to_have_text("yes" if is_archived else "not yet")
+        expect(page.locator("#runs .value").first).to_contain_text(", archived" if is_archived else "Archive stopped")
+        assert re.search(rf"Archived +{'yes' if is_archived else 'not yet'}", run_cli("status", cluster=cluster).stdout)
+        assert run_cli("run", "list", cluster=cluster).stdout.split()[-1] == ("yes" if is_archived else "no")
+        wait_until(lambda: f"wedgeline_unarchived_runs {float(not is_archived)}" in read_metrics(client.config))
+
+    arguments = ("archive", tmp_path / "archive", "--slots", 1)
+    with start_dashboard(cluster) as url, wedgeline.connect(cluster.config_path) as client:
+        page.goto(url)
+        run = client.create_run("run", None, wedge_size=10)
+        send_frames(run, range(20))
+        with start_command(*arguments, config_path=cluster.config_path) as archiver:
+            wait_until(lambda: run.get_status().archived_frame_count == 20)
+            archiver.terminate()
+            archiver.wait(60)
+        run.finish()  # Every frame has its file, but the master file is now outdated.
+        assert_archive_state(False)
+        with start_command(*arguments, config_path=cluster.config_path):
+            assert_archive_state(True)
+            expect(page.locator("#verdict-detail")).to_have_text("20 frames saved; archived")
+
+
 def test_page_keeps_the_backticks_in_a_fingerprint(page, client, monkeypatch):
     status = client.get_status()
     detail = "the fingerprint is 'index --tag=`date`'; see `wedgeline status run`"
-    status.findings, status.runs = [Finding(Health.WARNING, "Not served", detail)], []
+    status.findings, status.runs = (
+        [Finding(Health.CRITICAL, "Headline", ""), Finding(Health.WARNING, "Not served", detail)],
+        [],
+    )
     monkeypatch.setattr(client, "get_status", lambda _: status)
     with serve_in_process(client) as url:
         page.goto(url)
@@ -354,7 +407,7 @@ def test_page_keeps_the_backticks_in_a_fingerprint(page, client, monkeypatch):
 
 def test_page_survives_outages_and_says_that_it_is_stale(page, cluster):
     banner = page.locator("#stale")
-    with start_dashboard(cluster, "--timeout", "1s") as url:
+    with start_dashboard(cluster, "--timeout", "1s", port=allocate_port()) as url:
         page.goto(url)
         expect(page.locator("#verdict-value")).to_have_text("No runs")
         with wedgeline.connect(cluster.config_path) as client:
@@ -386,7 +439,7 @@ def test_preview_is_opt_in_and_follows_the_latest_image_and_hit(page, url, share
             expect(page.locator(f"#{kind}-caption")).to_contain_text(f"Frame {number}, values")
             expect(page.locator(f"#{kind}-image img")).to_have_js_property("naturalWidth", 334)
         sender.send_frame(6, b"opaque")
-        expect(page.locator("#latest-caption")).to_contain_text("Frame 6 cannot be shown")
+        expect(page.locator("#latest-caption")).to_contain_text("Frame 6 cannot be shown: it is not an image")
         expect(page.locator("#latest-image img")).to_be_hidden()
         page.goto(f"{url}?run={name}")
     expect(page.locator("#run-name")).to_have_text(name)

@@ -7,11 +7,11 @@ import uuid
 import pytest
 
 from tests.support import run_cli
+from wedgeline.archive.export import export_attachments
+from wedgeline.archive.losses import LostRecords
+from wedgeline.archive.results import ResultExporter
+from wedgeline.archive.wedges import WedgeExporter
 from wedgeline.errors import PreconditionError, RunNotFoundError
-from wedgeline.export.directory import export_attachments
-from wedgeline.export.losses import LostRecords
-from wedgeline.export.results import ResultExporter
-from wedgeline.export.wedges import WedgeExporter
 
 
 def create_run(client, name=None, prefix=b"first"):

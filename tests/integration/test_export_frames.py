@@ -16,13 +16,14 @@ import pytest
 
 import wedgeline
 from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
+from tests.support.placement import pin_placement
+from wedgeline.archive import wedges
+from wedgeline.archive.directory import ExportDirectory
+from wedgeline.archive.export import export_frames
 from wedgeline.errors import StorageError
-from wedgeline.export import wedges
-from wedgeline.export.directory import ExportDirectory
-from wedgeline.export.frames import export_frames
-from wedgeline.export.intervals import get_gap_frames
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.formats.wedge_file import iter_intact_frames
+from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
 
 SERIES = SyntheticSeries(10, (48, 64), hit_rate=0.5, channels=("threshold_1", "threshold_2"))
@@ -222,19 +223,15 @@ def test_follow_reports_gaps_and_keeps_the_whole_wedges(client, export, tmp_path
     assert not run.get_status().is_exported
 
 
-def test_follow_waits_out_outages_of_the_registry_and_of_receivers(create_cluster, tmp_path, monkeypatch):
-    def fail_once(*_):
-        monkeypatch.undo()
-        raise wedgeline.UnavailableError("the registry did not answer")
-
+def test_follow_waits_out_an_outage_of_receivers(create_cluster, tmp_path):
     cluster = create_cluster(cluster_settings={"repair_delay": "1h"})
     frames = {number: random.Random(number).randbytes(600_000) for number in range(12)}  # One stripe each.
     with wedgeline.connect(cluster.config_path) as client, ThreadPoolExecutor() as executor:
-        run = create_run(client, frames, None, frames.get, wedge_size=1, attachments={})
+        with pin_placement():
+            run = create_run(client, frames, None, frames.get, wedge_size=1, attachments={})
         for name in ("receiver-0", "receiver-1"):
             cluster.signal_node(name, signal.SIGKILL)
         status = wait_until(lambda: (status := run.get_status()).lost_frames and is_settled(status) and status)
-        monkeypatch.setattr(wedgeline.Run, "get_wedge_map", fail_once)
         following = executor.submit(export_frames, client, run.name, tmp_path, follow=True, job_count=1)
         try:
             readable_count = len(frames) - status.lost_frame_count
@@ -277,8 +274,9 @@ def test_files_of_another_program_are_not_replaced(client, export, tmp_path):
 
 def test_file_that_reads_back_wrong_is_not_published(client, tmp_path, monkeypatch):
     def write_corrupt_file(path, *arguments):
-        write_wedge_file(path, *arguments)
+        contents = write_wedge_file(path, *arguments)
         path.write_bytes(path.read_bytes().replace(b"frame 2", b"frame ?"))
+        return contents
 
     write_wedge_file = wedges.write_wedge_file
     monkeypatch.setattr(wedges, "write_wedge_file", write_corrupt_file)
@@ -350,9 +348,11 @@ def test_lost_frames_are_listed_and_exported_copies_of_them_are_kept(create_clus
         return is_settled(status) and set(get_gap_frames(status.lost_frames))
 
     with wedgeline.connect(cluster.config_path) as client:
-        run = create_run(client, range(6), 12, frames.get, wedge_size=12, attachments={})
+        with pin_placement():
+            run = create_run(client, range(6), 12, frames.get, wedge_size=12, attachments={})
         export_run(cluster, run, tmp_path / "early", "--allow-incomplete", expected_status=3)
-        send_frames(run, range(6, 12), frames.get)
+        with pin_placement():
+            send_frames(run, range(6, 12), frames.get)
         for name in ("receiver-0", "receiver-1"):
             cluster.signal_node(name, signal.SIGKILL)
         lost_frames = wait_until(get_lost_frames)

@@ -14,7 +14,7 @@ import h5py
 import numpy as np
 import pytest
 
-from tests.support import is_running, run_cli, streams, wait_until
+from tests.support import find_paths, is_running, run_cli, streams, wait_until
 from tests.support.workers import WorkerPool
 from wedgeline.formats.crystfel import parse_stream
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
@@ -90,7 +90,7 @@ def test_killed_attempt_leaves_no_program_and_no_files(workers, tmp_path):
     run.wait_until_complete(timeout=120)
     assert run.get_result(0).payload == b"done\n"
     wait_until(lambda: not is_running(int(pid_path.read_text())))
-    wait_until(lambda: not list(scratch_directory.rglob("*.h5")))
+    wait_until(lambda: not find_paths(scratch_directory, "**/*.h5"))
 
 
 @pytest.mark.parametrize("killed_role", ["program", "slot", "worker"])
@@ -106,7 +106,7 @@ def test_killed_attempt_leaves_only_other_files_in_shared_memory(workers, tmp_pa
         worker = workers.start_worker(*options)
         pids = wait_until(lambda: (tmp_path / "pids").exists() and (tmp_path / "pids").read_text().split())
         foreign_path.touch()
-        wait_until(lambda: list(tmp_path.rglob("shared-memory.json")))
+        wait_until(lambda: find_paths(tmp_path, "**/shared-memory.json"))
         with shared_path.open():
             os.kill({"program": int(pids[0]), "slot": int(pids[1]), "worker": worker.pid}[killed_role], signal.SIGKILL)
             if killed_role == "worker":

@@ -7,22 +7,35 @@ import re
 import shlex
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 from pathlib import Path
 
+import gemmi
 import h5py
 
-from tests.support import list_log_events, run_cli
+from tests.support import allocate_port, list_log_events, run_cli
+from wedgeline.synthetic.crystals import is_laser_on
 
 ROOT = Path(__file__).parents[2]
 # By heading: the program that the section needs, and the file that it writes.
 OPTIONAL_SECTIONS = {
     "With CrystFEL": ("indexamajig", "lyso.hkl"),
-    "With DIALS": ("dials.stills_process", "lyso/merged.mtz"),
+    "With DIALS": ("dials.stills_process", "dials/merged.mtz"),
 }
 STOP_COMMAND = "kill $(jobs -p)"
+DASHBOARD_OPTION = "--d-min 2.5 &"
+EXPORT_COMMAND = "wedgeline export frames lyso-001"
+# Stands in for the reader who looks at the plot: it saves the final data of the plot as plot.json.
+SAVE_PLOT_SCRIPT = """
+import pathlib, urllib.request
+from tests.support import wait_until
+url = wait_until(pathlib.Path("dashboard.url").read_text).strip() + "api/merge?run=lyso-001.index"
+def fetch_final_view():
+    body = urllib.request.urlopen(url).read()
+    return b"; final" in body and body
+pathlib.Path("plot.json").write_bytes(wait_until(fetch_final_view))
+"""
 
 
 def build_script(directory):
@@ -31,16 +44,18 @@ def build_script(directory):
         if shutil.which(program) is None:
             text = re.sub(f"^### {heading}\n.*?(?=^##)", "", text, flags=re.MULTILINE | re.DOTALL)
     script = "".join(re.findall("^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
-    with socket.create_server(("127.0.0.1", 0)) as detector, socket.create_server(("127.0.0.1", 0)) as dashboard:
-        ports = {"31001": detector.getsockname()[1], "8750": dashboard.getsockname()[1]}
+    ports = {"31001": allocate_port(), "8750": allocate_port()}
     script = re.sub("|".join(ports), lambda match: str(ports[match[0]]), script)
+    script = script.replace(DASHBOARD_OPTION, DASHBOARD_OPTION.replace("&", "> dashboard.url &"))
+    save_plot_command = f"PYTHONPATH={shlex.quote(str(ROOT))} python -c {shlex.quote(SAVE_PLOT_SCRIPT)}"
+    script = script.replace(EXPORT_COMMAND, f"{save_plot_command}\n{EXPORT_COMMAND}")
     job_count = script.count(" &\n")  # `set -e` ignores a background job that has failed.
     assert STOP_COMMAND in script
     script = script.replace(STOP_COMMAND, f'test "$(jobs -pr | wc -l)" = {job_count}\n{STOP_COMMAND}')
     return script.replace("/var/tmp/beamtime", shlex.quote(str(directory)))
 
 
-def test_commands_lead_from_the_detector_to_exported_data(tmp_path):
+def test_commands_lead_from_the_detector_to_the_plot_and_exported_data(tmp_path):
     environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
     shell = subprocess.Popen(
         ["bash", "-exc", build_script(tmp_path)], cwd=ROOT, env=environment, start_new_session=True
@@ -54,9 +69,16 @@ def test_commands_lead_from_the_detector_to_exported_data(tmp_path):
 
     assert len(list_log_events(tmp_path / "gateway.log", "run_finished")) == 1
     records = [json.loads(line) for line in (tmp_path / "lyso/hits.jsonl").read_text().splitlines()]
-    assert [record["frame"] for record in records] == list(range(60))
-    assert 20 <= sum(record["is_hit"] for record in records) <= 40
+    assert [record["frame"] for record in records] == list(range(600))
+    hit_numbers = [record["frame"] for record in records if record["is_hit"]]
+    assert 250 <= len(hit_numbers) <= 350
+    light_count = sum(map(is_laser_on, hit_numbers))
+    assert (tmp_path / "lyso/light.stream").read_text().count("--- Begin crystal") == light_count
+    series = json.loads((tmp_path / "plot.json").read_text())["series"]
+    crystal_counts = {"All crystals": len(hit_numbers), "False": len(hit_numbers) - light_count, "True": light_count}
+    assert {entry["label"]: entry["history"][-1]["x"] for entry in series} == crystal_counts
+    assert gemmi.read_mtz_file(str(tmp_path / "lyso.mtz")).nreflections > 1000
     with h5py.File(tmp_path / "lyso/lyso-001_master.h5") as file:
-        assert len(file["/entry/data/data"]) == 60
+        assert len(file["/entry/data/data"]) == 600
     for program, merged_file in OPTIONAL_SECTIONS.values():
         assert (tmp_path / merged_file).exists() == bool(shutil.which(program))

@@ -4,7 +4,6 @@ import fcntl
 import itertools
 import secrets
 import signal
-import socket
 import time
 import urllib.request
 
@@ -13,7 +12,7 @@ import numpy as np
 import pytest
 import zmq
 
-from tests.support import run_cli, wait_until
+from tests.support import allocate_port, run_cli, wait_until
 from tests.support.gateway import (
     Detector,
     GatewayProcess,
@@ -39,11 +38,6 @@ def start_gateway(shared_cluster, detector, tmp_path):
         yield lambda *arguments, **options: start(shared_cluster, detector.endpoint, *arguments, **options)
 
 
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
-
-
 def wait_for_saved_frames(gateway, client, frame_count):
     gateway.wait_for_events("run_created")
     run = gateway.list_runs(client)[0]
@@ -51,9 +45,16 @@ def wait_for_saved_frames(gateway, client, frame_count):
     return run
 
 
+def test_wrong_geometry_is_logged_and_its_series_is_saved(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(2)
+    detector.send_messages(series.encode_start(pixel_size_x=75.0), *map(series.encode_image, range(2)))
+    assert "pixel_size is 75 meters" in str(gateway.wait_for_events("wrong_geometry"))
+    assert_images(wait_for_saved_frames(gateway, client, 2), series, range(2))
+
+
 def test_series_becomes_a_run_that_workers_can_decode(start_gateway, detector, client, tmp_path):
     (tmp_path / "detector.geom").write_bytes(b"clen = 0.12\n")
-    port = find_free_port()
+    port = allocate_port()
     gateway = start_gateway("--wedge-size", 8, "--attach", f"geometry={tmp_path}/detector.geom", "--metrics-port", port)
     series = create_series(20, shape=(512, 512), channels=("threshold_1", "threshold_2"))
     detector.send_series(series)
@@ -280,6 +281,46 @@ def test_exclude_gaps_lets_the_wedge_of_a_missing_image_complete(start_gateway, 
     assert run.get_result(0).excluded_frames == [2, 7]
 
 
+def test_each_series_gets_its_stage_also_with_the_longest_name(start_gateway, detector, client):
+    prefix, stage_name = f"stage-{secrets.token_hex(4)}".ljust(120, "x"), "s" * 32
+    gateway, series = start_gateway("--stage", f"{stage_name}={prefix}.index", prefix=prefix), create_series(4)
+    detector.send_series(series)
+    (event,) = gateway.wait_for_events("run_finished")
+    client.claim_wedge(prefix, timeout=60).commit(b"result", hit_frames=[2])
+    lease = client.claim_wedge(f"{prefix}.index", timeout=60)
+    (frame,) = lease.iter_frames()
+    np.testing.assert_array_equal(frame.to_array(), series.compute_image(2, 0))
+    lease.commit(b"result")
+    assert client.get_run(f"{event['run']}.{stage_name}").wait_until_complete(60).parent == event["run"]
+
+
+def test_exclude_gaps_acts_during_the_series_and_spares_a_lagging_connection(start_gateway, detector, client):
+    with Detector() as other:
+        gateway = start_gateway(other.endpoint, "--exclude-gaps", "--wedge-size", 4, "--reorder-timeout", "0.05s")
+        detector.send_messages((series := create_series(100)).encode_start())
+        gateway.wait_for_events("run_created")
+        detector.send_images(series, [0, 4, 6, 8, 10])
+        other.send_images(series, [1, 3])
+        lease = client.claim_wedge(gateway.prefix, timeout=60)
+        assert [frame.number for frame in lease.iter_frames()] == [0, 1, 3]
+        lease.commit(b"result")
+        other.send_images(series, [5, 7, 9])
+        lease = client.claim_wedge(gateway.prefix, timeout=60)
+        assert [frame.number for frame in lease.iter_frames()] == [4, 5, 6, 7]
+    (run,) = gateway.list_runs(client)
+    status = run.get_status()
+    assert not status.is_finished and "the detector skipped" in status.gaps[0].reason
+    assert run.get_result(0).excluded_frames == [2]
+
+
+def test_group_by_applies_to_each_series(start_gateway, detector, client):
+    gateway, series = start_gateway("--group-by", "laser_on"), create_series(3, has_user_data=True)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(3)), series.encode_end())
+    run = wait_for_saved_frames(gateway, client, 3)
+    client.claim_wedge(run.processor, timeout=60, lease_duration=600).commit(b"result")
+    assert run.get_result(0).groups == {"True": [0, 2], "False": [1]}
+
+
 def test_user_data_becomes_metadata_and_can_mark_a_series_store_only(start_gateway, detector, client):
     gateway = start_gateway()
     cases = [
@@ -373,8 +414,7 @@ def test_restart_keeps_an_armed_run_open_past_the_silence_timeout(start_gateway,
 
 def test_gateway_reconnects_after_a_protocol_error(shared_cluster, tmp_path, client):
     with zmq.Context() as context, context.socket(zmq.PUB) as other_socket:
-        other_socket.bind("tcp://127.0.0.1:*")
-        endpoint = other_socket.last_endpoint.decode()
+        other_socket.bind(endpoint := f"tcp://127.0.0.1:{allocate_port()}")
         with other_socket.get_monitor_socket(zmq.EVENT_DISCONNECTED) as monitor:
             gateway = GatewayProcess(shared_cluster, tmp_path, [endpoint])
             monitor.poll(60_000)
@@ -442,6 +482,18 @@ def test_several_endpoints_carry_one_series_or_separate_ones(start_gateway, dete
         assert_images(runs[str(series.series_id)], series, range(series.frame_count))
 
 
+def test_several_connections_to_one_port_give_one_run_for_each_series(start_gateway, detector, client):
+    gateway = start_gateway(detector.endpoint, detector.endpoint)
+    series_list = [create_series(count, series_id=index) for index, count in enumerate([50, 0, 1, 30])]
+    for series in series_list:
+        detector.send_series(series)
+    runs = gateway.wait_for_finished_runs(client, len(series_list))
+    assert len(runs) == len(series_list)
+    for series in series_list:
+        assert_images(run := runs[str(series.series_id)], series, range(series.frame_count))
+        assert run.attachments[START_ATTACHMENT] == series.encode_start()
+
+
 def test_warning_at_arming_if_the_run_will_not_fit(start_gateway, detector):
     gateway = start_gateway()
     detector.send_series(create_series(5, series_id=1))
@@ -472,11 +524,13 @@ def test_real_capture(start_gateway, detector, client):
     ("arguments", "expected_text"),
     [
         (["127.0.0.1:31001"], "use tcp://HOST:PORT"),
-        (["ENDPOINT", "ENDPOINT"], "listed twice"),
+        (["ENDPOINT"] * 65, "the number of endpoints is 65"),
         (["ENDPOINT", "--name", "{sample}"], "{sample} is not one of the fields"),
         (["ENDPOINT", "--name", "../{series_id}"], "is invalid"),
         (["ENDPOINT", "--attach", "geometry"], "expected NAME=FILE"),
         (["ENDPOINT", "--wedge-size", "0"], "wedge_size is 0"),
+        (["ENDPOINT", "--listen", "31002"], "--listen is '31002', expected HOST:PORT"),
+        (["ENDPOINT", "--join", "127.0.0.1:1"], "--join takes only"),
     ],
 )
 def test_invalid_arguments_are_refused_at_startup(shared_cluster, detector, arguments, expected_text):

@@ -1,6 +1,5 @@
 """Diamond's EIGER simulator drives the gateway. WEDGELINE_TICKIT_PYTHON names a Python that has tickit-devices."""
 
-import contextlib
 import json
 import os
 import socket
@@ -9,7 +8,7 @@ import urllib.request
 
 import pytest
 
-from tests.support import wait_until
+from tests.support import allocate_port, wait_until
 from tests.support.gateway import manage_gateways
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
 
@@ -20,9 +19,7 @@ pytestmark = pytest.mark.skipif(
 
 class Simulator:
     def __init__(self, directory):
-        with contextlib.ExitStack() as stack:
-            servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)]
-            self.port, legacy_port, cbor_port = (server.getsockname()[1] for server in servers)
+        self.port, legacy_port, cbor_port = (allocate_port() for _ in range(3))
         self.endpoint = f"tcp://127.0.0.1:{cbor_port}"
         component = {"type": "tickit_devices.eiger.Eiger", "name": "eiger", "inputs": {}}
         component |= {"host": "127.0.0.1", "port": self.port, "stream_host": "127.0.0.1"}

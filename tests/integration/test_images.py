@@ -130,7 +130,7 @@ def test_encoding_error_fails_only_its_image(client, monkeypatch):
     assert error.value.ranges == [range(1)]
 
 
-@pytest.mark.parametrize(("kind", "min_ratio", "max_ratio"), [("photons", 7, 12), ("raw", 1.3, 1.5)])
+@pytest.mark.parametrize(("kind", "min_ratio", "max_ratio"), [("photons", 5.5, 6.0), ("raw", 1.25, 1.35)])
 def test_simulated_images_are_decoded_and_their_hits_have_spots(cluster, kind, min_ratio, max_ratio):
     options = "--frames", 20, "--frame-size", "2MB", "--hit-rate", 0.3, "--images", kind
     run_cli("simulate", "modelled", *options, cluster=cluster)

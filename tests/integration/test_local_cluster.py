@@ -12,7 +12,9 @@ import pytest
 import wedgeline
 from tests.support import WEDGELINE_COMMAND, is_running, run_cli, wait_until
 from tests.support.etcd import EtcdMembers
+from wedgeline.cluster import local
 from wedgeline.cluster.local import LocalCluster
+from wedgeline.cluster.node_process import NodeProcess, get_start_time
 from wedgeline.errors import UnavailableError
 
 SMALL_POOL = {"buffer_pool": "64MiB"}
@@ -53,8 +55,9 @@ def test_commands_restart_nodes_and_the_whole_cluster_without_losing_data(stoppe
         assert is_running(nodes[name]["pid"])
 
     stopped_cluster.signal_node("receiver-1", signal.SIGSTOP)
+    start_times = {name: get_start_time(node["pid"]) for name, node in nodes.items()}
     run_cli("local", "down", directory)
-    assert not any(is_running(node["pid"]) for node in nodes.values())
+    assert [name for name, node in nodes.items() if get_start_time(node["pid"]) == start_times[name]] == []
     assert {node["pid"] for node in read_nodes(directory).values()} == {None}
 
     assert "2 receivers" in run_cli("local", "up", directory, "--receivers", 1, expected_status=2).stderr
@@ -85,6 +88,29 @@ def test_port_in_use_is_named_and_nothing_is_left_running(stopped_cluster, name)
     with socket.create_server(("127.0.0.1", port)), pytest.raises(UnavailableError, match=f"{name} .*{port}.*in use"):
         stopped_cluster.start()
     assert {node.pid for node in stopped_cluster.get_nodes()} == {None}
+
+
+def test_stop_waits_for_the_child_of_a_killed_launch_guard(stopped_cluster, monkeypatch):
+    """The child stands in for an etcd that is in `fsync`: it exits 1 s after its parent, which ignores SIGTERM."""
+    script = """
+import os, signal, time
+signal.signal(signal.SIGTERM, signal.SIG_IGN)
+read_descriptor, write_descriptor = os.pipe()
+if os.fork():
+    signal.pause()
+os.dup2(read_descriptor, 0)
+os.closerange(3, 65536)
+print(os.getpid(), flush=True)
+os.read(0, 1)
+time.sleep(1)
+"""
+    monkeypatch.setattr(local, "STOP_TIMEOUT", 0)
+    guard = NodeProcess(stopped_cluster.directory, "etcd-0")
+    guard.start([sys.executable, "-c", script], has_parent_death_signal=True)
+    child_pid = int(wait_until(guard.read_last_log_line))
+    start_time = get_start_time(child_pid)
+    stopped_cluster.stop()
+    assert get_start_time(child_pid) != start_time
 
 
 def test_reused_pid_is_not_signalled(stopped_cluster):
@@ -122,10 +148,11 @@ def test_combined_registry_node_relaunches_etcd_and_keeps_its_coordinator(create
             wait_until(lambda: members.get_reports()[0].etcd_pid not in (None, first_pid))
             wait_until(lambda: run_cli("cluster", "check", cluster=cluster, expected_status=None).returncode == 0)
             second_pid = members.get_reports()[0].etcd_pid
+            start_time = get_start_time(second_pid)
         finally:
             process.terminate()
     assert process.returncode == 0
-    assert not is_running(second_pid)
+    assert get_start_time(second_pid) != start_time
 
 
 def test_up_sets_the_sizes_of_present_and_future_receivers(tmp_path):

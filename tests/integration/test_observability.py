@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import json
 import signal
-import socket
 import ssl
 from pathlib import Path
 
@@ -12,8 +11,8 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 import wedgeline
-from tests.support import run_cli, wait_until
-from tests.support.monitoring import start_command
+from tests.support import allocate_port, run_cli, wait_until
+from tests.support.monitoring import claim_wedge, send_frames, start_command
 
 MANUAL_PATH = Path(__file__).parents[2] / "docs" / "monitoring.md"
 
@@ -43,8 +42,7 @@ def sum_metric(ports, name):
 @pytest.fixture
 def worker_port(cluster):
     """The metrics port of a worker that has processed a run of 3 wedges."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
+    port = allocate_port()
     arguments = ("worker", "--processor", "synthetic", "--metrics-port", port)
     with (
         (cluster.directory / "logs" / "worker.log").open("w") as log,
@@ -71,6 +69,23 @@ def assert_metrics_are_served_and_documented(cluster, worker_port):
         names = [name.removeprefix("wedgeline_") for name in scrape_port(port) if name.startswith("wedgeline_")]
         assert names
         assert [name for name in names if f"`{name}`" not in manual] == []
+
+
+@pytest.mark.parametrize("uses_worker", [False, True])
+def test_time_for_reads_reaches_the_status(shared_cluster, client, uses_worker):
+    run = client.create_run(f"reads-{uses_worker}", "scripted_processor:process" if uses_worker else "reads", 10)
+    send_frames(run, range(10))
+    with contextlib.ExitStack() as stack:
+        assert run.get_status().read_share is None
+        if uses_worker:
+            arguments = ("worker", "--processor", run.processor)
+            options = {"config_path": shared_cluster.worker_config_path, "cwd": Path(__file__).parents[1] / "support"}
+            stack.enter_context(start_command(*arguments, **options))
+        else:
+            lease = claim_wedge(client, run)
+            assert len(list(lease.iter_frames())) == 10
+            lease.commit(b"")
+        wait_until(lambda: run.get_status().read_share)
 
 
 def test_every_node_has_metrics_and_a_structured_log(cluster, worker_port):

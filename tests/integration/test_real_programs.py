@@ -13,10 +13,12 @@ import sys
 from pathlib import Path
 
 import hdf5plugin
+import msgspec
 import numpy as np
 import pytest
 
-from tests.support import run_cli
+from tests.support import merge_references, run_cli
+from wedgeline import ImageFormat
 from wedgeline.formats.crystfel import parse_stream
 from wedgeline.synthetic.diffraction import DiffractionModel
 
@@ -46,12 +48,12 @@ print(json.dumps(reflections))
 def process_stills(client, shared_cluster, tmp_path):
     """Export a store-only run to `tmp_path`. Return a function that reprocesses it in wedges of another size."""
     model, name = DiffractionModel((1024, 1024)), f"stills-{secrets.token_hex(4)}"
-    original = client.create_run(name, None, 7, image_format=model.image_format)
+    original = client.create_run(name, None, 7, image_format=model.image_format, group_by="laser_on")
     with original.open_sender() as sender:
         for number in range(FRAME_COUNT):
             blank = model.compute_blank(number)
             image = model.add_crystal(blank, number) if number in HIT_FRAMES else blank
-            sender.send_image(number, image, {"number": number})
+            sender.send_image(number, image, {"number": number, "laser_on": number % 3 == 0})
     original.finish()
     run_cli("export", "frames", name, tmp_path, "--jobs", 1, cluster=shared_cluster)
 
@@ -82,8 +84,15 @@ def correlate_half_sets(crystals):
     return np.corrcoef(np.transpose(means))[0, 1]
 
 
+def check_merge(run, cluster, directory, expected_reflections):
+    run_cli("merge", run.name, "--space-group", "P422", "--output", directory / "merged.mtz", cluster=cluster)
+    reflections = merge_references.read_mtz(directory / "merged.mtz")
+    merge_references.assert_equal_reflections(reflections, expected_reflections)
+    assert merge_references.correlate_with_truth(reflections, laser_on=False) > 0.6
+
+
 @pytest.mark.skipif(shutil.which("indexamajig") is None, reason="indexamajig is not on PATH")
-def test_crystfel(process_stills, tmp_path):
+def test_crystfel(process_stills, shared_cluster, tmp_path):
     plugins = {"HDF5_PLUGIN_PATH": hdf5plugin.PLUGIN_PATH}
     options = f"{INDEXAMAJIG_OPTIONS} --copy-header=/entry/metadata/number"
     run, master_path = process_stills(
@@ -110,10 +119,12 @@ def test_crystfel(process_stills, tmp_path):
     command += ' && compare_hkl merged.hkl1 merged.hkl2 -y 4/mmm --fom=cc -p "$0" 2>&1'
     output = run_program(tmp_path, "sh", "-c", command, EXAMPLES / "indexamajig/sample.cell")
     assert float(re.search(r"Overall CC = (\S+)", output)[1]) > 0.7
+    merge_references.run_process_hkl(tmp_path / "results", tmp_path / "plain.hkl")
+    check_merge(run, shared_cluster, tmp_path, merge_references.read_hkl(tmp_path / "plain.hkl"))
 
 
 @pytest.mark.skipif(shutil.which("dials.stills_process") is None, reason="dials.stills_process is not on PATH")
-def test_dials(process_stills, tmp_path):
+def test_dials(process_stills, shared_cluster, tmp_path):
     run, master_path = process_stills("dials", "stills.phil", "dials")
     run_program(tmp_path, "tar", "-xf", "results")
     run_program(tmp_path, "dials.stills_process", master_path, EXAMPLES / "dials/stills.phil", "mp.nproc=3")
@@ -125,3 +136,46 @@ def test_dials(process_stills, tmp_path):
     assert exported == direct
     assert run.get_status().counters["integrated"] == len(exported) > 0.7 * len(HIT_FRAMES)
     assert correlate_half_sets(exported.values()) > 0.4
+    check_merge(run, shared_cluster, tmp_path, merge_references.merge_crystals(exported.values()))
+    run_cli("export", "results", run.name, tmp_path / "light.tar", "--group", "True", cluster=shared_cluster)
+    run_program(tmp_path, "tar", "-xf", "light.tar", "--transform", "s/^/light-/")
+    outputs = "output.experiments_filename=light.expt", "output.reflections_filename=light.refl"
+    run_program(tmp_path, "dials.combine_experiments", *sorted(tmp_path.glob("light-*_integrated.*")), *outputs)
+    light = json.loads(run_program(tmp_path, "libtbx.python", "-c", DIALS_READER, "light.expt"))
+    assert light == {number: reflections for number, reflections in exported.items() if int(number) % 3 == 0}
+    assert run.get_status().groups["True"].crystal_count == len(light)
+
+
+@pytest.mark.parametrize(
+    ("program", "example", "attachment_name"),
+    [("indexamajig", "indexamajig", "sample.cell"), ("dials.stills_process", "dials", "stills.phil")],
+)
+def test_hits_with_nan_pixels_are_indexed_after_the_distance_is_corrected(
+    client, shared_cluster, tmp_path, program, example, attachment_name
+):
+    if shutil.which(program) is None:
+        pytest.skip(f"{program} is not on PATH")
+    model, name, hit_frames = DiffractionModel((1024, 1024)), f"stills-{secrets.token_hex(4)}", [0, 2, 3, 7, 8, 10]
+    geometry = model.image_format.geometry
+    wrong_geometry = msgspec.structs.replace(geometry, distance=1.2 * geometry.distance)
+    image_format = ImageFormat((1024, 1024), "float32", "bslz4", model.image_format.pixel_mask, wrong_geometry)
+    original = client.create_run(name, name, 11, image_format=image_format)
+    with original.open_sender() as sender:
+        for number in range(11):
+            image = model.add_crystal(model.compute_blank(number), number).astype("float32")
+            image[10, 10] = np.nan
+            sender.send_image(number, image)
+    original.finish()
+    client.claim_wedge(name, timeout=60).commit(b"", hit_frames=hit_frames)
+    options = "--processor", example, "--wedge-size", 5, "--hits-only", "--distance", geometry.distance
+    attachment = f"{attachment_name}={EXAMPLES / example / attachment_name}"
+    run_cli("run", "reprocess", name, f"{name}-b", *options, "--attach", attachment, cluster=shared_cluster)
+    options = "--cluster", shared_cluster.config_path, "--scratch", tmp_path, "--slots", "3", "--exit-when-idle"
+    environment = {"GEOMETRY": "{geometry}", "INDEXAMAJIG_OPTIONS": INDEXAMAJIG_OPTIONS}
+    run_program(tmp_path, EXAMPLES / example / "worker.sh", *options, **environment)
+    run = client.get_run(f"{name}-b")
+    assert (
+        sorted(number for result in run.iter_results() if result.is_complete for number in result.hit_frames)
+        == hit_frames
+    )
+    assert run.get_status().counters["indexed"] >= len(hit_frames) - 1

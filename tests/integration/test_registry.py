@@ -11,7 +11,7 @@ import pytest
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 import wedgeline
-from tests.support import wait_until
+from tests.support import get_leader_name, wait_until
 from wedgeline.errors import RunNotFoundError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import encode_value
@@ -57,10 +57,6 @@ def format_claim(duration=60.0, wait_seconds=0):
 
 def format_commit(grant):
     return control.CommitResult(grant.wedge_index, ObjectPointer.create(grant.run_id, grant.token, b"result"))
-
-
-def get_leader_name(cluster, role):
-    return wait_until(lambda: [node.name for node in cluster.get_nodes() if node.role == role and node.is_leader])[0]
 
 
 def send_call(connection, request):
@@ -147,8 +143,9 @@ def test_repeated_transaction_is_recognized_and_applied_once(cluster):
         new_page = await store.read_page(ReadPage(b"test/", b"test/", 2, late_outcome.revision))
         assert outcomes[0] == outcomes[1]
         assert (outcomes[0].value, late_outcome.value) == (b"first", b"second")
-        assert (old_page.values, last_page.values, last_page.next_key) == ([b"0", b"1"], [b"2"], None)
-        assert new_page.values == []
+        assert list(old_page.values.values()) == [b"0", b"1"]
+        assert (list(last_page.values.values()), last_page.next_key) == ([b"2"], None)
+        assert new_page.values == {}
 
     call_store(cluster, repeat_transaction)
 
@@ -211,7 +208,7 @@ def test_rollback_halts_every_coordinator_until_the_epoch_is_raised(cluster, reg
     call_store(cluster, roll_back)
     for name in names[:2]:
         cluster.start_node(name)
-    registry.send_without_waiting(control.GetRun("run"))
+    registry.start_call(control.GetRun("run"))
     wait_until(lambda: not any(node.pid for node in cluster.get_nodes() if node.role == "coordinator"), TIMEOUT)
     assert "lost confirmed writes" in (cluster.directory / "logs" / f"{names[0]}.log").read_text()
     assert asyncio.run(raise_epoch(cluster.config, 100)) == 100

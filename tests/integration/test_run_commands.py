@@ -5,6 +5,7 @@ import pytest
 import wedgeline
 from tests.support import run_cli, wait_until
 from tests.support.monitoring import claim_wedge, create_frame, create_unique_run, run_json_command, send_frames
+from tests.support.placement import pin_placement
 
 FRAME_SIZE = 200_000
 FRAME_COUNT = 100
@@ -112,10 +113,11 @@ def process_run(client, run):
 
 def test_reprocess_shares_frames_until_the_last_run_is_deleted(cluster):
     stored_bytes = 2 * FRAME_COUNT * FRAME_SIZE
-    empty_bytes = measure_disk_usage(cluster)  # Metadata and ballast files.
+    empty_bytes = measure_disk_usage(cluster)  # Metadata and filler files.
     with wedgeline.connect(cluster.config_path) as client:
         original = create_unique_run(client, attachments={"mask": b"mask"})
-        send_frames(original, range(FRAME_COUNT), FRAME_SIZE)
+        with pin_placement():
+            send_frames(original, range(FRAME_COUNT), FRAME_SIZE)
         original.finish()
         process_run(client, original)
         run_cli("run", "reprocess", original.name, "second", cluster=cluster)

@@ -122,3 +122,21 @@ def test_hit_frame_outside_the_lease_is_refused_and_the_commit_can_be_repeated(c
 def test_invalid_list_of_frame_numbers_is_refused(text):
     with pytest.raises(wedgeline.InvalidRequestError, match="--frames"):
         parse_frame_numbers("--frames", text)
+
+
+def test_wedge_with_a_reported_gap_is_processed_while_the_sender_is_open(client, name):
+    run = client.create_run(name, name, wedge_size=4, on_gap="exclude")
+    with run.open_sender() as sender:
+        sender.send_frames(1, [b"frame"] * 6)
+        sender.report_gaps([0], "UDP packets lost")
+        lease = client.claim_wedge(name, timeout=60)
+        assert (list(lease.frame_numbers), lease.excluded_frames) == ([1, 2, 3], [0])
+        lease.commit(b"result")
+    run.finish(8)
+    client.claim_wedge(name, timeout=60).commit(b"result")
+    exclusions = run.wait_until_complete(timeout=60).excluded_frames
+    assert [(gap.first_frame, gap.reason) for gap in exclusions] == [(0, "UDP packets lost"), (7, "no sender saved it")]
+    with pytest.raises(wedgeline.RunExistsError, match="differs in on_gap"):
+        client.create_run(name, name, wedge_size=4, exist_ok=True)
+    with pytest.raises(wedgeline.InvalidRequestError, match="on_gap is 'skip', expected 'wait' or 'exclude'"):
+        client.create_run(name, name, on_gap="skip")

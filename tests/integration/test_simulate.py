@@ -119,3 +119,11 @@ def test_stream_v2_series_needs_no_cluster():
 def test_invalid_option_is_a_usage_error(options):
     result = run_cli("simulate", "run", "--frames", 1, *options, expected_status=2)
     assert len(result.stderr.splitlines()) == 1
+
+
+def test_attachment_reaches_the_run_and_its_stage(shared_cluster, client, tmp_path):
+    (tmp_path / "cell").write_bytes(b"a = 79.1 A")
+    options = ("--frames", 1, "--frame-size", "1kB", "--processor", "attach-finder", "--stage", "index=attach-indexer")
+    run_cli("simulate", "attached", *options, "--attach", f"sample.cell={tmp_path / 'cell'}", cluster=shared_cluster)
+    for name in ("attached", "attached.index"):
+        assert client.get_run(name).attachments["sample.cell"] == b"a = 79.1 A"

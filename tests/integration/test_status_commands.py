@@ -16,6 +16,7 @@ from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
 from tests.support.monitoring import (
     UNSAFE_TEXT,
     claim_wedge,
+    create_failing_run,
     create_mixed_run,
     create_unique_run,
     read_until,
@@ -78,6 +79,34 @@ def test_exit_status_is_3_only_for_a_finished_run_with_gaps(shared_cluster, clie
     assert run_json_command("gaps", run.name, cluster=shared_cluster) == {"gaps": [], "lost_frames": []}
 
 
+def test_excluded_frames_are_not_shown_as_missing(shared_cluster, client):
+    run = create_unique_run(client)
+    send_frames(run, {*range(20)} - {5, 6, 7})
+    run.exclude_frames([6, 12], reason="beam dump")
+    lines = run_cli("gaps", run.name, cluster=shared_cluster).stdout.splitlines()
+    assert [line.split()[:2] for line in lines[1:]] == [["5", "missing"], ["6", "excluded"], ["7", "missing"]]
+    rows = [line.split()[:2] for line in run_cli("status", run.name, cluster=shared_cluster).stdout.splitlines()]
+    assert [row[1] for row in rows if row[:1] == ["Gap"]] == ["5", "7"]
+
+
+def test_failures_lists_more_than_one_page(shared_cluster, client):
+    run = create_failing_run(client, 1005)
+    wedges = run_json_command("failures", run.name, cluster=shared_cluster.worker_config_path)["failing_wedges"]
+    assert [wedge["wedge_index"] for wedge in wedges] == list(range(1005))
+    last_line = run_cli("failures", run.name, cluster=shared_cluster).stdout.splitlines()[-1]
+    assert last_line.split()[:3] == ["1004", "1", "ValueError:"]
+    run.delete(force=True)
+
+
+def test_strict_fails_on_a_warning_that_check_accepts(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        wait_until(lambda: client.get_status().health == "ok")
+        run_cli("status", "--strict", cluster=cluster)
+        create_unique_run(client).pause()
+    run_cli("status", "--check", cluster=cluster)
+    assert "run resume" in run_cli("status", "--strict", cluster=cluster, expected_status=1).stderr
+
+
 def test_gaps_lists_more_than_one_page(shared_cluster, client):
     run = create_unique_run(client, wedge_size=100)
     send_frames(run, range(0, 110_000, 2), size=4)
@@ -123,6 +152,8 @@ def test_watch_redraws_a_terminal_and_ends_when_the_run_is_drained(shared_cluste
         assert "leased 1" in read_until(screen, "done 1")
         leases[1].commit(b"")
         read_until(screen, "Complete")
+        with pytest.raises(OSError, match="Input/output error"):  # At the exit. A full terminal would block it.
+            screen.read()
         assert process.wait(60) == 0
 
 

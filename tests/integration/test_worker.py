@@ -1,12 +1,11 @@
 """`wedgeline worker` on a healthy cluster."""
 
 import signal
-import socket
 import urllib.request
 
 import pytest
 
-from tests.support import run_cli, wait_until
+from tests.support import allocate_port, find_paths, run_cli, wait_until
 from tests.support.workers import WorkerPool, assert_results_are_correct, list_event_kinds
 from wedgeline.config import Role, load_config
 
@@ -113,8 +112,7 @@ def test_try_prints_the_result_and_commits_nothing(pool):
 
 
 def test_metrics_count_commits(pool):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
+    port = allocate_port()
     pool.create_run(4)
     pool.start_worker("--metrics-port", port).wait_for_events("commit_accepted", 4)
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://127.0.0.1:{port}") as response:
@@ -127,7 +125,7 @@ def test_command_has_its_command_line_as_fingerprint_and_leaves_no_scratch(pool,
     command = """sh -c 'while ! [ -e fixed ]; do sleep 0.05; done; wc -l < "$0" > "$1"' {input_list} {output}"""
     options = "--command", command, "--scratch", scratch_directory
     killed_worker = pool.start_worker(*options)
-    wait_until(lambda: list(scratch_directory.glob("*/*/input.lst")))
+    wait_until(lambda: find_paths(scratch_directory, "*/*/input.lst"))
     killed_worker.kill()
     killed_worker.wait()
 

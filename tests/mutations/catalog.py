@@ -16,10 +16,20 @@ class Mutation(NamedTuple):
 
 
 MUTATIONS = {
+    "pass-all-frames-to-stage": Mutation(
+        "stages",
+        "promise 3: .*other frames than the hits of the parent's result",
+        [Replacement("registry/runs/stages.py", "if frames := non_hits - stage.excluded:", "if frames := BitMap():")],
+    ),
     "acknowledge-one-copy": Mutation(
         "lost-disk",
         r"promise 1: .*(are lost|without a copy|[1-9]\d* have none)",
         [Replacement("sender/failover.py", "COPY_COUNT = 2", "COPY_COUNT = 1")],
+    ),
+    "ignore-unreported-single-copies": Mutation(
+        "unreported-losses",
+        "promise 1: .*acknowledged frames .* are lost",
+        [Replacement("registry/replicas/reconciler.py", "self._unreported.scan_sessions()", "pass")],
     ),
     "skip-sync": Mutation(
         "tests/faults/test_receiver_protocol.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
@@ -106,7 +116,7 @@ MUTATIONS = {
     "discard-hits": Mutation(
         "archive-release",
         "were discarded, but no result marks them as no hit",
-        [Replacement("registry/exports/retention.py", " - decode_bitmap(wedge.result.hit_frames)", "")],
+        [Replacement("registry/retention/discards.py", "(wedge_index) - hit_frames", "(wedge_index)")],
     ),
     "skip-token-check": Mutation(
         "leases",
@@ -163,14 +173,14 @@ MUTATIONS = {
     "omit-short-last-wedge": Mutation(
         "leases",
         "have all their frames and no result",
-        [Replacement("registry/frame_sets/frame_set.py", " | bitmaps.create_range(frame_count, stop)", "")],
+        [Replacement("registry/model/frame_set.py", " | bitmaps.create_range(frame_count, stop)", "")],
     ),
     "advance-watermark-past-hole": Mutation(
         "overflow",
         "the final watermark is",
         [
             Replacement(
-                "registry/runs/run.py",
+                "registry/model/run.py",
                 "if wedge.wedge_index == self.watermark:\n            self.advance_watermark()",
                 "self.watermark = self.completed.max() + 1",
             )
@@ -192,7 +202,7 @@ MUTATIONS = {
         "neither saved nor reported as gaps",
         [
             Replacement(
-                "registry/frame_sets/frame_set.py",
+                "registry/model/frame_set.py",
                 "groups = [(reason, False, missing & self.failures[reason]) for reason in sorted(self.failures)]",
                 "groups = []",
             )
@@ -203,48 +213,107 @@ MUTATIONS = {
         "released without a verified copy",
         [
             Replacement(
-                "registry/exports/retention.py",
-                "wedge_frames & (verified_frames | copies.discarded.numbers)",
-                "wedge_frames.copy()",
+                "registry/retention/last_copy.py", "return (numbers & evidence.verified) | non_hits", "return numbers"
             )
         ],
     ),
-    "release-during-reprocess": Mutation(
-        "tests/unit/registry/test_archiving.py::test_reprocess_that_begins_during_a_release_keeps_the_frames",
-        "released before every run had its result",
-        [Replacement("registry/exports/retention.py", "frames -= self._find_unprocessed_frames(frame_set)", "pass")],
+    "release-leased-wedge": Mutation(
+        "tests/unit/registry/test_retention.py::test_leased_wedge_is_not_released",
+        "released under a worker",
+        [Replacement("registry/retention/policy.py", "lease.start_time > oldest_start_time", "False")],
+    ),
+    "drop-repeats": Mutation(
+        "tests/unit/registry/test_retention.py::test_repeat_in_the_session_that_stored_the_frame_is_a_new_record",
+        "an acknowledged repeat was dropped",
+        [Replacement("registry/model/replica_policy.py", " if series in self.reported_series else BitMap()", "")],
+    ),
+    "drop-repaired-repeats": Mutation(
+        "tests/unit/registry/test_retention.py::test_repair_whose_source_is_quarantined_drops_no_repeat",
+        "the last readable copy of a repeat was dropped",
+        [Replacement("registry/replicas/copying.py", "task.repeats | ", "")],
+    ),
+    "drop-quarantined-repeats": Mutation(
+        "tests/unit/registry/test_retention.py::test_repeat_that_is_quarantined_before_any_inventory_is_kept",
+        "a quarantined repeat was dropped",
+        [
+            Replacement(
+                "registry/replicas/reconciler.py",
+                "receiver.droppable_quarantined.items()",
+                "self._locations.iter_unreadable_repeats(receiver)",
+            )
+        ],
+    ),
+    "drop-quarantined-repeats-unverified": Mutation(
+        "tests/unit/registry/test_retention.py::test_quarantined_repeat_is_dropped_only_after_its_file_is_verified",
+        "assert 0 == 2",
+        [Replacement("registry/model/inventory.py", "frames & verified_frames", "frames")],
+    ),
+    "drain-quarantined-unreported-frames": Mutation(
+        "tests/unit/registry/test_repair.py::"
+        "test_drain_keeps_a_receiver_with_the_quarantined_last_copy_of_an_unreported_frame",
+        "RETIRED",
+        [Replacement("registry/replicas/draining.py", "series not in locations.reported_series", "False")],
+    ),
+    "delete-guessed-run-id": Mutation(
+        "tests/unit/registry/test_restored_runs.py::test_deletion_of_a_recovered_run_keeps_the_run_whose_id_it_guessed",
+        r"assert \[\] == \[0, 1\]",
+        [Replacement("registry/retention/deletion.py", "not has_guessed_id(run.info)", "True")],
+    ),
+    "cancel-release-with-one-copy": Mutation(
+        "tests/unit/registry/test_retention.py::test_late_copy_cancels_a_release_only_with_a_second_copy",
+        "a release was cancelled with one copy",
+        [
+            Replacement(
+                "registry/frame_sets/sealing.py",
+                "frames -= copies.find_lost_frames()",
+                "frames &= copies.discarded.numbers",
+            )
+        ],
+    ),
+    "keep-archive-lease-after-deletion": Mutation(
+        "tests/unit/registry/test_retention.py::"
+        "test_deletion_revokes_the_archive_lease_of_a_wedge_that_another_run_shares",
+        "DID NOT RAISE",
+        [Replacement("registry/archive/scheduler.py", "self._has_other_owner(key := slot.job.key)", "False")],
+    ),
+    "discard-without-metadata": Mutation(
+        "tests/unit/registry/test_retention.py::test_frame_whose_metadata_the_file_lacks_is_not_discarded",
+        "discarded without its metadata",
+        [Replacement("registry/retention/last_copy.py", "(numbers & evidence.described)", "numbers")],
+    ),
+    "discard-run-without-hits": Mutation(
+        "tests/unit/registry/test_retention.py::test_run_without_a_hit_is_archived_whole_with_a_warning",
+        "discarded without a hit",
+        [Replacement("registry/retention/discards.py", "return run.hit_frame_count > 0", "return True")],
     ),
     "release-with-free-space": Mutation(
-        "tests/unit/registry/test_archiving.py::test_release_needs_the_option_a_lack_of_space_and_the_result",
+        "tests/unit/registry/test_archiving.py::test_release_needs_the_option_and_a_lack_of_space",
         "released while there was space",
-        [Replacement("registry/exports/archiving.py", " and self._compute_fullest_share() > RELEASE_THRESHOLD", "")],
+        [Replacement("registry/retention/policy.py", "self._find_fullest_receiver()[0] > RELEASE_THRESHOLD", "True")],
     ),
     "release-by-stale-archiver": Mutation(
         "tests/unit/registry/test_archiving.py::test_paused_archiver_releases_nothing_when_it_wakes",
         "DID NOT RAISE",
-        [Replacement("registry/exports/archiving.py", "archiver.deadline > state.clock.service and ", "")],
+        [Replacement("registry/archive/scheduler.py", "slot.deadline > state.clock.service and ", "")],
     ),
     "discard-unmarked-frames": Mutation(
-        "tests/unit/registry/test_archiving.py::test_only_frames_that_a_result_judged_are_discarded",
-        "discarded without a judgment",
+        "tests/unit/registry/test_archiving.py::test_only_frames_that_a_result_classified_are_discarded",
+        "discarded without a classification",
         [
-            Replacement("registry/exports/retention.py", "wedge.result.hit_frames is not None", "True"),
             Replacement(
-                "registry/exports/retention.py",
-                "decode_bitmap(wedge.result.hit_frames)",
-                "decode_bitmap(wedge.result.hit_frames or BitMap().serialize())",
-            ),
+                "registry/retention/discards.py", "BitMap() if hit_frames is None", "frames if hit_frames is None"
+            )
         ],
     ),
     "discard-during-reprocess": Mutation(
         "tests/unit/registry/test_archiving.py::test_reprocess_that_begins_during_a_release_keeps_the_frames",
-        "discarded before every run had judged",
-        [Replacement("registry/exports/archiving.py", "lease.non_hits.clear()", "pass")],
+        "discarded before every run had classified",
+        [Replacement("registry/retention/last_copy.py", "self._discards.find_non_hits(frame_set, ", "(")],
     ),
     "keep-discards-after-reprocess": Mutation(
-        "tests/unit/registry/test_archiving.py::test_new_run_judges_discarded_frames_again_until_they_are_released",
+        "tests/unit/registry/test_archiving.py::test_new_run_classifies_discarded_frames_again_until_they_are_released",
         "a hit of the new run stayed discarded",
-        [Replacement("registry/exports/archiving.py", "self._retention.cancel_discards(source.frame_set)", "pass")],
+        [Replacement("registry/retention/policy.py", "self._discards.cancel_discards(source.frame_set)", "pass")],
     ),
     "skip-fencing-of-writers": Mutation(
         "tests/unit/storage/test_fenced_file.py::test_paused_writer_blocks_nobody_and_replaces_no_newer_file",
@@ -256,7 +325,7 @@ MUTATIONS = {
         "DID NOT RAISE",
         [
             Replacement(
-                "registry/exports/deletion.py", "if not request.force:", "if not (request.force or request.verified):"
+                "registry/retention/deletion.py", "if not request.force:", "if not (request.force or request.verified):"
             )
         ],
     ),

@@ -10,6 +10,7 @@ from collections import Counter
 from functools import partial
 from multiprocessing import Pool
 
+from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.world import SimulationError, World
 
 CHUNK_SIZE = 20
@@ -42,7 +43,9 @@ def run_seeds(checks_every_step, seeds):
 
 def main():
     parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
-    parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument(
+        "--first", type=int, default=0, help=f"the first seed; from {FIRST_STAGE_SEED}, runs have stages"
+    )
     parser.add_argument("--count", type=int, default=1000, help="the number of seeds")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     parser.add_argument("--trace", type=int, metavar="SEED", help="replay this seed, and print every event")
@@ -63,7 +66,7 @@ def main():
             failure_count += len(failures)
             for failure in failures:
                 print(failure, flush=True)
-            if coverage["total: seeds"] % 5000 == 0:
+            if coverage["total: seeds"] % 1000 == 0:
                 print(f"{coverage['total: seeds']} seeds, {failure_count} failed", file=sys.stderr)
     for event, count in sorted(coverage.items()):
         print(f"{count:12,} {event}")

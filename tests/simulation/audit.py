@@ -6,10 +6,10 @@ from tests.simulation.sender import MAX_FRAME_COUNT
 from tests.simulation.worker import Reader
 from tests.simulation.workload import POLL_INTERVAL
 from wedgeline.protocol import control
+from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import unpack_rows
 
 LIVENESS_TIMEOUT = 200.0  # Virtual seconds from the start. Faults end within about 40.
-SETTLING_SECONDS = 1.0
 
 
 class Auditor(Reader):
@@ -19,27 +19,42 @@ class Auditor(Reader):
         super().__init__(world, name)
         self._obstacle = None
         self.start_task(self._run_audit())
+        self.start_task(self._start_workers())
         self.call_later(LIVENESS_TIMEOUT, self._fail_liveness)
 
     def _fail_liveness(self):
-        raise AssertionError(f"liveness: {self._obstacle}")
+        is_waiting = self.world.archive.are_workers_absent
+        obstacle = "the receivers keep frames while no worker runs" if is_waiting else self._obstacle
+        raise AssertionError(f"liveness: {obstacle}")
 
     def _wait_until_clear(self, find_obstacle):
         while obstacle := find_obstacle():
             self._obstacle = obstacle
             yield POLL_INTERVAL
 
+    def _start_workers(self):
+        """Acquisition never waits for processing: the receivers become empty without any result."""
+        archive, senders = self.world.archive, self.world.senders
+        while archive.are_workers_absent:
+            yield POLL_INTERVAL
+            if senders and not any(sender.is_alive for sender in senders) and not archive.has_stored_frames(senders):
+                self.record_event("check: frames released without a worker")
+                archive.are_workers_absent = False
+
     def _run_audit(self):
         yield from self._wait_until_clear(self._find_activity)
         self.world.scrub_disks()
         for run in self.history.list_live_runs():
-            yield from self._audit_run(run)
+            with self.tolerate_deletion(run):
+                yield from self._audit_run(run)
         yield from self._wait_until_clear(self._find_unfinished_maintenance)
         self.scheduler.is_stopped = True
 
     def _find_activity(self):
         if self.history.healing_time is None:
             return "the faults have not ended"
+        if absent_ids := [key for user in self.world.users for key in user.absent_frame_set_ids]:
+            return f"promise 1: the frame sets {absent_ids} have no run after the restore"
         names = [user.name for user in self.world.users if not user.is_done]
         names += [sender.name for sender in self.world.senders if sender.is_alive]
         return names and f"{names} have not finished"
@@ -49,7 +64,11 @@ class Auditor(Reader):
         while True:
             status = yield from self.read_status(run, wait_seconds=2)
             self._obstacle = f"promise 3: {run.name} is not drained: {status}"
-            if status.is_drained:
+            unsaved = collect_numbers(status.gaps).union(range(status.frame_count, MAX_FRAME_COUNT))
+            if forgotten := sorted(unsaved & self.history.frame_sets[run.frame_set_id].rows.keys()):
+                self._obstacle = f"promise 1: the frames {forgotten} of {run.name} have not returned after the restore"
+                yield POLL_INTERVAL
+            elif status.is_drained:
                 request = control.GetFrameTable(run.run_id, 0, MAX_FRAME_COUNT)
                 rows = unpack_rows((yield from self.registry.call_until_answered(request)).table)
                 results = yield from self.read_results(run)
@@ -62,7 +81,19 @@ class Auditor(Reader):
             for start in range(0, status.frame_count, run.wedge_size)
         ]
         excluded = collect_numbers(status.excluded_frames)
-        expected = [index for index, numbers in enumerate(wedges) if set() < set(numbers) - excluded <= saved]
+        expected = [
+            index for index, numbers in enumerate(wedges) if set() < set(numbers) - excluded <= saved and run.processor
+        ]
+        if self.history.stages.depends_on_parent(run):  # A gap can block the parent's wedge, and not that of the stage.
+            blocked = set(expected) - self.history.stages.get_parent(run).selected_frames.keys()
+            expected = [index for index in expected if index not in blocked]
+            self.record_event("check: stage blocked by its parent" if blocked else "check: stage audited")
+        elif self.world.store.has_parent(run):  # The parent has returned from the archive after its stage.
+            claimable = self.world.store.collect_granted_wedges(run.run_id)
+            claimable |= self.history.stages.get_parent(run).selected_frames.keys()
+            if set(expected) - claimable:
+                self.record_event("check: stage blocked by its restored parent")
+            expected = [index for index in expected if index in claimable]
         if any(result.excluded_frames for result in results):
             self.record_event("check: result with excluded frames")
         if status.skipped_wedge_count:
@@ -74,51 +105,95 @@ class Auditor(Reader):
             self.record_event("check: run with gaps")
         pointers = [result.pointer for result in results] + list(run.attachments.values())
         if self.world.archive.is_used:
-            yield from self._audit_archive(run)
-        yield from self._audit_copies(run, pointers)
-        if rows := self.world.archive.read_frames(run, (yield from self.registry.call_until_answered(request))):
+            yield from self._audit_archive(run, pointers)
+        if run.processor:  # The attachments of a recovered run are a guess.
+            yield from self._audit_copies(run, pointers)
+        if not self.world.archive.is_used and rows:
+            if any(size == 0 for _, size, _ in rows):  # The table predates the return of that frame's only copy.
+                numbers = {row[0] for row in rows}
+                rows = unpack_rows((yield from self.registry.call_until_answered(request)).table)
+                assert numbers <= {row[0] for row in rows}, f"promise 1: the frame table of {run.name} has lost rows"
+                self.history.record_saved_rows(run, rows)
             membership = yield from self.registry.get_membership()
             yield from records.read_records(self, run.frame_set_id, None, rows, run.primaries, membership)
 
-    def _audit_archive(self, run):
-        """Wait until every frame is archived or discarded, and no archiver has had work for a while."""
+    def _audit_archive(self, run, pointers):
+        """Read the released frames, until the run's directory is whole and current, and status says so."""
+        archive, request = self.world.archive, control.GetFrameTable(run.run_id, 0, MAX_FRAME_COUNT)
         while True:
-            grant_count = self.world.archive.grant_count
-            yield SETTLING_SECONDS
+            table = yield from self.registry.call_until_answered(request)
+            rows = unpack_rows(table.table)
+            yield from archive.read_files(self.registry, archive.files, run, table.archived, rows)
             status = yield from self.read_status(run)
-            is_archived = status.archived_frame_count + status.discarded_frame_count == status.saved_frame_count
-            run_count = sum(other.frame_set_id == run.frame_set_id for other in self.history.list_live_runs())
-            is_released = run_count > 1 or status.released_frame_count >= status.completed_frame_count
-            if is_archived and is_released and grant_count == self.world.archive.grant_count:
-                return
-            self._obstacle = f"archive: {run.name} is not archived and released: {status}"
+            lost = self.history.copies.list_lost_contents(run.run_id)
+            stored = archive.files.collect_objects(run.run_id)
+            readable = [each for each in pointers if each in stored or (*each.series, each.row) not in lost]
+            if not (obstacle := archive.find_outdated_file(run, status, rows, readable)):
+                if archive.may_release and status.released_frame_count < status.saved_frame_count:
+                    obstacle = "not every frame is released"
+                elif not status.is_archived and len(readable) == len(pointers) and not self._has_lost_stage_object(run):
+                    obstacle = "is_archived is false"
+                else:
+                    return
+            self._obstacle = f"archive: {run.name} has not converged: {obstacle}; {status}"
+            yield POLL_INTERVAL
+
+    def _has_lost_stage_object(self, run):
+        """`is_archived` covers the stages of `run`, so it stays false if one has an object without any copy."""
+        stage_ids = [stage.run_id for stage in self.history.list_live_runs() if stage.parent_run_id == run.run_id]
+        return any(map(self.history.copies.list_lost_contents, stage_ids))
 
     def _audit_copies(self, run, pointers):
         """Wait until the stored bytes of the run have returned to their target, and status counts what is lost."""
         while True:
             reply = yield from self.registry.call_until_answered(control.GetRequiredRecords(run.run_id))
             required = [(item.series, number) for item in reply.records for number in item.decode_numbers()]
-            unrequired = [pointer for pointer in pointers if (pointer.series, pointer.row[0]) not in required]
+            unrequired = [
+                pointer
+                for pointer in pointers
+                if (pointer.series, pointer.row[0]) not in {*required, *self.history.released_objects}
+            ]
             assert not unrequired, f"promise 1: the objects {unrequired} are not required"
-            if not (obstacle := self._find_missed_target(run, required)):
-                status = yield from self.read_status(run)
+            status = yield from self.read_status(run)
+            if not (obstacle := self._find_missed_target(run, required, get_gap_frames(status.conflicting_frames))):
                 counts = status.lost_frame_count, status.lost_object_count
-                expected_counts = 0, len(self.history.copies.list_lost_contents(run.run_id))
+                contents = self.history.copies.list_lost_contents(run.run_id)
+                expected_counts = (
+                    0,
+                    sum((each[:2], each[2][0]) not in self.history.released_objects for each in contents),
+                )
                 if counts == expected_counts:
                     return
                 obstacle = f"promise 5: status counts {counts} lost frames and objects, expected {expected_counts}"
             self._obstacle = obstacle
             yield POLL_INTERVAL
 
-    def _find_missed_target(self, run, required):
+    def _may_be_unreadable_repeat(self, host, address, frame_set):
+        """Whether a quarantined copy of a discarded frame may be acknowledged. `check_drop` then forbids its drop."""
+        series, number = address
+        return (
+            series.holds_frames
+            and address in host.disk.quarantined_addresses
+            and not host.disk.has_valid_copy(address)
+            and number in frame_set.stubs
+            and not self.world.store.has_resolved_repeats(series.origin)
+        )
+
+    def _find_missed_target(self, run, required, conflicting_frames):
         hosts = [host for name, host in self.world.hosts.items() if name not in self.world.store.retired_names]
         metadata_copy_count = min(len({host.info.failure_domain for host in hosts}), 5)
-        saved = self.history.frame_sets[run.frame_set_id].saved
+        frame_set = self.history.frame_sets[run.frame_set_id]
         lost = [(content[:2], content[2][0]) for content in self.history.copies.list_lost_contents(run.run_id)]
         domains = {address: [] for address in required}
         for host in hosts:
-            for address in host.disk.records:
-                if address[0].collection_id in (run.run_id, run.frame_set_id):
+            for address, (row, _) in host.disk.records.items():
+                # After a release, only copies that are equal to the frame are told apart from a repeat, and dropped.
+                # After a restore, a conflicting copy may be the acknowledged one. It stays only if status lists it.
+                is_reported = row[0] in conflicting_frames and self.world.store.predates_restore(address[0].origin)
+                is_kept = row[0] in frame_set.released or is_reported
+                is_conflict = address[0].holds_frames and is_kept and row != frame_set.rows.get(row[0])
+                is_counted = address[0].collection_id in (run.run_id, run.frame_set_id) and not is_conflict
+                if is_counted and not self._may_be_unreadable_repeat(host, address, frame_set):
                     domain = host.info.failure_domain if host.disk.has_valid_copy(address) else None
                     domains.setdefault(address, []).append(domain)
         for (series, number), holders in domains.items():
@@ -127,8 +202,10 @@ class Auditor(Reader):
             if (series, number) in required:
                 is_metadata = not series.holds_frames and not self.history.is_token(series.origin << 32 | number)
                 target = metadata_copy_count if is_metadata else 2
-            elif series.holds_frames and number not in saved:
+            elif series.holds_frames and number not in frame_set.saved:
                 continue  # A frame that arrived too late to be saved is kept until its run is deleted.
+            elif not series.holds_frames and self.world.store.predates_restore(series.origin << 32):
+                continue  # The registry may have forgotten what refers to it.
             else:
                 target = 0
             if not len(holders) == len(set(holders) - {None}) == target:
@@ -136,14 +213,16 @@ class Auditor(Reader):
         return None
 
     def _find_unfinished_maintenance(self):
+        deleted_ids = self.world.store.collect_tombstones() if self.history.is_restored else self.history.deleted_ids
         for name, host in self.world.hosts.items():
             if name in self.world.store.retired_names:
                 continue
             if host.is_leaving and not host.is_drain_cancelled:
                 return f"the drain of {name} has not ended"
-            if any(series.collection_id in self.history.deleted_ids for series, _ in host.disk.records):
+            if any(series.collection_id in deleted_ids for series, _ in host.disk.records):
                 return f"{name} holds records of a deleted run"
-            if any(series.collection_id in self.history.reserved_ids for series, _ in host.disk.records):
+            reserved_ids = () if self.history.is_restored else self.history.reserved_ids
+            if any(series.collection_id in reserved_ids for series, _ in host.disk.records):
                 return f"target: {name} holds an attachment of a run that was never created"
         is_checked = any(self.scheduler.processes[name].check_reload() for name in self.world.coordinator_names)
         return None if is_checked else "no coordinator is idle"

@@ -3,13 +3,13 @@
 from tests.simulation import records
 from tests.simulation.scheduler import Process
 from tests.simulation.store import STORE_NAME, STORE_TIMEOUT, Revisions
+from tests.support.registry_invariants import check_invariants, describe_durable_state
 from wedgeline.config import Role
 from wedgeline.errors import WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE
 from wedgeline.registry.core import CloseConnection, CoordinatorCore, Phase, SendAnswer, StartRelay
-from wedgeline.registry.invariants import check_invariants, describe_durable_state
-from wedgeline.registry.packed_parts import ReadPart, WritePart
+from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 from wedgeline.registry.store import Transaction
 
 TICK_INTERVAL = 0.2  # Longer than the product's, to save steps, but below `core.OVERDUE_SECONDS`.

@@ -2,7 +2,8 @@
 
 A *content* is a frame's row in any session of its frame set, or one object. A copy that a fault has destroyed still
 counts in a check if the product could not have known: it was destroyed after the write or the verification that the
-product relies on.
+product relies on. A drop relies on verified copies. If a drain moves one of those while the drop is pending, the drop
+relies on the repair copy that replaces it.
 """
 
 from collections import defaultdict
@@ -21,6 +22,7 @@ class CopyLedger:
         self._first_sync_times = {}  # By address.
         self._series = defaultdict(dict)  # Ordered sets, by collection id.
         self._verified_names = defaultdict(set)  # Of hosts, by content.
+        self._repaired_names = defaultdict(set)  # By content: hosts that got it during a verified copy's drain.
         self._losses = defaultdict(list)  # (time, failure domain, whether the copy was verified), by content.
 
     def record_sync(self, address):
@@ -31,10 +33,26 @@ class CopyLedger:
         for address in addresses:
             self._verified_names[self.get_content(host, address)].add(host.info.name)
 
+    def record_repair(self, host, series, rows):
+        for content in (identify_content(series, row) for row in rows):
+            if self._has_verified_copy_in_drain(content):
+                self._repaired_names[content].add(host.info.name)
+
+    def _has_verified_copy_in_drain(self, content):
+        """A cancelled drain leaves its copy in place, so nothing replaces that copy."""
+        hosts = (self.hosts[name] for name in self._verified_names[content])
+        return any(host.is_drain_requested and not host.is_drain_cancelled for host in hosts)
+
+    def _counts_as_verified(self, host, content):
+        """Whether `host` has verified its copy of `content`, or that copy may replace a verified one in a drain."""
+        return host.info.name in self._verified_names[content] or (
+            host.info.name in self._repaired_names[content] and self._has_verified_copy_in_drain(content)
+        )
+
     def record_loss(self, host, addresses):
         for address in addresses:
             content = self.get_content(host, address)
-            is_verified = host.info.name in self._verified_names[content]
+            is_verified = self._counts_as_verified(host, content)
             self._losses[content].append((self._scheduler.now, host.info.failure_domain, is_verified))
 
     @staticmethod
@@ -44,7 +62,7 @@ class CopyLedger:
     def is_second_verified_loss(self, host, address):
         """A drop may be under way that relies on both of those copies, so any further copy does not count."""
         content = self.get_content(host, address)
-        return host.info.name in self._verified_names[content] and any(loss[2] for loss in self._losses[content])
+        return self._counts_as_verified(host, content) and any(loss[2] for loss in self._losses[content])
 
     def list_copies(self, content):
         """Return (host, address) for each valid copy."""
@@ -75,10 +93,10 @@ class CopyLedger:
     def check_drop(self, host, series, row):
         content = identify_content(series, row)
         domains = self._find_domains(content)
-        # A drain replaces a verified copy by one that is not verified.
-        is_drained = any(self.hosts[name].is_removed for name in self._verified_names[content])
-        domains |= {domain for _, domain, is_verified in self._losses[content] if is_verified or is_drained}
-        is_kept = len(domains) >= 2 or not self._history.is_needed(content)
+        domains |= {domain for _, domain, is_verified in self._losses[content] if is_verified}
+        is_kept = (
+            len(domains) >= 2 or not self._history.is_needed(content) or self._history.predates_repeat(series, row[0])
+        )
         assert is_kept, f"drop: {host.info.name} dropped {row} of {series}, which remains only in {sorted(domains)}"
 
     def check_retirement(self, host, series, row, retired_names):

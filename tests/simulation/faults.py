@@ -11,14 +11,16 @@ again only when no copy of it is left, so the product must find any copy that su
 import contextlib
 
 from tests.simulation.coordinator import Coordinator
+from tests.simulation.history import collect_numbers
 from tests.simulation.receiver import Disk, Receiver, ReceiverHost
 from tests.simulation.registry_client import RegistryClient
+from tests.simulation.restore import restore_registry
 from tests.simulation.scheduler import Process
 from tests.simulation.sender import Sender, create_row
 from tests.simulation.store import STORE_NAME
 from tests.simulation.worker import Worker
 from tests.simulation.workload import User
-from wedgeline.errors import InvalidRequestError, PreconditionError
+from wedgeline.errors import InvalidRequestError, PreconditionError, RunNotFoundError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition, ReceiverInfo
 
@@ -51,7 +53,7 @@ class FaultInjector(Process):
         self._registry = None
         self._active_fault_count = 0
         self._damaged_addresses, self._snapshots = set(), {}
-        self._allows_double_loss = self.scheduler.draw_chance(0.6)
+        self._allows_double_loss = self.scheduler.draw_chance(0.6) and not world.has_restore
         self._remaining_count = self.random.choice([2, 4, 6, 9, 12])
         faults = [
             *[self._crash_sender, self._pause_sender, self._crash_coordinator, self._pause_coordinator] * 2,
@@ -66,6 +68,8 @@ class FaultInjector(Process):
         self._faults = self.random.sample(faults, self.random.choice([3, 5, 8, len(faults)]))
         self._triggers = {event: p for event, p in TRIGGER_PROBABILITIES.items() if self.scheduler.draw_chance(0.4)}
         self.start_task(self._inject_faults())
+        if world.has_restore:
+            self.start_task(self._run_fault(lambda: restore_registry(self)))
 
     def _inject_faults(self):
         yield 0.2
@@ -180,8 +184,10 @@ class FaultInjector(Process):
     def _replace_sender(self, sender):
         """The successor repeats some frames, possibly with other bytes and in a wider partition."""
         yield self._draw_duration()
+        if sender.predates_restore and self.history.is_restored:
+            return
         rows = sender.rows[max(sender.sent_count - self.random.randint(0, 5), 0) :]
-        if self.scheduler.draw_chance(0.5):
+        if self.scheduler.draw_chance(0.5) and not self.history.is_restored:
             rows = [create_row(row[0], len(self.world.senders) + 1) for row in rows]
         Sender(self.world, sender.run, self.random.choice([sender.partition] * 3 + [Partition()]), rows)
 
@@ -314,15 +320,22 @@ class FaultInjector(Process):
         collection_id, origin, _ = content
         if origin is not None and any(run.frame_set_id == collection_id for run in self.history.list_live_runs()):
             # A packed frame table is rebuilt from the frames, so they must all be on the receivers.
-            return not self._allows_double_loss and not self.world.archive.is_used
+            return not (self._allows_double_loss or self.world.archive.is_used or self.world.has_restore)
         return self._allows_double_loss and self.history.is_registered(content)
 
     def _resend_lost_frames(self):
+        """Send needed frames again, and those that status lists as lost: a lost repeat of a discarded frame counts."""
+        registry = RegistryClient(self)
         while True:
             yield self.random.uniform(0.1, 2)
             for run in self.history.list_live_runs():
                 contents = self.history.copies.list_lost_contents(run.frame_set_id)
-                rows = [row for _, origin, row in filter(self.history.is_needed, contents) if origin is None]
+                contents = [content for content in contents if content[1] is None]
+                rows = [content[2] for content in filter(self.history.is_needed, contents)]
+                if contents and not rows:
+                    with contextlib.suppress(RunNotFoundError):
+                        reply = yield from registry.call_until_answered(control.GetRunStatus(run.run_id, 100))
+                        rows = [row for _, _, row in contents if row[0] in collect_numbers(reply.status.lost_frames)]
                 senders = [sender for sender in self.world.senders if sender.run.frame_set_id == run.frame_set_id]
                 if rows and not any(sender.is_alive for sender in senders):
                     self.record_event("user: lost frames sent again", rows)
@@ -380,6 +393,17 @@ class FaultInjector(Process):
         if receiver := self._choose_process(Receiver):
             disk = Disk(f"disk-{next(self.scheduler.identifiers)}")
             yield from self._replace_disk(receiver, disk, "fault: empty disk")
+            self.start_task(self._accept_disk(receiver.host, disk))
+
+    def _accept_disk(self, host, disk):
+        """The operator follows the advice of status, if the registry has not accepted the disk by itself."""
+        registry = RegistryClient(self)
+        while host.disk is disk:
+            yield 3.0
+            if self.scheduler.processes[host.info.name].has_disk_refusal:
+                with contextlib.suppress(PreconditionError, InvalidRequestError):
+                    yield from registry.call_until_answered(control.AcceptDisks(host.info.name))
+                    self.record_event("user: disk accepted", host.info.name)
 
     def _wipe_two_disks(self):
         self.resume_task(self._run_fault(self._wipe_disk), None)
@@ -389,13 +413,15 @@ class FaultInjector(Process):
         if receiver := self._choose_process(Receiver):
             disk = self._snapshots.pop(receiver.name, None) or Disk(receiver.host.disk.disk_id)
             yield from self._replace_disk(receiver, disk, "fault: old disk")
+            self.start_task(self._accept_disk(receiver.host, disk))
 
     # Membership
 
     def _is_removable(self, host):
         others = [other for other in self.world.hosts.values() if other is not host and not other.is_leaving]
         has_two_domains = len({other.info.failure_domain for other in others}) >= 2
-        return has_two_domains and not host.is_leaving and host.disk.registry_id is not None
+        is_fixed = self.world.has_restore  # A restored registry would wait for a receiver that has left since the dump.
+        return has_two_domains and not is_fixed and not host.is_leaving and host.disk.registry_id is not None
 
     def _request_drain(self, name, is_dead):
         self._registry = self._registry or RegistryClient(self)
@@ -413,7 +439,7 @@ class FaultInjector(Process):
     def _drain_host(self, host):
         if self._is_removable(host):
             self.record_event("fault: receiver drained", host.info.name)
-            host.is_leaving = True
+            host.is_leaving = host.is_drain_requested = True
             yield from self._request_drain(host.info.name, is_dead=False)
             self.start_task(self._remove_retired_host(host))
             if self.scheduler.draw_chance(0.4):
@@ -426,12 +452,11 @@ class FaultInjector(Process):
     def _remove_retired_host(self, host):
         """The operator takes the host away as soon as the registry says that it holds no needed copy."""
         retired_names = self.world.store.retired_names
-        copies, deadline = self.history.copies, self.scheduler.now + DRAIN_TIMEOUT
+        deadline = self.scheduler.now + DRAIN_TIMEOUT
         while host.info.name not in retired_names:
             yield 0.1
-            contents = (copies.get_content(host, address) for address in host.disk.quarantined_addresses)
             is_overdue = self.scheduler.now > deadline and not host.is_drain_cancelled
-            if is_overdue and any(content in copies.double_losses for content in contents):
+            if is_overdue and (yield from self._may_give_up_copies(host)):
                 self.record_event("user: last unreadable copy given up", host.info.name)
                 yield from self._request_drain(host.info.name, is_dead=True)
         for address, (row, _) in host.disk.records.items():
@@ -439,6 +464,20 @@ class FaultInjector(Process):
         self.record_event("faults: retired host removed", host.info.name)
         host.is_removed, host.disk = True, Disk("removed")
         self.scheduler.processes[host.info.name].crash()
+
+    def _may_give_up_copies(self, host):
+        """Return whether `host` has quarantined the last copy of a double loss, or of an unacknowledged frame.
+
+        The registry cannot tell such a frame from an acknowledged one, so status must name it to the operator.
+        """
+        copies = self.history.copies
+        contents = {address: copies.get_content(host, address) for address in host.disk.quarantined_addresses}
+        if any(content in copies.double_losses for content in contents.values()):
+            return True
+        if all(host.disk.has_valid_copy(address) or self.history.is_needed(contents[address]) for address in contents):
+            return False
+        reply = yield from self._registry.call_until_answered(control.GetClusterStatus())
+        return any(entry.name == host.info.name and entry.unreadable_frame_count for entry in reply.status.receivers)
 
     def _destroy_receiver(self):
         if (receiver := self._choose_process(Receiver)) and self._is_removable(receiver.host):

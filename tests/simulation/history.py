@@ -11,11 +11,14 @@ Frames that a user excludes leave their wedge: each frame is in one accepted res
 Nothing here reads the state of a coordinator. A read is compared with what was known before it was sent.
 """
 
+import copy
 from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from tests.simulation.copies import CopyLedger
+from tests.simulation.stages import StageLedger
+from wedgeline.health.findings import DEFECT_TITLE
 from wedgeline.protocol.records import Series, decode_bitmap, unpack_rows
 
 RECOVERY_SECONDS = 15.0  # After the last fault, a frame that has waited this long must have been acknowledged.
@@ -27,8 +30,13 @@ class FrameSetHistory:
     acknowledged: set = field(default_factory=set)
     saved: set = field(default_factory=set)  # The registry has said so.
     failed: set = field(default_factory=set)  # The registry has confirmed a report of failure.
-    released: set = field(default_factory=set)  # Durably, and checked by `Archive.check_release`.
-    discarded: set = field(default_factory=set)  # Released without a file. Later runs exclude them.
+    excludable_gaps: set = field(default_factory=set)  # Every run over the frames may exclude them.
+    released: dict = field(default_factory=dict)  # The time of each release that `Archive` has checked.
+    discarded: set = field(default_factory=set)  # At any time. Later runs may exclude them.
+    stubs: set = field(default_factory=set)  # Discarded now, so a file needs only their metadata.
+    repeat_session_ids: dict = field(default_factory=dict)  # By number: the session that stored it after a release.
+    has_archive_loss: bool = False
+    excludes_gaps: bool = False  # Its runs have on_gap="exclude", which a placeholder for them does not show.
     frame_count: int | None = None
 
 
@@ -41,6 +49,12 @@ class RunHistory:
     latest_tokens: dict = field(default_factory=dict)  # By wedge index.
     excludable: set = field(default_factory=set)  # Frames whose exclusion may have been requested.
     excluded: set = field(default_factory=set)  # The registry has said so.
+    selected_frames: dict = field(default_factory=dict)  # By wedge index: what its durable result passes to a stage.
+    non_hits: set = field(default_factory=set)  # The other frames of those results.
+
+    @property
+    def attachments(self):
+        return self.info.attachments.values() if self.info.processor else ()
 
     def get_wedge_numbers(self, wedge_index, frame_count):
         numbers = range(wedge_index * self.info.wedge_size, (wedge_index + 1) * self.info.wedge_size)
@@ -67,7 +81,11 @@ class History:
         self.runs, self.frame_sets = {}, defaultdict(FrameSetHistory)
         self.deleted_ids = set()  # Collections whose deletion has been requested.
         self.copies = CopyLedger(scheduler, self)
+        self.stages = StageLedger(scheduler, self)
         self.reserved_ids = set()  # Of runs that are reserved, and not known to be created.
+        self.released_objects = set()  # (series, number)
+        self.forgotten_ids = set()  # Of the runs that a restore may have removed, until they are seen again.
+        self.is_restored = False
         self.highest_token = 0
         self.healing_time = None
         self._synced = {}  # (row, failure domains), by address.
@@ -78,22 +96,69 @@ class History:
     # Runs
 
     def record_run(self, run):
-        if run.run_id not in self.runs:
+        if run.on_gap == "exclude":
+            self.frame_sets[run.frame_set_id].excludes_gaps = True
+        if self.is_restored:
+            self._record_restored_run(run)
+        elif run.run_id not in self.runs:
             assert run.run_id not in self.deleted_ids, f"promise 1: {run.name} is created after its reservation expired"
             self.runs[run.run_id] = RunHistory(run)
             self.reserved_ids.discard(run.run_id)
             for pointer in run.attachments.values():
                 self.copies.check_acknowledgment(pointer.series, pointer.row)
 
+    def _record_restored_run(self, run):
+        """A run without a processor is a guess, which the run's description in the archive may replace."""
+        history = self.runs.setdefault(run.run_id, RunHistory(run))
+        if history.info.name != run.name and (run.run_id in self.forgotten_ids or run.processor):
+            history.info, history.excluded, history.watermark = run, set(), 0
+        self.forgotten_ids.discard(run.run_id)
+
     def list_live_runs(self):
-        return [run.info for run_id, run in self.runs.items() if run_id not in self.deleted_ids]
+        absent_ids = self.deleted_ids | self.forgotten_ids
+        return [run.info for run_id, run in self.runs.items() if run_id not in absent_ids]
+
+    def has_live_run(self, run):
+        return run.frame_set_id not in self.deleted_ids
+
+    def copy_knowledge(self):
+        """Return what clients have been told, all of which a dump of this moment holds."""
+        return copy.deepcopy((self.runs, dict(self.frame_sets)))
+
+    def restore_knowledge(self, knowledge):
+        """Forget what clients were told after `copy_knowledge`, except the bytes of frames, which must all return."""
+        runs, frame_sets = knowledge
+        self.is_restored = True
+        self.forgotten_ids = self.runs.keys() - runs.keys()
+        for run_id, run in self.runs.items():
+            old = runs.get(run_id, RunHistory(run.info))
+            run.watermark, run.results, run.commit_order = old.watermark, old.results, old.commit_order
+            run.excluded, run.selected_frames, run.non_hits = old.excluded, old.selected_frames, old.non_hits
+        for frame_set_id, frame_set in self.frame_sets.items():
+            old = frame_sets.get(frame_set_id, FrameSetHistory())
+            frame_set.acknowledged, frame_set.saved, frame_set.failed = (
+                old.acknowledged & old.saved,
+                old.saved,
+                old.failed,
+            )
+            frame_set.frame_count, frame_set.stubs = old.frame_count, old.stubs
 
     def record_deletion_request(self, run):
         self.deleted_ids.add(run.run_id)
+        self.stages.force_deleted_ids.add(run.run_id)
         if all(other.frame_set_id != run.frame_set_id for other in self.list_live_runs()):
             self.deleted_ids.add(run.frame_set_id)
 
+    def check_run_not_found(self, run):
+        """A reply about a placeholder can arrive after another client has seen the run that took its id."""
+        if run.processor or self.runs.get(run.run_id, RunHistory(run)).info == run:
+            self.check_deletion(run.run_id)
+
     def check_deletion(self, collection_id):
+        if collection_id in self.runs and self.runs[collection_id].info.processor is None:
+            self.forgotten_ids.add(collection_id)  # The description in the archive has replaced this guess.
+        if collection_id in self.forgotten_ids:
+            return
         if collection_id in self.reserved_ids:
             self.deleted_ids.add(collection_id)
         assert collection_id in self.deleted_ids, f"promise 1: collection {collection_id} is deleted without a request"
@@ -142,8 +207,16 @@ class History:
             frame_set = self.frame_sets[collection_id]
             return frame_set.rows.get(row[0]) == row and row[0] not in frame_set.released
         run = self.runs.get(collection_id)
-        pointers = [*run.results.values(), *run.info.attachments.values()] if run else []
+        if run is None or (Series(collection_id, origin), row[0]) in self.released_objects:
+            return False
+        pointers = [*run.results.values(), *(() if collection_id in self.forgotten_ids else run.attachments)]
         return any((pointer.series.origin, pointer.row) == (origin, row) for pointer in pointers)
+
+    def predates_repeat(self, series, number):
+        """Whether the release of this copy still stands, although a later session has stored the frame again."""
+        return series.holds_frames and series.origin < self.frame_sets[series.collection_id].repeat_session_ids.get(
+            number, 0
+        )
 
     def is_registered(self, content):
         """Whether the registry is known to refer to this content, so that it can list its loss."""
@@ -172,11 +245,23 @@ class History:
 
     def record_exclusion_request(self, run, numbers):
         self.runs[run.run_id].excludable.update(numbers)
+        self.record_excludable_gaps(run, numbers)
+
+    def record_excludable_gaps(self, run, numbers):
+        frame_set = self.frame_sets[run.frame_set_id]
+        frame_set.excludable_gaps.update(set(numbers) - frame_set.saved)
+
+    def get_excludable_frames(self, run_id):
+        history = self.runs[run_id]
+        if self.stages.get_parent(history.info):
+            return self.stages.get_excludable_frames(history)
+        return history.excludable | self.frame_sets[history.info.frame_set_id].excludable_gaps
 
     def record_exclusion(self, run, numbers):
         history = self.runs[run.run_id]
         history.excluded.update(numbers)
-        unrequested = sorted(history.excluded - history.excludable - self.frame_sets[run.frame_set_id].discarded)
+        allowed = self.get_excludable_frames(run.run_id) | self.frame_sets[run.frame_set_id].discarded
+        unrequested = sorted(history.excluded - allowed)
         assert not unrequested, f"promise 4: the frames {unrequested} are excluded without a request"
         for wedge_index in history.results:
             self._check_winner(run.run_id, wedge_index)
@@ -196,6 +281,7 @@ class History:
         excluded = list(decode_bitmap(grant.excluded_frames)) if grant.excluded_frames else []
         self.record_exclusion(run, excluded)
         self._granted_frames[token] = {row[0] for row in rows}
+        self.stages.check_grant(run, grant.wedge_index, self._granted_frames[token])
         numbers = sorted([row[0] for row in rows] + excluded)
         is_consecutive = numbers == list(range(first_frame, first_frame + len(numbers)))
         assert rows and is_consecutive, f"promise 4: wedge {grant.wedge_index} is granted with the frames {rows}"
@@ -262,6 +348,8 @@ class History:
 
     def check_status(self, run, known, status):
         history, frame_set = self.runs[run.run_id], self.frame_sets[run.frame_set_id]
+        defects = [finding.detail for finding in status.findings if finding.title == DEFECT_TITLE]
+        assert not defects, f"status: {defects}"
         watermark = status.watermark
         assert watermark >= known.watermark, f"promise 4: the watermark fell from {known.watermark} to {watermark}"
         assert watermark not in known.completed_wedges, f"promise 4: the watermark stops at the result {watermark}"
@@ -273,6 +361,9 @@ class History:
             number for number in known.excluded - excluded if not status.is_finished or number < status.frame_count
         ]
         assert not unlisted, f"promise 5: the excluded frames {unlisted} are not listed"
+        if run.on_gap == "exclude" and not status.awaits_adoption:
+            blocking = sorted(known.failed & collect_numbers(status.gaps) - excluded)
+            assert not blocking, f"promise 3: the reported gaps {blocking} are not excluded, although on_gap says so"
         is_covered = all(
             (run.run_id, index) in submitted or history.get_wedge_numbers(index, status.frame_count) <= excluded
             for index in range(watermark)

@@ -1,21 +1,18 @@
 """Deliberate bugs in the product. Each function takes a `pytest.MonkeyPatch`."""
 
 import msgspec
-from pyroaring import BitMap
 
 from wedgeline.receiver.admission import Admission
-from wedgeline.registry import run_status
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.core import CoordinatorCore, SendAnswer
-from wedgeline.registry.exports.retention import Retention
 from wedgeline.registry.frame_sets import sealing
+from wedgeline.registry.model.run import Run
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.replicas.copying import CopyPlanner
 from wedgeline.registry.replicas.draining import Drainer
-from wedgeline.registry.runs import queries
-from wedgeline.registry.runs.run import Run
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.schema import WedgeRecord
+from wedgeline.registry.status import queries, run_status
 from wedgeline.sender import failover
 
 
@@ -118,21 +115,6 @@ def exclude_without_revoking(monkeypatch):
         reset_wedges(self, run, wedge_indexes - (run.leased - skipped), skipped, reason)
 
     monkeypatch.setattr(Scheduler, "reset_wedges", reset_unleased_wedges)
-
-
-def release_unverified_frames(monkeypatch):
-    release_frames = Retention.release_frames
-    monkeypatch.setattr(
-        Retention, "release_frames", lambda self, frame_set, frames, _: release_frames(self, frame_set, frames, frames)
-    )
-
-
-def release_before_results(monkeypatch):
-    monkeypatch.setattr(Retention, "_find_unprocessed_frames", lambda *_, **__: BitMap())
-
-
-def discard_unjudged_frames(monkeypatch):
-    monkeypatch.setattr(Retention, "find_non_hits", lambda _self, _frame_set, frames: frames)
 
 
 def summarize_results_that_the_part_lacks(monkeypatch):

@@ -12,7 +12,7 @@ from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.records import RecordTable, pack_rows, unpack_rows
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver.admission import Admission
-from wedgeline.receiver.inventory import InventoryChanges, list_quarantined
+from wedgeline.receiver.inventory import InventoryChanges
 from wedgeline.receiver.tasks import TaskTracker
 
 CREDIT_BYTES = 4 << 20
@@ -31,13 +31,14 @@ class Disk:
         self.corrupt_addresses = set()
         self.unreadable_addresses = set()  # Their reads fail for a while.
         self.quarantined_addresses = set()  # Out of the inventory, because their last read failed.
-        self.registry_id, self.seen_position = None, Position()
+        self.registry_id, self.seen_position, self.archive = None, Position(), None
 
     def create_snapshot(self):
         snapshot = Disk(self.disk_id)
         snapshot.records, snapshot.corrupt_addresses = dict(self.records), set(self.corrupt_addresses)
         snapshot.quarantined_addresses = self.quarantined_addresses & self.corrupt_addresses
         snapshot.registry_id, snapshot.seen_position = self.registry_id, self.seen_position
+        snapshot.archive = self.archive
         return snapshot
 
     def has_valid_copy(self, address):
@@ -47,6 +48,9 @@ class Disk:
         self.records.pop(address, None)
         for addresses in (self.corrupt_addresses, self.unreadable_addresses, self.quarantined_addresses):
             addresses.discard(address)
+
+    def get_quarantined(self):
+        return group_addresses(sorted(self.quarantined_addresses))
 
     def get_inventory(self):
         return group_addresses(address for address in self.records if address not in self.quarantined_addresses)
@@ -70,7 +74,7 @@ class ReceiverHost:
         self.is_full, self.sync_delay = False, 0.0
         self.is_leaving = False  # A drain was requested, or the host was destroyed.
         self.problem = self.task_delay = None
-        self.is_drain_cancelled = False
+        self.is_drain_requested = self.is_drain_cancelled = False
         self.is_removed = False  # The drain has ended, and the host never returns.
 
 
@@ -79,6 +83,7 @@ class Receiver(Process):
         super().__init__(world, name)
         self.host = world.hosts[name]
         self._disk = self.host.disk
+        self.has_disk_refusal = False
         self._admission, self._inventory = Admission(name), InventoryChanges()
         self._heard_session_ids = []
         self._registry = RegistryClient(self, self._disk.registry_id, self._disk.seen_position)
@@ -122,6 +127,8 @@ class Receiver(Process):
             on_done(StorageError("fdatasync failed"))
             return
         self._persist_records(series, entries)
+        if is_repair:
+            self.history.copies.record_repair(self.host, series, entries)
         self._inventory.record_change(series, BitMap(row[0] for row in entries), True)
         self.record_event("receiver: records repaired" if is_repair else "receiver: records synced", (series, *entries))
         if error := self._admission.check_write(series, is_repair):
@@ -245,12 +252,20 @@ class Receiver(Process):
         while True:
             self._sync_request = Future()
             task_ids, changes = self._tasks.take_report(), self._inventory.take_changes()
-            quarantined = list_quarantined(group_addresses(sorted(self._disk.quarantined_addresses)))
+            quarantined = self._inventory.list_quarantined(
+                lambda: group_addresses(sorted(self._disk.quarantined_addresses))
+            )
             fields = (self._applied_position, self._describe_health(), descriptions, *task_ids, quarantined)
             session_ids, self._heard_session_ids = self._heard_session_ids, []
             directive = yield from self._registry.call(
                 control.SyncReceiver(
-                    self.host.info, stream_key, sequence, *changes, *fields, heard_session_ids=session_ids
+                    self.host.info,
+                    stream_key,
+                    sequence,
+                    *changes,
+                    *fields,
+                    heard_session_ids=session_ids,
+                    archive=self._disk.archive,
                 )
             )
             was_serving = self._admission.is_serving
@@ -266,9 +281,10 @@ class Receiver(Process):
                 yield self._sync_request
 
     def _describe_health(self):
+        used_share = self.world.archive.used_share
         return ReceiverHealth(
             disk_ids=[self._disk.disk_id],
-            used_bytes=2 * FREE_BYTES if self.world.archive.is_space_needed else 0,
+            used_bytes=round(FREE_BYTES * used_share / (1 - used_share)),
             free_bytes=0 if self.host.is_full else FREE_BYTES,
             written_bytes=0,
             read_bytes=0,
@@ -285,7 +301,9 @@ class Receiver(Process):
     def _apply_directive(self, directive):
         self._disk.registry_id = self._registry.registry_id
         self._disk.seen_position = self._applied_position = self._registry.seen_position
+        self._disk.archive = directive.archive or self._disk.archive
         self._admission.apply_directive(directive)
+        self.has_disk_refusal = directive.disk_refusal is not None
         self.update_credits()
         for collection_id in directive.deleted_collection_ids:
             self.call_later(self.random.uniform(0, 0.1), self._delete_collection, collection_id)

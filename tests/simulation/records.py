@@ -49,3 +49,9 @@ def read_records(process, collection_id, origin, rows, primaries, membership):
 def read_object(process, pointer, primaries, membership):
     payloads = yield from read_records(process, *pointer.series, [pointer.row], primaries, membership)
     return payloads[pointer.row]
+
+
+def has_object(record_sets, pointer):
+    return any(
+        records.series == pointer.series and pointer.row[0] in records.decode_numbers() for records in record_sets
+    )

@@ -3,7 +3,8 @@
 from wedgeline.receiver.inventory import InventoryChanges
 from wedgeline.receiver.tasks import TaskTracker
 from wedgeline.registry.frame_sets.sealing import Sealer
-from wedgeline.registry.replicas import inventory, trimming
+from wedgeline.registry.model import inventory
+from wedgeline.registry.replicas import trimming
 from wedgeline.registry.replicas.draining import Drainer
 from wedgeline.registry.replicas.orphans import OrphanCollector
 

@@ -44,6 +44,9 @@ class Sender(Process):
         world.senders.append(self)
         self.run, self.partition, self.rows = run, partition, rows
         self.sent_count = 0
+        self.acknowledged_rows = []
+        self.predates_restore = not self.history.is_restored
+        self._start_time = self.scheduler.now
         self._registry = RegistryClient(self)
         self._intake = Intake(BUFFER_FRAME_COUNT * FRAME_SIZE, False, run.wedge_size, self._schedule_drain)
         self._timeout = self.random.choice([1.0, 4.0, 30.0])
@@ -54,7 +57,8 @@ class Sender(Process):
     def _run_sender(self):
         membership = yield from self._registry.get_membership()
         key = f"key-{next(self.scheduler.identifiers)}"
-        opened = yield from self._call_registry(control.OpenSession(key, self.run.run_id, self.partition))
+        request = control.OpenSession(key, self.run.run_id, self.partition, frame_set_id=self.run.frame_set_id)
+        opened = yield from self._call_registry(request)
         if isinstance(opened, Failure):
             self.crash()
             return
@@ -80,6 +84,13 @@ class Sender(Process):
                 self.record_event("sender: frame refused by a full buffer", row)
             if self.sent_count < len(self.rows) and self.scheduler.draw_chance(0.9):
                 yield self.random.expovariate(1 / interval)
+        archive = self.world.archive
+        if (
+            archive.are_workers_absent and self is self.world.senders[0]
+        ):  # Its next frame needs the space of the others.
+            while self._core.has_work or archive.has_stored_frames([self]):
+                yield IDLE_TICK_INTERVAL
+            self.record_event("check: frames of an open sender released without a worker")
         self._intake.post_event(events.FlushRequested(None, is_final=True))
 
     def _schedule_drain(self):
@@ -131,6 +142,8 @@ class Sender(Process):
 
     def _record_outcome(self, row, error):
         if error is None:
+            self.acknowledged_rows.append(row)
+            self.world.archive.record_repeat(self.run, row, self._core.session_id, self._start_time)
             self.history.record_acknowledgment(self.run, row, self._core.session_id)
             self.record_event("sender: frame acknowledged", row)
         elif isinstance(error, errors.FrameConflictError):
@@ -181,21 +194,28 @@ class Sender(Process):
 
     def _call_registry(self, request):
         expected_frames = self.history.get_acknowledged_frames(self.run, self.partition)
+        failures = getattr(request, "failures", [])
+        failed_frames = {number for failure in failures for number in decode_bitmap(failure.frames)}
+        if self.history.frame_sets[self.run.frame_set_id].excludes_gaps:
+            self.history.record_excludable_gaps(self.run, failed_frames)
         try:
             reply = yield from self._registry.call_until_answered(request)
         except errors.PartitionHeldError as error:
             self.record_event("sender: partition held")
             return Failure.create(error)
         except errors.RunNotFoundError as error:
-            self.history.check_deletion(self.run.run_id)
+            self.history.check_run_not_found(self.run)
             return Failure.create(error)
         except errors.SessionSealedError as error:
+            return Failure.create(error)
+        except errors.PreconditionError as error:
+            if self.run.processor or "since a registry restore, run_id" not in str(error):
+                raise
             return Failure.create(error)
         if isinstance(reply, control.SessionOpened):
             self.history.check_opened_session(expected_frames, decode_bitmap(reply.saved_frames))
         elif isinstance(reply, control.FrameTable):
             self.history.record_saved_rows(self.run, [row for row in unpack_rows(reply.table) if row[1]])
         else:
-            failed_frames = {number for failure in request.failures for number in decode_bitmap(failure.frames)}
             self.history.record_report(self.run, unpack_rows(request.table), failed_frames)
         return reply

@@ -1,10 +1,15 @@
 """A compare-and-swap store with revisions. A head read may be stale, and a transaction applied after its timeout."""
 
+import msgspec
+
 from tests.simulation.scheduler import Process
+from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.protocol.placement import ReceiverState
-from wedgeline.protocol.records import decode_bitmap
+from wedgeline.protocol.records import ID_COUNTER_BITS, Series, decode_bitmap
 from wedgeline.registry import schema
-from wedgeline.registry.exports.copies import RELEASED_BITMAP_ID
+from wedgeline.registry.election import create_first_head, decode_head
+from wedgeline.registry.model.copies import DISCARDED_BITMAP_ID, RELEASED_BITMAP_ID
+from wedgeline.registry.recovery import EPOCH_MARGIN
 from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage
 
 STORE_NAME = "store"
@@ -21,7 +26,7 @@ class Revisions:
             values = self.revisions[request.revision][1]
             keys = sorted(key for key in values if key.startswith(request.prefix) and key >= request.start_key)
             next_key = keys[request.limit] if len(keys) > request.limit else None
-            return Page([values[key] for key in keys[: request.limit]], next_key)
+            return Page({key: values[key] for key in keys[: request.limit]}, next_key)
         head, values = self.revisions[-1]
         if not isinstance(request, ReadHead) and head == request.expected_head:
             if request.writes or request.deleted_prefixes:
@@ -38,8 +43,61 @@ class Store(Process):
         super().__init__(world, STORE_NAME)
         self.data = Revisions()
         self.retired_names = set()
+        self.recovery_epoch = 0
         self._fault_probability = self.random.choice([0, 0.005, 0.03])
         self._session_states, self._receiver_states, self._packed_ids = {}, {}, set()
+        self._lease_tokens = {}  # Of the latest stored lease, by run id and wedge index.
+
+    def _list_records(self, record_type, revision=None):
+        values = (revision or self.data.revisions[-1])[1]
+        prefix = record_type.format_key()
+        return [schema.decode_stored(value, record_type) for key, value in values.items() if key.startswith(prefix)]
+
+    @property
+    def has_archive_record(self):
+        return bool(self._list_records(schema.ArchiveRecord))
+
+    @property
+    def is_archive_scanned(self):
+        epochs = [record.scanned_epoch for record in self._list_records(schema.ArchiveRecord)]
+        return not self.world.archive.is_used or self.recovery_epoch in epochs
+
+    def has_run(self, run):
+        """A recovered run can be replaced without any client's request."""
+        return any(record.info == run for record in self._list_records(schema.RunRecord))
+
+    def has_resolved_repeats(self, session_id):
+        """Whether the session has a final report, and the inventories confirmed or ruled out each reported repeat."""
+        return any(
+            record.session_id == session_id
+            and (record.state == schema.SessionState.ENDED or record.has_final_report)
+            and not record.has_unconfirmed_repeats
+            for record in self._list_records(schema.SessionRecord)
+        )
+
+    def collect_tombstones(self, revision=None):
+        return {record.collection_id for record in self._list_records(schema.TombstoneRecord, revision)}
+
+    def has_partly_deleted_frame_set(self, dump):
+        """Whether a run has been deleted since `dump`, and another run still has its frames."""
+        deleted_ids = self.history.deleted_ids | self.world.archive.verified_deletion_ids
+        deleted_ids -= self.collect_tombstones(dump)
+        runs = [run.info for run_id, run in self.history.runs.items() if run_id in deleted_ids]
+        return any(run.frame_set_id not in self.history.deleted_ids for run in runs)
+
+    def restore_dump(self, dump):
+        self.recovery_epoch = decode_head(self.data.revisions[-1][0]).position.epoch + EPOCH_MARGIN
+        head = create_first_head(decode_head(dump[0]), self.recovery_epoch, "restore", None)
+        self._lease_tokens = {
+            (wedge.run_id, wedge.wedge_index): wedge.lease.token
+            for wedge in self._list_records(schema.WedgeRecord, dump)
+            if wedge.lease
+        }
+        head = msgspec.structs.replace(head, recovery_epoch=self.recovery_epoch)
+        self.data.revisions.append((schema.encode_stored(head), dump[1]))
+
+    def predates_restore(self, identifier):
+        return identifier >> ID_COUNTER_BITS < self.recovery_epoch
 
     def receive_request(self, send_reply, request):
         if not self.scheduler.draw_fault(self._fault_probability) or isinstance(request, ReadPage):
@@ -61,7 +119,39 @@ class Store(Process):
         if len(self.data.revisions) > revision_count:
             for key, value in request.writes.items():
                 if value is not None:
-                    self._observe_record(schema.decode_stored(value, RECORD_TYPES[key.split(b"/")[1]]))
+                    record = schema.decode_stored(value, RECORD_TYPES[key.split(b"/")[1]])
+                    self._observe_record(record)
+                    if isinstance(record, schema.ExclusionRecord) and record.reason == NON_HIT_REASON:
+                        self._observe_deleted_results(record, request.deleted_prefixes)
+
+    def _observe_deleted_results(self, exclusion, deleted_prefixes):
+        """A parent's result that is deleted in the transaction of its commit leaves only its stages' `exclusion`.
+
+        The result must be the submission of the stored lease, so the worker still determines the expected frames.
+        """
+        stage = self.history.runs.get(exclusion.run_id)
+        parent_id = stage and stage.info.parent_run_id
+        if not parent_id or schema.WedgeRecord.format_key(parent_id) not in deleted_prefixes:
+            return
+        for (run_id, wedge_index), token in self._lease_tokens.items():
+            if run_id == parent_id and self.history.stages.has_non_hit(token, decode_bitmap(exclusion.frames)):
+                self._observe_results(run_id, [wedge_index])
+
+    def has_parent(self, stage):
+        runs = [record.info for record in self._list_records(schema.RunRecord)]
+        return any(run.run_id == stage.parent_run_id and run.processor for run in runs)
+
+    def collect_granted_wedges(self, run_id):
+        """Return the indexes of the wedges that have a durable grant or result. Packing deletes a `WedgeRecord`."""
+        indexes = {record.wedge_index for record in self._list_records(schema.WedgeRecord) if record.run_id == run_id}
+        return indexes | self.history.runs[run_id].selected_frames.keys()
+
+    def _observe_results(self, run_id, wedge_indexes):
+        for wedge_index in wedge_indexes if self.world.has_stages else ():
+            if wedge_index not in self.history.runs[run_id].selected_frames:
+                token = self._lease_tokens[run_id, wedge_index]
+                self.history.stages.observe_result(run_id, wedge_index, token)
+                self.world.archive.observe_result(token)
 
     def _observe_record(self, record):
         """Derive the coverage of the registry's transitions from what it persists."""
@@ -82,13 +172,28 @@ class Store(Process):
                     self.record_event("registry: frames adopted", record)
             case schema.WedgeRecord():
                 self.record_event(f"registry: lease {record.events[-1][0]}", record.events[-1])
+                if record.lease:
+                    self._lease_tokens[record.run_id, record.wedge_index] = record.lease.token
+                if record.result:
+                    self._observe_results(record.run_id, [record.wedge_index])
+            case schema.RunRecord() if record.info.parent_run_id:
+                if not self.has_parent(record.info):
+                    self.history.stages.orphan_ids.add(record.run_id)
             case schema.RunSummaryRecord() | schema.FrameSummaryRecord():
                 event = "registry: packed again" if record.key in self._packed_ids else "registry: packed"
                 self._packed_ids.add(record.key)
                 self.record_event(event, record.key)
+                if isinstance(record, schema.RunSummaryRecord):  # It can replace a result that was never written.
+                    self._observe_results(record.run_id, decode_bitmap(record.completed_wedges))
             case schema.BitmapBlockRecord() if record.bitmap_id == RELEASED_BITMAP_ID:
-                self.world.archive.check_release(record.frame_set_id, decode_bitmap(record.numbers))
+                self.world.archive.observe_releases(record.frame_set_id, decode_bitmap(record.numbers))
+            case schema.BitmapBlockRecord() if record.bitmap_id == DISCARDED_BITMAP_ID:
+                self.world.archive.observe_discards(record.frame_set_id, decode_bitmap(record.numbers))
+            case schema.ReleasedObjectsRecord():
+                series = Series(record.run_id, record.origin)
+                self.world.archive.observe_object_releases(series, decode_bitmap(record.numbers))
             case schema.TombstoneRecord():
+                self.world.archive.observe_deletion(record.collection_id)
                 self.record_event("registry: collection deleted", record)
             case schema.MembershipRecord():
                 for info, _ in record.receivers:

@@ -4,7 +4,8 @@ import re
 
 import pytest
 
-from tests.simulation import coordinator, mutations, replica_mutations
+from tests.simulation import archive_mutations, coordinator, mutations, replica_mutations, stage_mutations
+from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.world import SimulationError, World
 
 SEED_LIMIT = 2000  # Most mutations are caught within 50 seeds.
@@ -28,9 +29,21 @@ SEED_LIMIT = 2000  # Most mutations are caught within 50 seeds.
         (mutations.summarize_results_that_the_part_lacks, "next cursor|promise 2|has no record"),
         (mutations.exclude_without_revoking, "promise 2"),
         (mutations.advance_watermark_past_holes, "promise 4"),
-        (mutations.release_unverified_frames, "release: frame .* is in no file|found damaged or absent"),
-        (mutations.release_before_results, "release: frame .* before run"),
-        (mutations.discard_unjudged_frames, "release: frame .* is in no file"),
+        (archive_mutations.accept_commits_with_any_marker, "release: .* is in no file"),
+        (archive_mutations.skip_adoption_from_files, "liveness"),
+        (archive_mutations.finish_before_adoption_from_files, "promise 1: the frame count .* excludes"),
+        (archive_mutations.ignore_absent_frames, "has not converged|is not drained"),
+        (archive_mutations.omit_frames_from_version, "is_archived is true|its master file is"),
+        (archive_mutations.omit_results_from_version, "is_archived is true|its results file is"),
+        (archive_mutations.report_archived_before_derived_files, "is_archived is true"),
+        (archive_mutations.release_only_processed_wedges, "the receivers keep frames while no worker runs"),
+        (archive_mutations.drop_repeats_of_released_frames, "drop: "),
+        (archive_mutations.keep_repeats_released, "drop: "),
+        (archive_mutations.release_unverified_frames, "release: frame .* is in no file"),
+        (archive_mutations.delete_before_adoption, "deletion: frame .* is in no file"),
+        (archive_mutations.discard_unclassified_frames, "release: frame .* is in no file"),
+        (archive_mutations.discard_without_any_hit, "has no hit at all"),
+        (archive_mutations.discard_after_incomplete_results, "no complete result of run"),
         (mutations.omit_last_gap, "promise [15]"),
         (replica_mutations.keep_one_copy, "drop: "),
         (replica_mutations.confirm_unreadable_copies, "drop: "),
@@ -42,6 +55,13 @@ SEED_LIMIT = 2000  # Most mutations are caught within 50 seeds.
         (replica_mutations.skip_trimming, "target: .* expected 2"),
         (replica_mutations.skip_orphan_collection, "target: .* expected 0"),
         (replica_mutations.keep_two_copies_of_metadata, "target: .* expected [34]"),
+        (stage_mutations.grant_before_parent_result, "stage: wedge .* is granted before its parent's result"),
+        (stage_mutations.pass_all_frames, "stage: the grant .* no hits of its parent"),
+        (stage_mutations.trust_incomplete_results, "promise 4: the frames .* are excluded without a request"),
+        (stage_mutations.skip_persisting_non_hits, "a successor loads|stage: the grant"),
+        (stage_mutations.skip_attaching_after_takeover, "a successor loads|stage: "),
+        (stage_mutations.ignore_exclusions_of_parent, "stage: the grant|promise 3"),
+        (stage_mutations.never_pass_results, "promise 3"),
     ],
     ids=lambda value: getattr(value, "__name__", ""),
 )
@@ -49,9 +69,12 @@ def test_mutation_is_caught(monkeypatch, apply_mutation, expected_message):
     monkeypatch.setattr(coordinator, "check_invariants", lambda _: None)
     apply_mutation(monkeypatch)
     other_errors = []  # One bug can show in several ways.
-    for seed in range(SEED_LIMIT):
+    first_seed = FIRST_STAGE_SEED if apply_mutation.__module__ == stage_mutations.__name__ else 0
+    for seed in range(first_seed, first_seed + SEED_LIMIT):
         try:
-            World(seed).run()
+            world = World(seed)
+            if world.has_archive or apply_mutation.__module__ != archive_mutations.__name__:
+                world.run()
         except SimulationError as error:
             if re.search(expected_message, str(error)):
                 return

@@ -3,20 +3,32 @@ import subprocess
 import sys
 from collections import Counter
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from tests.simulation.stages import FIRST_STAGE_SEED
+from tests.simulation.worker import Reader
 from tests.simulation.world import World
+from wedgeline.protocol import control
 
 SEEDS_PER_TEST = 100
 EXPECTED_EVENTS = [
+    "archiver: archive scanned",
+    "archiver: commit from another file system",
+    "archiver: commit refused",
+    "check: archived run",
+    "check: frames of an open sender released without a worker",
     "check: frames read from the archive",
     "check: reload",
     "check: result with excluded frames",
     "check: run with gaps",
     "check: skipped wedge",
     "fault: archive file damaged",
+    "fault: archive unmounted",
+    "fault: archiver paused",
     "fault: empty disk",
+    "fault: registry restored",
     "fault: old disk",
     "fault: partition, one-way",
     "fault: power loss everywhere",
@@ -34,6 +46,7 @@ EXPECTED_EVENTS = [
     "registry: frame released",
     "registry: frames adopted",
     "registry: lease expired",
+    "registry: object released",
     "registry: packed",
     "registry: receiver retired",
     "registry: session sealed",
@@ -46,6 +59,14 @@ EXPECTED_EVENTS = [
     "worker: commit refused",
     "worker: commit repeated",
 ]
+EXPECTED_STAGE_EVENTS = [
+    "check: non-hit of a stage's parent discarded",
+    "check: stage audited",
+    "check: stage grant",
+    "fault: registry restored",
+    "registry: collection deleted",
+    "registry: takeover",
+]
 
 
 @pytest.mark.parametrize("first_seed", range(0, 300, SEEDS_PER_TEST))
@@ -54,6 +75,90 @@ def test_promises_hold_and_rare_transitions_are_covered(first_seed):
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
         coverage.update(World(seed).run())
     assert [event for event in EXPECTED_EVENTS if not coverage[event]] == []
+
+
+def test_stages_keep_the_promises_and_their_rules_are_covered():
+    coverage = Counter()
+    for seed in range(FIRST_STAGE_SEED, FIRST_STAGE_SEED + 60):
+        coverage.update(World(seed).run())
+    assert [event for event in EXPECTED_STAGE_EVENTS if not coverage[event]] == []
+
+
+def test_stage_that_returns_from_the_archive_first_is_blocked_by_a_gap_of_its_parent():
+    assert "check: stage blocked by its restored parent" in World(1001039653).run()
+
+
+def test_stage_drains_although_a_gap_that_only_it_excludes_blocks_its_parent():
+    assert "check: stage blocked by its parent" in World(FIRST_STAGE_SEED + 160).run()
+
+
+def test_restore_from_before_the_archive_applies_no_pending_finish():
+    World(7099039).run()
+
+
+def test_link_replaces_no_last_copy_of_a_released_frame():
+    assert "archiver: files merged" in World(7093923).run()
+
+
+def test_run_is_archived_if_its_wedge_file_has_more_frames_than_that_of_the_oldest_run():
+    assert "archiver: files merged" in World(15199681).run()
+
+
+@pytest.mark.parametrize("seed", [7024622, 7041046])
+def test_job_of_a_deleted_run_loses_its_lease_before_it_links(seed):
+    details = []
+    World(seed, write_trace=lambda _time, _name, _event, detail: details.append(str(detail))).run()
+    assert any("its run no longer owns the wedge" in detail for detail in details)
+
+
+def test_repair_whose_source_is_quarantined_drops_no_repeat():
+    World(9160737).run()
+
+
+def test_reader_of_a_recovered_run_gets_no_rows_of_another_frame_set():
+    world = World(0)
+    run = control.RunInfo(1, 2, "recovered-0-2", None, 100, [], b"{}", {})
+    world.history.record_run(run)
+    reader = Reader(world, "second reader")
+    reader.registry = SimpleNamespace(call_until_answered=lambda request: iter([request]))
+    assert next(reader.read_frames(run)).frame_set_id == run.frame_set_id
+
+
+def test_pending_drop_relies_on_the_copy_that_a_drain_has_made():
+    assert "fault: race, stall drop" in World(13200710).run()
+
+
+@pytest.mark.parametrize("seed", [13142664, 13172203])
+def test_operator_gives_up_the_corrupt_last_copy_of_an_unacknowledged_frame(seed):
+    assert "user: last unreadable copy given up" in World(seed).run()
+
+
+def test_replaced_placeholder_is_not_reported_as_deleted():
+    assert "user: recovered run has lost its id" in World(14116149).run()
+
+
+def test_operator_does_not_delete_the_run_whose_id_a_deleted_placeholder_guessed():
+    assert "user: run id names other frames" in World(14184636).run()
+
+
+def test_gaps_of_a_placeholder_sender_follow_the_policy_of_the_adopted_run():
+    assert {"user: run recovered", "user: run resumed"} <= World(14197917).run().keys()
+
+
+def test_quarantined_repeat_of_a_discarded_frame_is_kept():
+    assert "sender: released frame repeated" in World(14164370).run()
+
+
+def test_pause_that_is_delayed_across_a_restore_is_not_applied():
+    assert "fault: registry restored" in World(14128407).run()
+
+
+def test_late_report_while_two_domains_are_down_cancels_no_discard():
+    assert "fault: call duplicated" in World(15016043).run()
+
+
+def test_stage_keeps_the_non_hits_of_a_result_committed_in_the_transaction_that_deletes_its_parent():
+    assert "check: stage grant" in World(1001015776).run()
 
 
 def replay_seed(seed, hash_seed):

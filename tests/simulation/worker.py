@@ -5,11 +5,11 @@ import contextlib
 from tests.simulation import records
 from tests.simulation.registry_client import RegistryClient
 from tests.simulation.scheduler import Process
-from wedgeline.errors import RunNotFoundError, StaleTokenError, UnavailableError
+from wedgeline.errors import PreconditionError, RunNotFoundError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control
-from wedgeline.protocol.records import ObjectPointer, unpack_rows
+from wedgeline.protocol.records import ObjectPointer, decode_bitmap, unpack_rows
 
-PROCESSOR = "processor"
+PROCESSOR = "processor"  # Of stages too, so that every worker serves every run.
 CLAIM_WAIT_SECONDS = 3.0
 GAP_LIMIT = 1000
 
@@ -20,13 +20,27 @@ class Worker(Process):
         self._registry = RegistryClient(self)
         self._lease_duration = self.random.choice([1.0, 2.5])
         self._renewed_grant = None
+        self._unreadable_run_ids = ()
         self.start_task(self._run_claims())
 
     def _run_claims(self):
+        archive = self.world.archive
+        while archive.are_workers_absent:
+            yield 0.5
         while True:
+            if archive.get_file_system(self.name) is archive.files:
+                self._unreadable_run_ids = ()
             request_key, token_floor = f"key-{next(self.scheduler.identifiers)}", self.history.highest_token
             grant = yield from self._registry.call_until_answered(
-                control.ClaimWedge(request_key, self.name, PROCESSOR, "v1", self._lease_duration, CLAIM_WAIT_SECONDS)
+                control.ClaimWedge(
+                    request_key,
+                    self.name,
+                    PROCESSOR,
+                    "v1",
+                    self._lease_duration,
+                    CLAIM_WAIT_SECONDS,
+                    unreadable_run_ids=self._unreadable_run_ids,
+                )
             )
             if not isinstance(grant, control.Grant):
                 continue
@@ -47,7 +61,7 @@ class Worker(Process):
         self.start_task(self._renew_lease(grant))
         try:
             arguments = run.primaries, (yield from self._registry.get_membership())
-            if rows := self.world.archive.read_frames(run, grant):
+            if rows := (yield from self._read_archive(run, grant)):
                 yield from records.read_records(self, run.frame_set_id, None, rows, *arguments)
             yield self.random.expovariate(15)
             if self.scheduler.draw_fault(0.04):
@@ -64,6 +78,21 @@ class Worker(Process):
         yield from self._commit_result(grant, pointer)
         if self.scheduler.draw_chance(0.1):
             self.start_task(self._repeat_commit(grant, pointer))
+
+    def _read_archive(self, run, grant):
+        """Return the rows that the receivers must supply."""
+        archive, rows = self.world.archive, unpack_rows(grant.table)
+        discarded = grant.archived and decode_bitmap(grant.archived.discarded_frames)
+        assert not discarded, f"release: the discarded frames {list(discarded)} are granted"
+        file_system = archive.get_file_system(self.name)
+        if file_system is not archive.files and (grant.archived or grant.archived_attachments):
+            self.record_event("worker: archive not mounted")
+            self._unreadable_run_ids += (run.run_id,)
+            raise UnavailableError("the archive is not mounted")
+        rows, unreadable_rows = yield from archive.read_files(self._registry, file_system, run, grant.archived, rows)
+        if unreadable_rows:
+            raise UnavailableError(f"no archive file has {unreadable_rows}")
+        return rows
 
     def _renew_lease(self, grant):
         while True:
@@ -87,7 +116,9 @@ class Worker(Process):
 
     def _commit_result(self, grant, pointer):
         self.history.record_submission(pointer)
-        request = control.CommitResult(grant.wedge_index, pointer, {"hits": 1}, self.world.archive.judge_frames(grant))
+        request = control.CommitResult(
+            grant.wedge_index, pointer, {"hits": 1}, *self.world.archive.classify_frames(grant)
+        )
         try:
             yield from self._registry.call_until_answered(request)
         except StaleTokenError:
@@ -113,7 +144,7 @@ class Reader(Process):
             yield self.random.expovariate(1.2)
             if runs := self.history.list_live_runs():
                 run = self.random.choice(runs)
-                with self.tolerate_deletion(run):
+                with self.tolerate_replacement(run):
                     yield from self.random.choice(
                         [self.read_status, self.read_status, self.read_results, self.read_frames]
                     )(run)
@@ -123,12 +154,28 @@ class Reader(Process):
         try:
             yield
         except RunNotFoundError:
-            self.history.check_deletion(run.run_id)
+            self.history.check_run_not_found(run)
+
+    @contextlib.contextmanager
+    def tolerate_replacement(self, run):
+        """A recovered run can be removed, or lose its guessed id to a run over other frames."""
+        try:
+            with self.tolerate_deletion(run):
+                yield
+        except PreconditionError as error:
+            if run.processor or "since a registry restore, run_id" not in str(error):
+                raise
+            self.record_event("user: recovered run has lost its id", run)
 
     def read_status(self, run, wait_seconds=0):
-        known = self.history.get_known_state(run)
+        known, start_time = self.history.get_known_state(run), self.scheduler.now
         reply = yield from self.registry.call_until_answered(control.GetRunStatus(run.run_id, GAP_LIMIT, wait_seconds))
+        if reply.status.name != run.name:  # The description in the archive has replaced a guess.
+            self.history.record_run((yield from self.registry.call_until_answered(control.GetRun(run.run_id))))
+            return (yield from self.read_status(self.history.runs[run.run_id].info))
         self.history.check_status(run, known, reply.status)
+        if reply.status.is_archived:
+            self.world.archive.check_archived_status(run, reply.status, start_time)
         return reply.status
 
     def read_frames(self, run):
@@ -136,14 +183,15 @@ class Reader(Process):
         first_frame = self.random.choice([0, max(known.acknowledged, default=0)])
         numbers = range(first_frame, first_frame + self.random.choice([1, 20]))
         reply = yield from self.registry.call_until_answered(
-            control.GetFrameTable(run.run_id, first_frame, len(numbers))
+            control.GetFrameTable(run.run_id, first_frame, len(numbers), frame_set_id=run.frame_set_id)
         )
         self.history.check_frame_table(run, known, numbers, unpack_rows(reply.table))
 
     def read_results(self, run):
         known, results = self.history.get_known_state(run), []
         while True:
-            page = yield from self.registry.call_until_answered(control.ListResults(run.run_id, len(results)))
+            request = control.ListResults(run.run_id, len(results), frame_set_id=run.frame_set_id)
+            page = yield from self.registry.call_until_answered(request)
             results += page.results
             if page.lost_count:  # Every copy of a part fails to read. The audit ends only if one returns.
                 self.record_event("reader: results reported lost")

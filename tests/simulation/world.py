@@ -8,6 +8,7 @@ from tests.simulation.network import Network
 from tests.simulation.races import RaceInjector
 from tests.simulation.receiver import Receiver, ReceiverHost
 from tests.simulation.scheduler import Scheduler
+from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.store import Store
 from tests.simulation.worker import Reader, Worker
 from tests.simulation.workload import User
@@ -40,6 +41,8 @@ class World:
             part_frame_count=choose([2, 6, 1000]),
             part_wedge_count=choose([1, 2, 1000]),
             reservation_timeout=2.0,
+            object_threshold=choose([0, 0, 0.05]),
+            scrub_interval=choose([0.5, 2.0]),
         )
         self.operation_limit = choose([1, 3, 2000])
         self.sync_interval, self.sync_latency = choose([0.2, 0.5, 0.8, 0.8]), choose([0.002, 0.02, 0.08])
@@ -47,7 +50,12 @@ class World:
         self.hosts = {info.name: ReceiverHost(info) for info in infos}
         self.history.copies.hosts = self.hosts
         self.senders = []
+        self.has_archive = self.scheduler.draw_chance(0.5)
+        self.has_restore = self.scheduler.draw_chance(0.35 if self.has_archive else 0.1)
+        self.has_stages = seed >= FIRST_STAGE_SEED
+        self.frame_count_limit = 18
         self.store = Store(self)
+        self.archive = Archive(self)
         for name in self.coordinator_names:
             Coordinator(self, name)
         for name in self.hosts:
@@ -57,7 +65,7 @@ class World:
         reader = Reader(self, "reader")
         reader.start_task(reader.poll_runs())
         self.users = [User(self, f"user-{index}") for index in range(choose([1, 1, 1, 2]))]
-        self.archive = Archive(self)
+        self.archive.start_archivers()
         RaceInjector(self)
         Auditor(self, "auditor")
 

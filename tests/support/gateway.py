@@ -1,9 +1,12 @@
 """A scripted detector and a gateway process, both on loopback."""
 
 import contextlib
+import ctypes
 import os
 import secrets
 import signal
+import socket
+import struct
 import subprocess
 from pathlib import Path
 
@@ -11,7 +14,18 @@ import pytest
 import zmq
 
 from tests.support import WEDGELINE_COMMAND, list_log_events, wait_until
+from wedgeline.cluster.node_process import list_child_pids
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
+
+SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+DROP_INSTRUCTION = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
+
+
+@contextlib.contextmanager
+def drop_incoming_packets(connection):
+    connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(DROP_INSTRUCTION)))
+    yield
+    connection.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
 
 
 def create_series(frame_count, **options):
@@ -58,7 +72,8 @@ class GatewayProcess:
     def __init__(self, cluster, directory, arguments, prefix=None):
         self.prefix = prefix or f"gateway-{secrets.token_hex(4)}"
         self.log_path = directory / f"gateway-{secrets.token_hex(4)}.log"
-        options = ["--processor", self.prefix, "--name", self.prefix + "-{series_id}", "--cluster", cluster.config_path]
+        options = ["--processor", self.prefix, "--name", self.prefix + "-{series_id}"]
+        options = [*([] if "--join" in arguments else options), "--cluster", cluster.config_path]
         with self.log_path.open("w") as log:
             self.process = subprocess.Popen(
                 [*WEDGELINE_COMMAND, "gateway", *map(str, [*arguments, *options])], stderr=log
@@ -83,6 +98,9 @@ class GatewayProcess:
     def kill(self):
         self.process.kill()
         self.process.wait()
+
+    def list_reader_pids(self):
+        return list_child_pids(self.process.pid)
 
     def list_runs(self, client):
         return [run for run in client.list_runs() if (run.processor or run.name.rpartition("-")[0]) == self.prefix]

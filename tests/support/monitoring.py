@@ -43,6 +43,14 @@ def create_mixed_run(client):
     return SimpleNamespace(run=run, name=run.name, leases=leases)
 
 
+def create_failing_run(client, wedge_count):
+    run = create_unique_run(client, wedge_size=1)
+    send_frames(run, range(wedge_count))
+    for lease in [claim_wedge(client, run) for _ in range(wedge_count)]:
+        lease.release(f"ValueError: {'no peaks in this image; ' * 10}")
+    return run
+
+
 def run_json_command(*arguments, **options):
     return json.loads(run_cli(*arguments, "--json", **options).stdout)
 

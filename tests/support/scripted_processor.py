@@ -120,5 +120,18 @@ def truncate_in_native_handler(wedge, _):
     return b"partial"
 
 
+def mark_first_frame(wedge, steps):
+    functions = {
+        "read_all": lambda: list(wedge.iter_frames()),
+        "read_first": lambda: next(wedge.iter_frames()),
+        "start_program": lambda: subprocess.run(["true"], check=True),
+        "declare": lambda: wedge.processed_frames.update(wedge.frame_numbers),
+    }
+    for step in steps.split(","):
+        functions[step]()
+    wedge.hit_frames.add(wedge.frame_numbers[0])
+    return b"result"
+
+
 def run_program(wedge, command):
     return subprocess.check_output(shlex.split(command))

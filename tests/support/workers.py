@@ -8,6 +8,7 @@ from pathlib import Path
 
 import wedgeline
 from tests.support import WEDGELINE_COMMAND, list_log_events, run_cli, wait_until
+from wedgeline.cluster.node_process import list_child_pids
 
 WEDGE_SIZE = 2
 
@@ -42,8 +43,7 @@ class WorkerProcess(subprocess.Popen):
         return self.list_events(name)
 
     def list_child_pids(self):
-        paths = Path(f"/proc/{self.pid}/task").glob("*/children")
-        return [int(pid) for path in paths for pid in path.read_text().split()]
+        return list_child_pids(self.pid)
 
 
 class WorkerPool:

@@ -147,4 +147,5 @@ def test_example_hit_finder_gives_the_same_labels_as_processor_and_as_program(ru
     labels = [SERIES.is_hit(number) for number in range(12)]
     assert [json.loads(line)["is_hit"] for line in result.splitlines()] == labels
     assert 0 < wedge.counters["hits"] == sum(labels) < 12
+    assert wedge.hit_frames == {number for number in range(12) if labels[number]}
     assert run_command(f"{PYTHON} {shlex.quote(hit_finder.__file__)} {{input_list}} {{output}}", wedge) == result

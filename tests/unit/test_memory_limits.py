@@ -1,5 +1,7 @@
 """The defaults that follow from the memory of a host."""
 
+import subprocess
+import sys
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -19,6 +21,8 @@ GIB = 1 << 30
         ("0::/job/step\n", {"job/step/memory.max": "max", "job/memory.max": "5000"}),
         ("3:cpu,cpuacct:/job\n4:memory:/job/step\n", {"memory/job/memory.limit_in_bytes": "5000"}),
         ("0::/\n", {"memory.max": "5000"}),
+        ("0::/job/step\n", {"job/step/memory.max": "9000", "job/memory.high": "5000"}),
+        ("4:memory:/job\n", {"memory/job/memory.soft_limit_in_bytes": "5000"}),
     ],
 )
 def test_limit_of_an_enclosing_cgroup_applies(tmp_path, monkeypatch, table, limits):
@@ -30,7 +34,24 @@ def test_limit_of_an_enclosing_cgroup_applies(tmp_path, monkeypatch, table, limi
     assert memory.read_memory_limit() == 5000
 
 
-def test_receivers_of_one_host_share_a_quarter_of_its_memory_unless_configured():
+@pytest.mark.parametrize("kind", ["RLIMIT_AS", "RLIMIT_DATA"])
+def test_limit_of_the_process_applies(kind):
+    program = (
+        f"import resource; from wedgeline.transport import memory; resource.setrlimit(resource.{kind}, ({GIB},) * 2);"
+        "print(memory.read_memory_limit())"
+    )
+    assert int(subprocess.check_output([sys.executable, "-c", program])) == GIB
+
+
+def test_receivers_on_several_addresses_of_one_machine_share_a_quarter_of_its_memory():
+    hosts = ["127.0.0.1", "127.0.0.2", "localhost", "LOCALHOST"]
+    receivers = [ReceiverConfig(name="receiver", host=host, port=1, data_directories=[Path()]) for host in hosts]
+    cluster = SimpleNamespace(receivers=receivers)
+    assert [compute_pool_sizes(cluster, receiver, 256 * GIB)[1] for receiver in receivers] == [16 * GIB] * 4
+
+
+def test_receivers_of_one_host_share_a_quarter_of_its_memory_unless_configured(monkeypatch):
+    monkeypatch.setattr("wedgeline.receiver.context.is_local_host", lambda _: False)
     receivers = [
         ReceiverConfig(name="receiver", host=host, port=1, data_directories=[Path()], buffer_pool=buffer_pool)
         for host, buffer_pool in (("a", None), ("b", None), ("b", GIB))

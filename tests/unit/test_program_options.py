@@ -65,7 +65,8 @@ def run_dials(tmp_path):
 def test_dials_results_are_counted_relabelled_and_can_be_concatenated(run_dials):
     result = run_dials(wedge := create_wedge(original_run=("old", 7)))
     assert wedge.counters == {"hits": 3, "indexed": 2, "integrated": 1, "failed": 1, "crystals": 2}
-    assert wedge.hit_frames == {9, 10, 11}
+    assert (wedge.hit_frames, wedge.processed_frames) == ({9, 10, 11}, {8, 9, 10, 11})
+    assert (wedge.indexed_frames, wedge.crystal_counts) == ({9, 11}, {9: 2})
     with tarfile.open(fileobj=io.BytesIO(result * 2)) as archive:
         names = [
             f"new_000002_{name}" for name in ("frames.json", "idx-0000_integrated.expt", "idx-0000_integrated.refl")
@@ -86,6 +87,8 @@ def test_dials_may_fail_on_an_excluded_frame(run_dials):
     wedge = replace(wedge, frame_numbers=[8, 9, 11], iter_frames=lambda: iter(frames))
     run_dials(wedge, [*EVENTS[:2], "spotfinding_exception", EVENTS[0]])
     assert wedge.hit_frames == {9}
+    lines = create_command_processor("cat {input_phil}", None, None)(wedge).decode().splitlines()
+    assert lines == [f'input.image_tag = "new_data_000002{tag}"' for tag in ("", "_00000", "_00001", "_00003")]
 
 
 @pytest.mark.parametrize(
@@ -135,6 +138,22 @@ def test_report_sets_counters_and_hit_frames(tmp_path):
         create_command_processor("true {report}", None, tmp_path)(create_wedge())
 
 
+@pytest.mark.parametrize(
+    ("script", "hit_frames", "processed_frames"),
+    [
+        ("echo {} > $1", {8, 11}, {8, 9, 10, 11}),
+        ("echo {} > $1; sed -i '/^hit = /d' $0", None, {8, 9, 10, 11}),
+        ("""echo '{"hit_frames": [8]}' > $1""", {8}, None),
+    ],
+)
+def test_stream_declares_its_frames_only_for_its_own_hit_flags(tmp_path, script, hit_frames, processed_frames):
+    indexer = f"{shlex.join([sys.executable, streams.__file__])} -i $2 -o $0 -g /dev/null"
+    command = shlex.join(["sh", "-c", f"{indexer}; {script}"]) + " {output} {report} {input_list}"
+    create_command_processor(command, "crystfel", tmp_path)(wedge := create_wedge())
+    assert wedge.hit_frames.get_marked_frames() == hit_frames
+    assert wedge.processed_frames.get_marked_frames() == processed_frames
+
+
 def test_jungfrau_transform_gives_photons_and_keeps_invalid_pixels_and_metadata(tmp_path):
     dark_values = [base + noise for base in (1000, 0x4000 + 9000, 0xC000 + 8000) for noise in (-1, 1)]
     dark_images = [np.full_like(IMAGE, value) for value in dark_values]
@@ -152,6 +171,18 @@ def test_jungfrau_transform_gives_photons_and_keeps_invalid_pixels_and_metadata(
         assert list(file["/entry/metadata/id"]) == [8, 9, 10, 11]
     assert image[0, :3] == pytest.approx([1, 20, 100])
     assert is_valid.tolist() == [[True] * 3 + [False] * 3] and np.isfinite(image).all()
+
+
+def test_jungfrau_padding_and_saturation_are_neither_dark_samples_nor_photons():
+    image = np.array([[0xC000 + 8000, 0xC000, 0xFFFF, 0xC001, 0, 0]], "uint16")
+    frames = [Frame(0, ImageEncoder(FORMAT).encode_image(0, array)) for array in (image, np.full_like(image, 0xC064))]
+    assert jungfrau.compute_pedestals(frames)[2, 0, :4].tolist() == [4050, 100, 100, 50.5]
+    np.save(buffer := io.BytesIO(), np.ones((3, *image.shape)))
+    attachments = dict.fromkeys(["pedestals.npy", "gains.npy"], buffer.getvalue())
+    photons = jungfrau.convert_to_photons(
+        frames[0], create_wedge(attachments=attachments, metadata={"photon_energy_kev": 1})
+    )
+    np.testing.assert_array_equal(photons[0, :4], [7999, np.nan, np.nan, 0])
 
 
 @pytest.mark.parametrize(

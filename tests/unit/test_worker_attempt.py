@@ -1,6 +1,7 @@
 """Failures that take minutes of timeouts to reach on a real cluster."""
 
 import contextlib
+import threading
 from unittest import mock
 
 import pytest
@@ -13,7 +14,7 @@ from wedgeline.protocol.placement import Membership
 from wedgeline.protocol.records import pack_rows
 from wedgeline.worker import child, messages
 from wedgeline.worker.attempt import Attempt
-from wedgeline.worker.process import Output
+from wedgeline.worker.messages import Completed
 
 TIMEOUT_ERROR = UnavailableError("timed out")
 
@@ -24,13 +25,22 @@ def start_attempt():
     with contextlib.ExitStack() as stack:
 
         def start(lease_duration=3600, **outcomes):
-            lease = mock.Mock(**{f"{name}.side_effect": values for name, values in outcomes.items()})
+            lease = mock.Mock(is_stored=False, **{f"{name}.side_effect": values for name, values in outcomes.items()})
             events = []
             attempt = Attempt(lease, "worker/0", lease_duration, events.append)
             stack.callback(attempt.has_ended.set)
             return attempt, events
 
         yield start
+
+
+def test_renewal_ends_when_the_commit_is_sent(start_attempt):
+    threads = []
+    attempt, _ = start_attempt(0.004, renew=lambda: threads.append(threading.current_thread()))
+    wait_until(lambda: len(threads) > 1)
+    attempt.lease.is_stored = True
+    wait_until(lambda: not threads[0].is_alive())
+    assert not attempt.has_ended.is_set()
 
 
 def test_renewal_continues_through_timeouts_and_stops_at_a_refusal(start_attempt):
@@ -41,20 +51,20 @@ def test_renewal_continues_through_timeouts_and_stops_at_a_refusal(start_attempt
 
 def test_commit_is_repeated_for_as_long_as_the_registry_is_silent(start_attempt):
     attempt, events = start_attempt(commit=[TIMEOUT_ERROR] * 10 + [None], renew=[TIMEOUT_ERROR] * 9 + [None])
-    attempt.commit_output(Output(b"result", {}))
+    attempt.commit_output(Completed(6, {}, result=b"result"))
     assert events[-1] == "commit_accepted"
 
 
 def test_commit_fails_if_the_registry_answers_and_the_result_cannot_be_stored(start_attempt):
     attempt, _ = start_attempt(commit=TIMEOUT_ERROR)
     with pytest.raises(UnavailableError):
-        attempt.commit_output(Output(b"result", {}))
+        attempt.commit_output(Completed(6, {}, result=b"result"))
     assert attempt.lease.commit.call_count == 2
 
 
 def test_commit_ends_if_the_lease_is_lost_while_the_result_cannot_be_stored(start_attempt):
     attempt, events = start_attempt(commit=TIMEOUT_ERROR, renew=StaleTokenError("expired"))
-    attempt.commit_output(Output(b"result", {}))
+    attempt.commit_output(Completed(6, {}, result=b"result"))
     assert events[-1] == "commit_refused" and attempt.has_ended.is_set()
 
 

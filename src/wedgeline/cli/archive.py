@@ -8,11 +8,11 @@ from pathlib import Path
 from typing import Literal
 
 import wedgeline
+from wedgeline.archive.archiver import run_archiver
+from wedgeline.archive.pool import disable_blas_threads, resolve_process_count
 from wedgeline.cli.common import DEFAULT_TIMEOUT, ClusterFile
 from wedgeline.client.export_audit import create_host_path
 from wedgeline.config import load_config
-from wedgeline.export.archiver import run_archiver
-from wedgeline.export.pool import disable_blas_threads, resolve_process_count
 from wedgeline.observability import configure_logging
 from wedgeline.protocol import control
 
@@ -36,10 +36,10 @@ def archive_runs(
     slots
         The number of wedges in progress at once. The default is 8, or twice the number of cores if that is lower.
     release
-        While a receiver is over half full, remove the oldest archived frames that have their results from the
-        receivers. Reads and reprocessing then use the archive.
+        While a receiver is over half full, remove archived frames and results from the receivers, processed wedges
+        first. Reads and workers then use the archive.
     keep
-        hits: discard the frames that every result over them marks as no hit. With --release this cannot be undone.
+        hits: discard the frames that every run with hits marks as no hit. With --release this cannot be undone.
     forget
         Archive nothing: tell the cluster that this archive has ended, so that status no longer warns about it.
     """

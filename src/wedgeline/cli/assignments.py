@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from wedgeline.client.attachment_file import read_attachment_file
+from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError
 
 
@@ -17,6 +18,11 @@ def parse_assignments(option: str, expected: str, assignments: Sequence[str]) ->
             raise InvalidRequestError(f"{option} names {name!r:.200} twice; give it once")
         values[name] = value
     return values
+
+
+def parse_stages(assignments: Sequence[str]) -> list[Stage]:
+    processors = parse_assignments("--stage", "NAME=PROCESSOR", assignments)
+    return [Stage(name, processor) for name, processor in processors.items()]
 
 
 def parse_attachment_paths(assignments: Sequence[str]) -> dict[str, Path]:

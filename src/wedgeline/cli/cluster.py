@@ -11,6 +11,7 @@ from wedgeline.cli.terminal import print_diagnostic, print_table
 from wedgeline.cluster import deployment, preflight, roles
 from wedgeline.cluster.etcd_installation import install_etcd
 from wedgeline.cluster.layout import CONFIG_FILE
+from wedgeline.cluster.python_installation import install_python
 from wedgeline.config import NodeConfig, ReceiverConfig, load_config, resolve_config_path
 from wedgeline.errors import ConfigurationError
 
@@ -117,6 +118,12 @@ def issue_certificate(*, cluster: ClusterFile = None) -> None:
 def download_etcd() -> None:
     """Download a supported etcd into the user's cache, unless it is there, and print its path."""
     print(install_etcd())
+
+
+@app.command(name="install-python")
+def download_python() -> None:
+    """Download the receivers' free-threaded Python into the user's cache, unless it works, and print its path."""
+    print(install_python())
 
 
 @app.command(name="check")

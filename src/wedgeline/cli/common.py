@@ -34,6 +34,7 @@ Duration = Annotated[float, DURATION]
 ClusterFile = Annotated[
     Path | None, Parameter(name="--cluster", help=f"The cluster file. Default: ${CLUSTER_VARIABLE}.")
 ]
+RunName = Annotated[str, Parameter(help="The name of the run.")]
 JsonFlag = Annotated[bool, Parameter(name="--json", help="Print JSON.")]
 Timeout = Annotated[Duration, Parameter(help="How long to wait for each answer of the registry.")]
 ConnectTimeout = Annotated[Duration, Parameter(help="How long to wait for the first answer of the registry.")]

@@ -5,17 +5,15 @@ from pathlib import Path
 from cyclopts import App
 
 import wedgeline
-from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, ConnectTimeout, JsonFlag, print_json
+from wedgeline.archive.export import FrameExport, export_attachments, export_frames
+from wedgeline.archive.pool import disable_blas_threads
+from wedgeline.archive.results import ResultExporter, describe_missing
+from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, ConnectTimeout, JsonFlag, RunName, print_json
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
 from wedgeline.cli.terminal import escape_text
-from wedgeline.client.run import format_gaps
-from wedgeline.export.directory import export_attachments
-from wedgeline.export.frames import FrameExport, export_frames
-from wedgeline.export.intervals import format_intervals, list_unexcluded_gaps
-from wedgeline.export.pool import disable_blas_threads
-from wedgeline.export.results import ResultExporter, describe_missing
 from wedgeline.formats.result_file import ResultFormat, get_index_path
+from wedgeline.protocol.gaps import format_gaps, format_intervals, list_unexcluded_gaps
 from wedgeline.units import format_size
 
 USUAL_DESCRIPTOR_LIMIT = 1024
@@ -26,11 +24,12 @@ app = App()
 
 @app.command(name="results")
 def write_results(
-    run: str,
+    run: RunName,
     file: Path,
     /,
     *,
     format: ResultFormat = "raw",
+    group: str | None = None,
     follow: bool = False,
     allow_incomplete: bool = False,
     cluster: ClusterFile = None,
@@ -41,20 +40,20 @@ def write_results(
 
     Parameters
     ----------
-    run
-        The name of the run.
     file
         The output file. An existing one is replaced, unless that would remove the last copy of a result.
     format
         raw: the results one after another, unchanged. crystfel: one stream with one header and each chunk once.
         dials: the results of `worker --format dials` as one tar archive.
+    group
+        Only the frames with this value of the run's group_by, as status shows it. For CrystFEL and DIALS results.
     follow
         Append each result as it arrives. Once the run is drained, sort the file by wedge and exit.
     allow_incomplete
         Export a run that is unfinished, lacks results or has gaps. The exit status is 3 for gaps and lost results.
     """
     with wedgeline.connect(cluster, connect_timeout) as client, show_progress("wedges") as report_progress:
-        exporter = ResultExporter(client, client.get_run(run), file, format, report_progress)
+        exporter = ResultExporter(client, client.get_run(run), file, format, report_progress, group)
         export = exporter.follow_run(allow_incomplete) if follow else exporter.replace_file(allow_incomplete)
     if json:
         print_json(export)
@@ -72,14 +71,12 @@ def write_results(
 
 @app.command(name="attachments")
 def write_attachments(
-    run: str, directory: Path, /, *, cluster: ClusterFile = None, connect_timeout: ConnectTimeout = DEFAULT_TIMEOUT
+    run: RunName, directory: Path, /, *, cluster: ClusterFile = None, connect_timeout: ConnectTimeout = DEFAULT_TIMEOUT
 ) -> int:
     """Write only the metadata and attachments, as `export frames` does. The exit status is 3 if one is lost.
 
     Parameters
     ----------
-    run
-        The name of the run.
     directory
         Gets RUN_run.json and RUN_attachments/. It is created if necessary.
     """
@@ -98,7 +95,7 @@ def _print_lost_attachments(names: list[str]) -> None:
 
 @app.command(name="frames")
 def write_frames(
-    run: str,
+    run: RunName,
     directory: Path,
     /,
     *,
@@ -114,8 +111,6 @@ def write_frames(
 
     Parameters
     ----------
-    run
-        The name of the run.
     directory
         Gets RUN_master.h5 and one file for each wedge. It is created if necessary.
     follow

@@ -3,15 +3,23 @@
 import logging
 import signal
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 
-from wedgeline.cli.assignments import parse_attachment_paths
+from wedgeline.cli.assignments import parse_attachment_paths, parse_stages
 from wedgeline.cli.common import EXIT_GAPS, LOOPBACK_HOST, ClusterFile, Duration, MetricsHost, MetricsPort, Size
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, Client
-from wedgeline.config import Role, load_config
-from wedgeline.errors import AuthenticationError, UnavailableError
+from wedgeline.config import Credential, Role, load_config
+from wedgeline.errors import AuthenticationError, InvalidRequestError, UnavailableError
 from wedgeline.gateway import settings as defaults
-from wedgeline.gateway.service import Gateway
+from wedgeline.gateway.processes import (
+    LeaderAddress,
+    ReaderSupervisor,
+    connect_to_leader,
+    parse_leader_address,
+    start_listener,
+)
+from wedgeline.gateway.service import POLL_INTERVAL, Gateway
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.observability import configure_logging, start_metrics_server
 
@@ -21,32 +29,53 @@ STARTUP_TIMEOUT = 2.0
 MIN_INTERRUPT_INTERVAL = 1.0  # A wrapper that forwards signals delivers one Ctrl-C twice.
 
 
-def _install_signal_handlers(gateway: Gateway) -> None:
+def _install_signal_handlers(stop: Callable[[], None], abort: Callable[[], None]) -> None:
     interrupt_times: list[float] = []
 
     def handle_interrupt(*_: object) -> None:
         interrupt_times.append(time.monotonic())
-        gateway.stop()
+        stop()
         if interrupt_times[-1] - interrupt_times[0] > MIN_INTERRUPT_INTERVAL:
-            gateway.abort()
+            abort()
 
-    signal.signal(signal.SIGTERM, lambda *_: gateway.stop())
+    signal.signal(signal.SIGTERM, lambda *_: stop())
     signal.signal(signal.SIGINT, handle_interrupt)
+
+
+def _join_gateway(endpoints: list[str], address: LeaderAddress, credential: Credential, timeout: float) -> None:
+    open_link = partial(connect_to_leader, address, credential)
+    supervisors = [ReaderSupervisor(endpoint, credential, open_link) for endpoint in endpoints]
+    deadlines: list[float] = []
+    _install_signal_handlers(lambda: deadlines.append(time.monotonic() + timeout), lambda: deadlines.append(0))
+    for supervisor in supervisors:
+        supervisor.start()
+    while not deadlines:
+        time.sleep(POLL_INTERVAL)
+    for supervisor in supervisors:
+        supervisor.stop()
+    while any(supervisor.is_alive() for supervisor in supervisors) and time.monotonic() < min(deadlines):
+        time.sleep(POLL_INTERVAL)
+    if any(supervisor.is_alive() or supervisor.has_lost_images for supervisor in supervisors):
+        raise UnavailableError("a reader ended before its images were saved; the leading gateway lists them as gaps")
 
 
 def run_gateway(
     endpoints: list[str],
     /,
     *,
-    processor: str,
+    processor: str | None = None,
     name: str = defaults.DEFAULT_NAME_TEMPLATE,
     wedge_size: int = DEFAULT_WEDGE_SIZE,
     attach: Sequence[str] = (),
     exclude_gaps: bool = False,
+    stage: Sequence[str] = (),
+    group_by: str | None = None,
     buffer: Size = defaults.DEFAULT_BUFFER_BYTES,
     reorder_timeout: Duration = defaults.DEFAULT_REORDER_TIMEOUT,
     silence_timeout: Duration = defaults.DEFAULT_SILENCE_TIMEOUT,
     shutdown_timeout: Duration = defaults.DEFAULT_SHUTDOWN_TIMEOUT,
+    listen: str | None = None,
+    join: str | None = None,
     metrics_host: MetricsHost = LOOPBACK_HOST,
     metrics_port: MetricsPort = None,
     cluster: ClusterFile = None,
@@ -56,9 +85,9 @@ def run_gateway(
     Parameters
     ----------
     endpoints
-        The detector's PUSH sockets, such as tcp://HOST:31001.
+        The detector's PUSH sockets, such as tcp://HOST:31001. List one several times for several connections to it.
     processor
-        The processor that the runs name.
+        The processor that the runs name. Required, except with --join.
     name
         Template of the run names. Fields: {date}, {time}, {series_id}, {series_unique_id}, {detector}, {user_data}.
     wedge_size
@@ -66,32 +95,51 @@ def run_gateway(
     attach
         NAME=FILE: an attachment for every run, read when its series starts. Repeatable.
     exclude_gaps
-        At the end of each series, exclude its missing images, so that their wedges are processed without them.
+        Process wedges without the images that were dropped or skipped, while the series runs.
+    group_by
+        A key of each image's user_data, such as laser_on. Status counts frames, hits and crystals for each value.
+    stage
+        NAME=PROCESSOR: with each run, create the run RUN.NAME, in which PROCESSOR gets the hits. Repeatable.
     buffer
         Memory for messages that are not yet acknowledged. Images that do not fit become gaps.
     reorder_timeout
-        How long an image may precede the start message, or follow the end message, and still be part of the same run.
+        How long an image may precede the start message, or follow the end message or an image with a higher id.
     silence_timeout
         Finish a run that has images but no end message after this long without a message.
     shutdown_timeout
         How long to keep saving buffered frames after SIGTERM or SIGINT. A second Ctrl-C ends the wait.
+    listen
+        HOST:PORT at which the gateways of other hosts can join this one, to share its series.
+    join
+        HOST:PORT of the leading gateway, whose options then apply to ENDPOINTS too.
     """
+    if processor is None and join is None:
+        raise InvalidRequestError("--processor is required, except with --join")
     settings = GatewaySettings(
         endpoints=endpoints,
-        processor=processor,
+        processor=join or processor or "",
         name_template=name,
         wedge_size=wedge_size,
         attachment_paths=parse_attachment_paths(attach),
-        excludes_gaps=exclude_gaps,
+        on_gap="exclude" if exclude_gaps else "wait",
+        group_by=group_by,
+        stages=tuple(parse_stages(stage)),
         buffer_bytes=buffer,
         reorder_timeout=reorder_timeout,
         silence_timeout=silence_timeout,
         shutdown_timeout=shutdown_timeout,
     )
+    if join is not None:
+        default_settings = GatewaySettings(endpoints=endpoints, processor=join, shutdown_timeout=shutdown_timeout)
+        if settings != default_settings or (processor, listen, metrics_port) != (None, None, None):
+            raise InvalidRequestError("--join takes only --cluster and --shutdown-timeout; the leader's options apply")
     config = load_config(cluster)
-    if config.load_credential().role != Role.ADMIN:
+    if (credential := config.load_credential()).role != Role.ADMIN:
         raise AuthenticationError("the worker credential cannot create runs; use the administrator's cluster file")
     configure_logging("gateway")
+    if join is not None:
+        _join_gateway(endpoints, parse_leader_address("--join", join), credential, shutdown_timeout)
+        return None
     with Client(config) as client:
         try:
             client.registry.get_membership(STARTUP_TIMEOUT)
@@ -99,6 +147,8 @@ def run_gateway(
             logger.warning("series are buffered until the registry answers", extra={"error": str(error)})
         gateway = Gateway(client, settings)
         start_metrics_server(metrics_host, metrics_port, gateway.get_metrics)
-        _install_signal_handlers(gateway)
+        if listen is not None:
+            start_listener(parse_leader_address("--listen", listen), credential, gateway.accept_link)
+        _install_signal_handlers(gateway.stop, gateway.abort)
         gateway.serve()
     return EXIT_GAPS if gateway.get_metrics()["gateway_dropped_frames_total"] else None

@@ -23,14 +23,16 @@ COMMANDS = {
     "gateway": ("gateway:run_gateway", "Store a DECTRIS Stream V2 stream, one run per series."),
     "status": ("status:show_status", "Show the state of the cluster or of one run."),
     "gaps": ("status:show_gaps", "List the missing frames of a run."),
+    "failures": ("status:show_failures", "List the failing wedges of a run."),
     "history": ("status:show_history", "List each grant, revocation and commit of one wedge."),
     "run": ("run:app", "List, finish, reprocess, prioritize and delete runs."),
     "verify": ("maintenance:verify_run", "Read every copy of a run and check each checksum."),
     "drain": ("maintenance:drain_receiver", "Move a receiver's copies away so that it can be retired."),
     "export": ("export:app", "Write frames as NXmx, or results in wedge order."),
     "archive": ("archive:archive_runs", "Write every run to a directory as it arrives, and free the receivers."),
+    "merge": ("merge:merge_runs", "Merge CrystFEL or DIALS results, and show completeness and CC1/2 as they grow."),
     "dashboard": ("dashboard:serve_dashboard", "Serve a live read-only web page."),
-    "qualify": ("qualify:app", "Run a fault scenario and check every promise."),
+    "qualify": ("qualify:app", "Measure the capacity of a cluster, or run a fault scenario and check every promise."),
 }
 
 

@@ -10,7 +10,7 @@ from wedgeline.cli.terminal import escape_text
 from wedgeline.client import verification
 from wedgeline.client.client import connect
 from wedgeline.errors import PreconditionError
-from wedgeline.export.intervals import format_intervals
+from wedgeline.protocol.gaps import format_intervals
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import ClusterStatus, ReceiverStatus
 from wedgeline.units import format_size
@@ -37,6 +37,7 @@ def verify_run(
         ("Archive", report.archive_problems),
         ("Frames with one valid copy", format_intervals(report.under_replicated_frames)),
         ("Frames with no valid copy", format_intervals(report.lost_frames)),
+        ("Discarded frames with no metadata", format_intervals(report.lost_metadata_frames)),
         ("Objects with one valid copy", report.under_replicated_object_count),
         ("Objects with no valid copy", report.lost_object_count),
         *((f"Could not read {name}", error) for name, error in report.unreachable_receivers.items()),
@@ -114,7 +115,8 @@ def _describe_obstacle(status: ClusterStatus, receiver: ReceiverStatus) -> str |
             + (f"; `wedgeline drain {name} --cancel` ends it" if is_draining else "")
         )
     quarantined_count = receiver.health.quarantined_record_count if receiver.health else 0
-    if status.lost_record_count and 0 < receiver.remaining_record_count <= quarantined_count:
+    has_last_copy = status.lost_record_count or receiver.unreadable_frame_count
+    if has_last_copy and 0 < receiver.remaining_record_count <= quarantined_count:
         return (
             f"{name} stays draining, because it has the only copy of {receiver.remaining_record_count:,} records and "
             f"cannot read them; repair its disk, or give them up with `wedgeline drain {name} --dead`"

@@ -1,5 +1,6 @@
 """`wedgeline qualify`."""
 
+import contextlib
 import time
 from pathlib import Path
 from typing import Annotated
@@ -12,7 +13,7 @@ from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.qualify_view import observe_runner, print_report
 from wedgeline.cli.terminal import print_table
 from wedgeline.config import resolve_config_path
-from wedgeline.errors import InvalidRequestError, WedgelineError
+from wedgeline.errors import ConfigurationError, InvalidRequestError, WedgelineError
 from wedgeline.protocol.limits import validate_name, validate_range
 from wedgeline.qualification import history
 from wedgeline.qualification.checker import check_history
@@ -22,6 +23,11 @@ from wedgeline.qualification.scenario import MAX_COUNT, MAX_SEED, Scenario, list
 from wedgeline.qualification.timeline import build_timeline
 
 app = App()
+app.command(
+    "wedgeline.cli.qualify_capacity:qualify_capacity",
+    name="capacity",
+    help="Find the highest frame rate that the cluster holds, and name the limiting resource.",
+)
 
 
 def _load_with_seed(source: str, seed: int | None) -> Scenario:
@@ -78,11 +84,16 @@ def run_qualification(
     directory.mkdir(parents=True, exist_ok=True)
     if any(directory.iterdir()):
         raise InvalidRequestError(f"{directory} is not empty; name a new directory")
-    with observe_runner() as observer:
-        if cluster is None:
-            record_local_history(settings, directory, observer)
-        else:
-            record_history(settings, cluster, directory, observer, f"{DEFAULT_NAME}-{time.time_ns() // 10**6}")
+    try:
+        with observe_runner() as observer:
+            if cluster is None:
+                record_local_history(settings, directory, observer)
+            else:
+                record_history(settings, cluster, directory, observer, f"{DEFAULT_NAME}-{time.time_ns() // 10**6}")
+    except KeyboardInterrupt:  # Also the signal of `timeout` or of a batch scheduler.
+        with contextlib.suppress(ConfigurationError):  # Nothing was recorded yet.
+            report_history(directory, 0, json)
+        raise
     return report_history(directory, 0, json)
 
 

@@ -37,9 +37,8 @@ class _ConsoleObserver(Observer):
         self._status.console.print(Text(f"{elapsed_seconds:5.1f} s  {description}", "yellow"), soft_wrap=True)
 
 
-@contextlib.contextmanager
-def observe_runner() -> Iterator[Observer]:
-    """Show progress on stderr. The first SIGINT, SIGTERM or SIGHUP raises; later ones cannot interrupt the cleanup."""
+def install_interrupt_handler() -> None:
+    """The first SIGINT, SIGTERM or SIGHUP raises `KeyboardInterrupt`; later ones cannot interrupt the cleanup."""
     signal_numbers = [signal.SIGINT, signal.SIGTERM]
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
         signal_numbers.append(signal.SIGHUP)
@@ -51,6 +50,12 @@ def observe_runner() -> Iterator[Observer]:
 
     for signal_number in signal_numbers:
         signal.signal(signal_number, interrupt_once)
+
+
+@contextlib.contextmanager
+def observe_runner() -> Iterator[Observer]:
+    """Show progress on stderr."""
+    install_interrupt_handler()
     with Status("", console=Console(stderr=True)) as status:
         yield _ConsoleObserver(status)
 

@@ -57,7 +57,9 @@ def write_dump(file: Path, /, *, cluster: ClusterFile = None, force: bool = Fals
 
 
 @app.command(name="restore")
-def restore_from_dump(file: Path, /, *, cluster: ClusterFile = None, force: bool = False) -> None:
+def restore_from_dump(
+    file: Path, /, *, cluster: ClusterFile = None, force: bool = False, omit_damaged: bool = False
+) -> None:
     """Replace the registry with the dump in FILE. No id or token is issued twice.
 
     First start the receivers and every registry node, whose disks may be empty. Run it on a registry host.
@@ -66,7 +68,9 @@ def restore_from_dump(file: Path, /, *, cluster: ClusterFile = None, force: bool
     ----------
     force
         Replace a registry that has runs. It forgets everything since the dump.
+    omit_damaged
+        Forget the runs that have a record which cannot be decoded. Their frames stay, and return in `recovered-*` runs.
     """
     from wedgeline.cluster.backup import restore_registry
 
-    print(restore_registry(load_config(cluster), file, force))
+    print(restore_registry(load_config(cluster), file, force, omit_damaged))

@@ -1,23 +1,25 @@
 """`wedgeline run`: list and control runs."""
 
 import multiprocessing
+import warnings
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
 from cyclopts import App, Parameter
 
 from wedgeline.cli.assignments import parse_assignments, read_attachments
-from wedgeline.cli.common import DEFAULT_TIMEOUT, ClusterFile, JsonFlag, Timeout, print_json
+from wedgeline.cli.common import DEFAULT_TIMEOUT, ClusterFile, JsonFlag, RunName, Timeout, print_json
 from wedgeline.cli.frame_numbers import parse_frame_numbers
 from wedgeline.cli.status import GAP_LIMIT, get_exit_status
-from wedgeline.cli.terminal import escape_text, format_time, print_table
+from wedgeline.cli.terminal import escape_text, format_time, print_diagnostic, print_table
 from wedgeline.client.client import Client
-from wedgeline.client.run import Run, format_gaps
+from wedgeline.client.run import Run
 from wedgeline.config import load_config
 from wedgeline.errors import InvalidRequestError, RunNotFoundError
-from wedgeline.health.indicators import count_failed_frames
+from wedgeline.protocol.gaps import format_gaps
 from wedgeline.protocol.status import RunStatus
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
 from wedgeline.units import format_count, format_size
@@ -50,22 +52,35 @@ def list_runs(*, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, clu
             format_time(status.creation_time),
             status.findings[0].title.lower(),
             f"{status.saved_frame_count:,}",
-            f"{count_failed_frames(status):,}",
+            f"{status.blocking_frame_count:,}",
             format_size(status.saved_bytes),
             f"{status.completed_wedge_count:,}/{status.wedge_count:,}",
             "yes" if status.is_exported and status.saved_frame_count else "no",
             str(status.priority),
             status.processor or "-",
+            "yes" if status.is_archived else "no",
         )
         for status in statuses
     ]
-    header = ("RUN", "CREATED", "STATE", "FRAMES", "MISSING", "SIZE", "DONE", "EXPORTED", "PRIORITY", "PROCESSOR")
+    header = (
+        "RUN",
+        "CREATED",
+        "STATE",
+        "FRAMES",
+        "MISSING",
+        "SIZE",
+        "DONE",
+        "EXPORTED",
+        "PRIORITY",
+        "PROCESSOR",
+        "ARCHIVED",
+    )
     print_table(header, rows)
 
 
 @app.command(name="finish")
 def finish_run(
-    run: str,
+    run: RunName,
     *,
     frame_count: Annotated[int | None, Parameter(alias="--frames")] = None,
     stopped_early: bool = False,
@@ -78,8 +93,6 @@ def finish_run(
 
     Parameters
     ----------
-    run
-        The name of the run.
     frame_count
         The number of frames that the detector took. It cannot be changed later.
         Default: one more than the highest frame that was sent, or the expected frame count if that is higher.
@@ -116,7 +129,7 @@ def _describe_finish(status: RunStatus) -> str:
 
 @app.command(name="exclude")
 def exclude_frames(
-    run: str,
+    run: RunName,
     *,
     gaps: bool = False,
     frames: str | None = None,
@@ -129,10 +142,8 @@ def exclude_frames(
 
     Parameters
     ----------
-    run
-        The name of the run.
     gaps
-        Exclude every missing frame, except those that an open sender may still save.
+        Exclude every missing frame, except those of an open sender or of a partition whose sender has not closed.
     frames
         Exclude these frame numbers and inclusive ranges, such as 3,50-52.
     reason
@@ -155,31 +166,24 @@ def exclude_frames(
     print(f"run {run} has {format_count(status.excluded_frame_count, 'excluded frame')}{ranges}")
     if gaps and status.pending_frame_count:
         print(f"an open sender may still save {format_count(status.pending_frame_count, 'missing frame')}")
+    if gaps and status.blocking_frame_count:
+        print(
+            f"the sender of a partition with {format_count(status.blocking_frame_count, 'missing frame')} has not "
+            f"closed; if it will not, use `wedgeline run finish {run} --stopped-early`, and repeat this command"
+        )
 
 
 @app.command(name="pause")
-def pause_run(run: str, *, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
-    """Stop granting the wedges of a run. Ingest continues, and wedges in progress are completed.
-
-    Parameters
-    ----------
-    run
-        The name of the run.
-    """
+def pause_run(run: RunName, *, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
+    """Stop granting the wedges of a run. Ingest continues, and wedges in progress are completed."""
     with Client(load_config(cluster)) as client:
         client.get_run(run, timeout).pause(timeout)
     print(f"run {run} is paused until `wedgeline run resume {run}`")
 
 
 @app.command(name="resume")
-def resume_run(run: str, *, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
-    """Grant the wedges of a paused run again.
-
-    Parameters
-    ----------
-    run
-        The name of the run.
-    """
+def resume_run(run: RunName, *, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
+    """Grant the wedges of a paused run again."""
     with Client(load_config(cluster)) as client:
         client.get_run(run, timeout).resume(timeout)
     print(f"run {run} is resumed")
@@ -192,6 +196,16 @@ def _parse_metadata_value(text: str) -> Any:
         return text
 
 
+def _parse_beam_center(text: str) -> tuple[float, float]:
+    try:
+        column, row = map(float, text.split(","))
+    except ValueError:
+        raise InvalidRequestError(
+            f"--beam-center is {text!r:.100}, expected X,Y in pixels, such as 1034,1082.5"
+        ) from None
+    return column, row
+
+
 @app.command(name="reprocess")
 def reprocess_run(
     run: str,
@@ -201,6 +215,10 @@ def reprocess_run(
     attach: Sequence[str] = (),
     metadata: Sequence[str] = (),
     wedge_size: int | None = None,
+    hits_only: bool = False,
+    distance: float | None = None,
+    beam_center: Annotated[str | None, Parameter(allow_leading_hyphen=True)] = None,
+    wavelength: float | None = None,
     json: JsonFlag = False,
     timeout: Timeout = DEFAULT_TIMEOUT,
     cluster: ClusterFile = None,
@@ -216,37 +234,56 @@ def reprocess_run(
     processor
         The processor of the new run.
     attach
-        NAME=FILE: add or replace an attachment, such as a corrected geometry. Repeatable.
+        NAME=FILE: add or replace an attachment, such as a CrystFEL geometry file. Repeatable.
     metadata
-        KEY=VALUE: add or replace a metadata entry. VALUE is JSON, or else a string. Repeatable.
+        KEY=VALUE: add or replace a metadata entry, which changes no geometry. VALUE is JSON, or else text. Repeatable.
     wedge_size
         The number of frames in a wedge of the new run.
+    hits_only
+        Exclude the frames that the results of RUN have so far shown not to be hits.
+    distance
+        The corrected detector distance, in meters.
+    beam_center
+        X,Y: the corrected beam center, in pixels.
+    wavelength
+        The corrected wavelength, in angstroms.
     """
+    from wedgeline.formats.geometry_correction import adjust_geometry  # Imports NumPy, as does the next line.
+    from wedgeline.formats.stream_v2 import START_ATTACHMENT
+
+    corrections = distance, None if beam_center is None else _parse_beam_center(beam_center), wavelength
     attachments = read_attachments(attach)
     texts = parse_assignments("--metadata", "KEY=VALUE", metadata)
     overrides = {key: _parse_metadata_value(text) for key, text in texts.items()}
-    with Client(load_config(cluster)) as client:
+    with Client(load_config(cluster)) as client, warnings.catch_warnings(record=True) as issued_warnings:
         source = client.get_run(run, timeout)
-        new_run = source.reprocess(new, processor, wedge_size, overrides, attachments, timeout)
+        if corrections != (None, None, None):
+            start = attachments.get(START_ATTACHMENT) or source.attachments.get(START_ATTACHMENT)
+            attachments[START_ATTACHMENT] = adjust_geometry(start, *corrections)
+        new_run = source.reprocess(new, processor, wedge_size, overrides, attachments, timeout, hits_only=hits_only)
         status = new_run.get_status(GAP_LIMIT, timeout)
+    for warning in issued_warnings:
+        print_diagnostic(f"warning: {escape_text(str(warning.message))}")
     if json:
         print_json(status)
         return
     frames = format_count(status.saved_frame_count, "frame")
     print(f"run {new} shares the {frames} of run {run}, and waits for processor {escape_text(str(status.processor))}")
+    if status.excluded_frame_count:
+        print(f"it excludes {format_count(status.excluded_frame_count, 'frame')}")
     for name in new_run.attachments:
         origin = "inherited" if name not in attachments else "replaced" if name in source.attachments else "added"
         print(f"attachment {name}: {origin}")
 
 
 @app.command(name="priority")
-def set_priority(run: str, priority: int, *, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
+def set_priority(
+    run: RunName, priority: int, *, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
+) -> None:
     """Set a run's share of the workers.
 
     Parameters
     ----------
-    run
-        The name of the run.
     priority
         Its weight, from 1 to 1000. Runs with a backlog get grants in proportion to their weights.
     """
@@ -257,7 +294,7 @@ def set_priority(run: str, priority: int, *, timeout: Timeout = DEFAULT_TIMEOUT,
 
 @app.command(name="delete")
 def delete_run(
-    run: str, *, force: bool = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
+    run: RunName, *, force: bool = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
 ) -> None:
     """Delete a run with its results and attachments. The frames are deleted too, unless another run shares them.
 
@@ -265,8 +302,6 @@ def delete_run(
 
     Parameters
     ----------
-    run
-        The name of the run.
     force
         Skip that check, and delete even if a sender is open. This cannot be undone.
     """
@@ -279,3 +314,39 @@ def delete_run(
         finally:
             executor.shutdown(cancel_futures=True)
     print(f"run {run} is deleted")
+
+
+@app.command(name="resolve")
+def resolve_conflicts(run: RunName, name: str, /, *, cluster: ClusterFile = None) -> None:
+    """Move the unsaved versions of a run's conflicting frames to a new run, and end the warning.
+
+    A version that is in a file *.damaged-* in the archive stays there.
+
+    Parameters
+    ----------
+    name
+        The name of the new run.
+    """
+    with Client(load_config(cluster)) as client:
+        copy_run = client.get_run(run).resolve_conflicts(name)
+        frames = format_count(copy_run.get_status(0).saved_frame_count, "frame")
+    print(f"run {name} has the other version of {frames} of run {run}")
+
+
+@app.command(name="import")
+def import_directory(directory: Path, /, *, name: str | None = None, cluster: ClusterFile = None) -> None:
+    """Create a run with the frames, attachments and settings of a run's directory in an archive or an export.
+
+    The directory is only read. The new run is open, and workers compute its results again.
+
+    Parameters
+    ----------
+    name
+        The name of the new run. Default: that of the run in DIRECTORY.
+    """
+    from wedgeline.archive.importing import import_run
+
+    with Client(load_config(cluster)) as client:
+        run = import_run(client, directory, name)
+        frames = format_count(run.get_status(0).saved_frame_count, "frame")
+    print(f"run {run.name} is imported with {frames}; finish it with `wedgeline run finish {run.name}`")

@@ -2,12 +2,14 @@
 
 import math
 import signal
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Annotated
 
 import msgspec
 from cyclopts import Parameter
 
+from wedgeline.cli.assignments import parse_stages, read_attachments
 from wedgeline.cli.common import (
     DEFAULT_TIMEOUT,
     EXIT_GAPS,
@@ -24,12 +26,13 @@ from wedgeline.cli.progress import show_progress
 from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, connect
 from wedgeline.errors import InvalidRequestError, UnsavedFramesError
+from wedgeline.protocol.control import GapPolicy
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.sender.api import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 from wedgeline.synthetic.detector import Detector, DetectorSummary, Schedule
 from wedgeline.synthetic.frames import FrameSettings, ImageKind
-from wedgeline.synthetic.images import create_source
+from wedgeline.synthetic.images import ImageSource, create_source
 from wedgeline.synthetic.integration import SYNTHETIC_PROCESSOR, IntegrationSettings
 from wedgeline.synthetic.runs import create_or_resume_run, finish_if_last_sender, list_unsaved_frames
 from wedgeline.units import format_duration, format_size
@@ -47,6 +50,7 @@ def simulate_detector(
     frame_size: Size = 9_000_000,
     max_frame_size: Annotated[int | None, SIZE] = None,
     images: ImageKind | None = None,
+    repeat_crystals: Annotated[bool, Parameter(negative=())] = False,
     rate: float | None = None,
     burst_size: int = 1,
     seed: int = 0,
@@ -55,10 +59,14 @@ def simulate_detector(
     hit_cost: Duration = _DEFAULT_INTEGRATION.hit_seconds,
     frame_sleep: Duration = _DEFAULT_INTEGRATION.sleep_seconds,
     processor: str = SYNTHETIC_PROCESSOR,
+    stage: Sequence[str] = (),
+    attach: Sequence[str] = (),
     wedge_size: int = DEFAULT_WEDGE_SIZE,
     partition: str = "0/1",
     partition_block_size: int = 1,
     on_overflow: OverflowPolicy = "block",
+    on_gap: GapPolicy = "wait",
+    group_by: str | None = None,
     buffer: Size = DEFAULT_BUFFER_BYTES,
     stream_v2: Annotated[str | None, Parameter(name="--stream-v2")] = None,
     connect_timeout: ConnectTimeout = DEFAULT_TIMEOUT,
@@ -79,6 +87,8 @@ def simulate_detector(
         Vary the sizes log-uniformly up to this.
     images
         Send modelled diffraction images, as photon counts or raw ADC values. --frame-size is before compression.
+    repeat_crystals
+        With --images, repeat at most 16 crystals instead of computing one for each hit, to reach a higher rate.
     rate
         Frames per second, of all partitions together. Default: as fast as the cluster accepts them.
     burst_size
@@ -95,6 +105,10 @@ def simulate_detector(
         Its idle time for each frame, to model more workers than there are cores.
     processor
         The processor that a new run names.
+    attach
+        NAME=FILE: an attachment for a new run and its stages. Repeatable.
+    stage
+        NAME=PROCESSOR: with a new run, create the run RUN.NAME, in which PROCESSOR gets the hits. Repeatable.
     wedge_size
         Frames per wedge in a new run.
     partition
@@ -103,31 +117,57 @@ def simulate_detector(
         Consecutive frames in each block of a partition.
     on_overflow
         When the buffer is full, slow down, or refuse the frame and leave a gap as a real detector would.
+    on_gap
+        Whether a wedge of a new run waits for a refused frame, or is processed without it.
+    group_by
+        A key of each image's metadata. The status of a new run counts frames, hits and crystals for each value.
     buffer
         The size of the sender's buffer.
     stream_v2
         Use no cluster: bind this ZeroMQ endpoint and send one Stream V2 series of diffraction-like images.
+        They can be indexed only with --images.
     """
     validate_range("--frames", frames, 0, MAX_FRAME_COUNT)
     schedule = Schedule(math.inf if rate is None else rate, burst_size)
-    frame_settings = FrameSettings(frame_size=frame_size, max_frame_size=max_frame_size, seed=seed, images=images)
+    frame_settings = FrameSettings(
+        frame_size=frame_size,
+        max_frame_size=max_frame_size,
+        seed=seed,
+        images=images,
+        distinct_crystals=images is not None and not repeat_crystals,
+    )
     integration = IntegrationSettings(
         hit_rate=hit_rate, frame_seconds=frame_cost, hit_seconds=hit_cost, sleep_seconds=frame_sleep
     )
     share = parse_partition(partition, partition_block_size)
+    stages = parse_stages(stage)
+    attachments = read_attachments(attach)
     if stream_v2 is not None:
-        if share.count > 1 or burst_size > 1 or max_frame_size is not None or images:
-            raise InvalidRequestError(
-                "--images, --partition, --burst-size and --max-frame-size do not apply to --stream-v2"
-            )
-        return _emit_stream_v2(stream_v2, frames, rate, hit_rate, seed, json)
+        if stages or attachments:
+            option = "--stage" if stages else "--attach"
+            raise InvalidRequestError(f"{option} does not apply to --stream-v2; give it to `wedgeline gateway`")
+        if share.count > 1 or burst_size > 1 or max_frame_size is not None:
+            raise InvalidRequestError("--partition, --burst-size and --max-frame-size do not apply to --stream-v2")
+        return _emit_stream_v2(stream_v2, frames, rate, hit_rate, frame_settings, json)
     if run is None:
         raise InvalidRequestError("no run was named; use `wedgeline simulate RUN --frames N`")
     if rate is None and on_overflow == "refuse":
         raise InvalidRequestError("--on-overflow refuse needs --rate, because nothing else limits the rate")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with connect(cluster, connect_timeout) as client:
-        target = create_or_resume_run(client, run, processor, wedge_size, frames, frame_settings, integration)
+        target = create_or_resume_run(
+            client,
+            run,
+            processor,
+            wedge_size,
+            frames,
+            frame_settings,
+            integration,
+            on_gap,
+            group_by,
+            stages,
+            attachments,
+        )
         source = create_source(frame_settings, IntegrationSettings.from_metadata(target.metadata).hit_rate)
         problem = None
         try:
@@ -176,10 +216,16 @@ def _print_summary(run_name: str, summary: DetectorSummary, is_finished: bool, h
     print(f"run {run_name} is {'finished' if is_finished else 'open until the other partitions have been sent'}")
 
 
-def _emit_stream_v2(endpoint: str, frame_count: int, rate: float | None, hit_rate: float, seed: int, json: bool) -> int:
-    from wedgeline.synthetic.stream_v2 import SyntheticSeries, emit_series  # Needs the optional dependencies.
+def _emit_stream_v2(
+    endpoint: str, frame_count: int, rate: float | None, hit_rate: float, settings: FrameSettings, json: bool
+) -> int:
+    from wedgeline.synthetic.stream_v2 import CrystalSeries, SyntheticSeries, emit_series  # Needs the gateway extra.
 
-    series = SyntheticSeries(frame_count, hit_rate=hit_rate, seed=seed)
+    series = SyntheticSeries(frame_count, hit_rate=hit_rate, seed=settings.seed, has_user_data=True)
+    if settings.images:
+        source = ImageSource(settings, IntegrationSettings(hit_rate=hit_rate))
+        row_count, column_count = source.image_format.shape
+        series = CrystalSeries(frame_count, (row_count, column_count), has_user_data=True, source=source)
     with show_progress("images") as report_progress:
         report = emit_series(
             series, endpoint, rate, on_progress=lambda report: report_progress(report.sent_frame_count, frame_count)

@@ -1,22 +1,28 @@
-"""`wedgeline status`, `gaps` and `history`."""
+"""`wedgeline status`, `gaps`, `failures` and `history`."""
 
 import sys
 import time
 from collections.abc import Iterator
 
 import msgspec
+from pyroaring import BitMap
 from rich.console import Console, Group
 from rich.live import Live
 
-from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, JsonFlag, Timeout, print_json
+from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, JsonFlag, RunName, Timeout, print_json
 from wedgeline.cli.status_view import render_status, render_text
 from wedgeline.cli.terminal import escape_text, format_time, print_diagnostic, print_table
 from wedgeline.client.client import Client
 from wedgeline.config import load_config
 from wedgeline.errors import AuthenticationError, InvalidRequestError, UnavailableError, WedgelineError
 from wedgeline.health import indicators
-from wedgeline.health.run_rules import format_frame_range, select_current_run
-from wedgeline.protocol.status import ClusterStatus, RunStatus
+from wedgeline.health.findings import shorten_reason
+from wedgeline.health.run_rules import select_current_run
+from wedgeline.protocol import control
+from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.limits import MAX_FAULT_PAGE_SIZE
+from wedgeline.protocol.records import format_ranges, iter_ranges
+from wedgeline.protocol.status import ClusterStatus, FailingWedge, Health, RunStatus
 from wedgeline.units import format_count
 
 GAP_LIMIT = 10
@@ -92,11 +98,41 @@ def _watch_status(client: Client, run_name: str | None, json: bool, timeout: flo
     return report
 
 
+def _list_problems(report: Report, includes_warnings: bool) -> list[str]:
+    """The cluster's findings can omit those of an older run, so those of the reported run are taken from its status."""
+    name = report.run.name if report.run else ""
+    findings = [finding for finding in report.cluster.findings if finding.run_name != name]
+    details = {finding.detail for finding in findings}
+    findings += [
+        msgspec.structs.replace(finding, detail=f"run {name}: {finding.detail}")
+        for finding in (report.run.findings if report.run else ())
+        if finding.detail not in details
+    ]
+    return [
+        finding.detail
+        for finding in findings
+        if finding.is_problem or (includes_warnings and finding.health != Health.OK)
+    ]
+
+
+def _iter_gap_rows(status: RunStatus) -> Iterator[tuple[str, str, str]]:
+    excluded_frames = get_gap_frames(status.excluded_frames)
+    for state, gaps in (("missing", status.gaps), ("lost", status.lost_frames)):
+        for gap in gaps:
+            frames = get_gap_frames([gap])
+            excluded = frames & excluded_frames if state == "missing" else BitMap()
+            parts = [(numbers, "pending" if gap.is_pending else state) for numbers in iter_ranges(frames - excluded)]
+            parts += [(numbers, "excluded") for numbers in iter_ranges(excluded)]
+            for numbers, part_state in sorted(parts, key=lambda part: part[0].start):
+                yield format_ranges([numbers]), part_state, gap.reason
+
+
 def show_status(
     run: str | None = None,
     *,
     watch: bool = False,
     check: bool = False,
+    strict: bool = False,
     json: JsonFlag = False,
     timeout: Timeout = DEFAULT_TIMEOUT,
     cluster: ClusterFile = None,
@@ -111,9 +147,11 @@ def show_status(
         Update every second, until interrupted or until the named run is drained.
     check
         Exit with status 1 if the health is critical, or a warning needs a person.
+    strict
+        As --check, but for every warning.
     """
-    if watch and check:
-        raise InvalidRequestError("--watch and --check exclude each other; pass only one of them")
+    if watch and (check or strict):
+        raise InvalidRequestError("--watch excludes --check and --strict; pass only one of them")
     with Client(load_config(cluster)) as client:
         if watch:
             report = _watch_status(client, run, json, timeout)
@@ -121,46 +159,56 @@ def show_status(
         else:
             report = _fetch_report(client, run, None if json else GAP_LIMIT, timeout)
             _print_report(report, run is not None, json)
-    if check and report.cluster.problems:
-        raise WedgelineError(" | ".join(report.cluster.problems))
+    if (check or strict) and (problems := _list_problems(report, strict)):
+        raise WedgelineError(" | ".join(problems))
     return get_exit_status(report.run) if run is not None and report.run else 0
 
 
 def show_gaps(
-    run: str, *, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
+    run: RunName, *, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
 ) -> int:
-    """List the missing frames of a run. The exit status is 3 if the run is finished and has gaps.
-
-    Parameters
-    ----------
-    run
-        The name of the run.
-    """
+    """List the missing frames of a run. The exit status is 3 if the run is finished and has gaps."""
     with Client(load_config(cluster)) as client:
         status = client.get_run(run, timeout).get_status(None, timeout)
     if json:
         print_json({"gaps": status.gaps, "lost_frames": status.lost_frames})
     elif status.gaps or status.lost_frames:
-        rows = [
-            (format_frame_range(gap), "pending" if gap.is_pending else state, gap.reason)
-            for state, gaps in (("missing", status.gaps), ("lost", status.lost_frames))
-            for gap in gaps
-        ]
-        print_table(("FRAMES", "STATE", "REASON"), rows)
+        print_table(("FRAMES", "STATE", "REASON"), list(_iter_gap_rows(status)))
     else:
         print(f"run {run} has no gaps{'' if status.is_finished else ' so far'}")
     return get_exit_status(status)
 
 
+def show_failures(
+    run: RunName, *, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
+) -> None:
+    """List every wedge of a run that has failed and has no result yet."""
+    wedges: list[FailingWedge] = []
+    with Client(load_config(cluster)) as client:
+        info = client.get_run(run, timeout).info
+        while True:
+            first_frame = (wedges[-1].wedge_index + 1) * info.wedge_size if wedges else 0
+            request = control.ListFaults(info.run_id, first_frame, MAX_FAULT_PAGE_SIZE)
+            page = client.registry.call(request, control.FaultList, timeout).failing_wedges
+            wedges += page
+            if len(page) < MAX_FAULT_PAGE_SIZE:
+                break
+    if json:
+        print_json({"failing_wedges": wedges})
+    elif wedges:
+        rows = [(str(wedge.wedge_index), str(wedge.failure_count), shorten_reason(wedge.reason)) for wedge in wedges]
+        print_table(("WEDGE", "FAILURES", "REASON"), rows)
+    else:
+        print(f"run {run} has no failing wedge")
+
+
 def show_history(
-    run: str, wedge: int, *, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
+    run: RunName, wedge: int, *, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
 ) -> None:
     """List each grant, revocation and commit of one wedge.
 
     Parameters
     ----------
-    run
-        The name of the run.
     wedge
         The index of the wedge, from 0.
     """

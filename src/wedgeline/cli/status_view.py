@@ -9,13 +9,14 @@ from rich.text import Text
 
 from wedgeline.cli.terminal import escape_text
 from wedgeline.health import indicators
-from wedgeline.health.findings import shorten_reason
+from wedgeline.health.findings import LIST_LIMIT, shorten_reason
 from wedgeline.health.indicators import Indicator, Level
 from wedgeline.health.run_rules import format_frame_range
+from wedgeline.protocol.control import NON_HIT_REASON
+from wedgeline.protocol.groups import MAX_GROUP_COUNT, OVERFLOW_GROUP
 from wedgeline.protocol.status import ClusterStatus, RunStatus, WedgeState
 from wedgeline.units import format_count
 
-LIST_LIMIT = 5
 MAP_ROW_COUNT = 4
 LEVEL_STYLES = {
     Level.NEUTRAL: "bold",
@@ -64,20 +65,46 @@ def _render_wedge_map(wedge_map: bytes, width: int) -> Iterator[Text]:
 
 
 def _iter_run_faults(run: RunStatus) -> Iterator[Indicator]:
-    failed_gaps = [gap for gap in run.gaps if indicators.is_missing(run, gap)]
-    for label, gaps, level in (
-        ("Gap", failed_gaps, Level.WARNING),
-        ("Unreachable", run.lost_frames, Level.CRITICAL),
-        ("Excluded", run.excluded_frames, Level.NEUTRAL),
+    exclusions = [gap for gap in run.excluded_frames if not (run.parent and gap.reason == NON_HIT_REASON)]
+    for label, gaps, frame_count, level in (
+        ("Gap", run.blocking_frames, run.blocking_frame_count, Level.WARNING),
+        ("Overdue", run.overdue_frames, run.overdue_frame_count, Level.WARNING),
+        ("Unreachable", run.lost_frames[:LIST_LIMIT], run.lost_frame_count, Level.CRITICAL),
+        ("Excluded", exclusions[:LIST_LIMIT], 0, Level.NEUTRAL),
     ):
-        for gap in gaps[:LIST_LIMIT]:
+        for gap in gaps:
             yield Indicator(label, format_frame_range(gap), shorten_reason(gap.reason), level)
-    if max(len(failed_gaps), len(run.lost_frames)) > LIST_LIMIT:
-        yield Indicator("", "...", f"see `wedgeline gaps {run.name}`")
+        if frame_count > sum(gap.last_frame - gap.first_frame + 1 for gap in gaps):
+            yield Indicator("", "...", f"see `wedgeline gaps {run.name}`")
     for wedge in run.failing_wedges[:LIST_LIMIT]:
         yield Indicator("Failing", f"wedge {wedge.wedge_index}", indicators.describe_failure(wedge), Level.WARNING)
     if run.failing_wedge_count > LIST_LIMIT:
-        yield Indicator("", "...", f"{run.failing_wedge_count - LIST_LIMIT:,} more; see `wedgeline history RUN WEDGE`")
+        yield Indicator(
+            "", "...", f"{run.failing_wedge_count - LIST_LIMIT:,} more; see `wedgeline failures {run.name}`"
+        )
+
+
+def _render_groups(run: RunStatus) -> Iterator[RenderableType]:
+    table = Table(box=None, padding=(0, 1), pad_edge=False)
+    table.add_column(render_text(run.group_by or ""), overflow="fold")
+    for header in ("Frames", "Hits", "Hit rate", "Indexed", "Of hits", "Crystals"):
+        table.add_column(header, justify="right", no_wrap=True)
+    is_indexed_by_stage = bool(run.stages) and not any(group.indexed_count for group in run.groups.values())
+    for name, group in run.groups.items():
+        indexing_rate = indicators.NO_VALUE if group.indexing_rate is None else f"{group.indexing_rate:.1%}"
+        indexing_cells = f"{group.indexed_count:,}", indexing_rate, f"{group.crystal_count:,}"
+        table.add_row(
+            render_text(name),
+            f"{group.frame_count:,}",
+            f"{group.hit_count:,}",
+            f"{group.hit_count / group.frame_count:.1%}",
+            *((indicators.NO_VALUE,) * len(indexing_cells) if is_indexed_by_stage else indexing_cells),
+        )
+    yield table
+    if OVERFLOW_GROUP in run.groups:
+        yield render_text(
+            f"{run.group_by} has more than {MAX_GROUP_COUNT} values; {OVERFLOW_GROUP} sums the later ones"
+        )
 
 
 def _render_finding(prefix: str, finding: Indicator) -> Text:
@@ -90,7 +117,7 @@ def render_status(cluster: ClusterStatus, run: RunStatus | None, wedge_map: byte
     level = indicators.describe_finding("", cluster.findings[0]).level
     parts: list[RenderableType] = [Text.assemble("Health: ", render_text(cluster.health, level))]
     parts += [_render_finding("  ", notice) for notice in notices]
-    cluster_indicators = [indicators.describe_space(cluster), indicators.describe_replication(cluster)]
+    cluster_indicators = [indicators.describe_space(cluster), *indicators.list_copy_indicators(cluster, run)]
     if run is None:
         parts += ["No runs", _render_indicators(cluster_indicators)]
     else:
@@ -101,6 +128,8 @@ def render_status(cluster: ClusterStatus, run: RunStatus | None, wedge_map: byte
             ),
             render_text(indicators.describe_run_details(run)),
         ]
+    if run and run.groups:
+        parts += ["", *_render_groups(run)]
     if wedge_map:
         parts += ["", *_render_wedge_map(wedge_map, width)]
     parts += ["", _render_indicators(indicators.list_node_indicators(cluster))]

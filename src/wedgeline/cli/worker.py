@@ -37,8 +37,11 @@ def run_worker(
     command: str | None = None,
     output_format: Annotated[Literal["crystfel", "dials"] | None, Parameter(name="--format")] = None,
     transform: str | None = None,
+    trace_signals: Annotated[bool, Parameter(negative="--no-trace-signals")] = True,
     scratch: Annotated[Path, Parameter(env_var="TMPDIR")] = Path("/tmp"),
     prefetch: Annotated[int | None, SIZE] = None,
+    archive: Path | None = None,
+    prefer_archive: Annotated[bool, Parameter(negative="--no-prefer-archive")] = True,
     try_target: Annotated[str | None, Parameter(name="--try")] = None,
     exit_when_idle: bool = False,
     idle_timeout: Duration = DEFAULT_IDLE_TIMEOUT,
@@ -66,10 +69,16 @@ def run_worker(
         Check the output of --command, and make it name the exported files.
     transform
         `package.module:function`. It gets each frame and its wedge, and returns the image that --command reads.
+    trace_signals
+        Run --command under ptrace, and fail an attempt whose program was signalled.
     scratch
         The directory for the input and output files of --command.
     prefetch
         The most frame bytes that a slot fetches ahead of its processor. Default: up to 1GiB, as memory allows.
+    archive
+        Where this host has mounted the archive. Default: the paths that archivers use.
+    prefer_archive
+        Write fetched wedges to the archive for an archiver to verify, and read archived wedges from it.
     try_target
         RUN:WEDGE. Process that wedge, write the result to stdout and commit nothing.
     exit_when_idle
@@ -88,7 +97,7 @@ def run_worker(
     settings = WorkerSettings(
         name=name or f"{socket.gethostname()}:{os.getpid()}",
         processor_name=processor,
-        processor=_select_processor(processor, processor_version, command, output_format, transform),
+        processor=_select_processor(processor, processor_version, command, output_format, transform, trace_signals),
         scratch_directory=scratch,
         slot_count=slots,
         lease_duration=lease_duration,
@@ -96,6 +105,8 @@ def run_worker(
         shutdown_timeout=shutdown_timeout,
         idle_timeout=idle_timeout if exit_when_idle else None,
         prefetch_bytes=prefetch,
+        archive_directory=archive and archive.absolute(),
+        prefers_archive=prefer_archive,
     )
     if try_target is not None:
         _print_trial(settings, cluster, try_target)
@@ -106,14 +117,19 @@ def run_worker(
 
 
 def _select_processor(
-    name: str, version: str | None, command: str | None, output_format: str | None, transform: str | None
+    name: str,
+    version: str | None,
+    command: str | None,
+    output_format: str | None,
+    transform: str | None,
+    traces_signals: bool,
 ) -> messages.ProcessorSettings:
     if transform is not None and command is None:
         raise InvalidRequestError("--transform applies only to the input of --command; a Python processor can call it")
     if transform is not None and not FUNCTION_PATTERN.fullmatch(transform):
         raise InvalidRequestError(f"--transform is {transform!r}, expected package.module:function")
     if command is not None:
-        return messages.CommandProcessor(command, output_format, version, transform)
+        return messages.CommandProcessor(command, output_format, version, transform, traces_signals)
     if output_format is not None:
         raise InvalidRequestError("--format applies only to the output of --command")
     if name == SYNTHETIC_PROCESSOR:

@@ -1,26 +1,82 @@
-"""Reads frames that have left the receivers from the archive's wedge files."""
+"""Reads frames that have left the receivers from the archive's wedge files, and reports those that are lost."""
 
+import contextlib
 import os
 import socket
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from wedgeline.errors import UnavailableError
-from wedgeline.formats.export_layout import ExportLayout
+from pyroaring import BitMap
+
+from wedgeline.errors import UnavailableError, WedgelineError
+from wedgeline.formats.export_layout import ExportLayout, read_marker
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, decode_bitmap
+from wedgeline.rpc.registry_client import RegistryClient
+
+REPORT_TIMEOUT = 5.0
 
 
 class ArchiveReadError(UnavailableError):
-    """No file has the frames `frame_numbers`, so a retry is of no use."""
+    """No file has the frames `frame_numbers`, or a result or attachment, so a retry is of no use.
 
-    def __init__(self, message: str, frame_numbers: Iterable[int] = ()) -> None:
+    `directory_ids` are the directories of an archive that are known to lack them.
+    """
+
+    def __init__(self, message: str, frame_numbers: Iterable[int] = (), directory_ids: Iterable[int] = ()) -> None:
         super().__init__(message)
         self.frame_numbers = set(frame_numbers)
+        self.directory_ids = set(directory_ids)
+
+    def create_reports(self, run_id: int) -> list[control.ReportFiles]:
+        frames = BitMap(self.frame_numbers)
+        return [
+            control.ReportFiles(run_id, directory_id, control.EMPTY_BITMAP, frames.serialize(), not frames)
+            for directory_id in sorted(self.directory_ids)
+        ]
+
+
+def send_reports(registry: RegistryClient, reports: Iterable[control.ReportFiles]) -> None:
+    """The caller's own outcome matters more than a report, which the next read or the scrub repeats."""
+    with contextlib.suppress(WedgelineError):
+        for report in reports:
+            registry.call(report, control.Done, REPORT_TIMEOUT)
+
+
+@contextlib.contextmanager
+def report_losses(registry: RegistryClient, run_id: int) -> Iterator[None]:
+    try:
+        yield
+    except ArchiveReadError as error:
+        send_reports(registry, error.create_reports(run_id))
+        raise
 
 
 def get_layout(location: control.FrameLocation) -> ExportLayout:
-    return ExportLayout(Path(os.fsdecode(location.directory.path)), location.run_name)
+    return ExportLayout(Path(os.fsdecode(location.directory.path)), location.run_name, location.data_name)
+
+
+def is_mounted(location: control.FrameLocation) -> bool:
+    """Whether this host has the archive of `location`. An export, or an archive without an id, has only its path."""
+    path = get_layout(location).path
+    if not location.marker_id:
+        return os.access(path, os.R_OK | os.X_OK)
+    with contextlib.suppress(OSError):
+        return read_marker(path.parent) == location.marker_id and _is_readable_or_absent(path)
+    return False
+
+
+def can_confirm_loss(location: control.FrameLocation, path: Path) -> bool:
+    """Whether a failed read of `path` shows a loss, and not a missing mount or permission on this host."""
+    return bool(location.marker_id) and is_mounted(location) and _is_readable_or_absent(path)
+
+
+def _is_readable_or_absent(path: Path) -> bool:
+    try:
+        path.stat()
+    except OSError as error:
+        return isinstance(error, FileNotFoundError)
+    return os.access(path, os.R_OK)
 
 
 def describe_unusable_file(path: Path, host: str) -> str:
@@ -50,9 +106,7 @@ def iter_archived_frames(archived: control.ArchivedFrames, rows: list[Row]) -> I
             if read_count > first_count:
                 break
         else:
-            raise ArchiveReadError(
-                _describe_failure(archived, rows[read_count][0]), _find_unreadable_frames(archived, rows, read_count)
-            )
+            raise _create_error(archived, rows, read_count)
 
 
 def _iter_file_views(location: control.FrameLocation, rows: list[Row]) -> Iterator[tuple[Row, memoryview]]:
@@ -84,13 +138,15 @@ def _find_unreadable_frames(archived: control.ArchivedFrames, rows: list[Row], s
     return {first_frame} | ({row[0] for row in wedge_rows} - readable)
 
 
-def _describe_failure(archived: control.ArchivedFrames, number: int) -> str:
+def _create_error(archived: control.ArchivedFrames, rows: list[Row], start: int) -> ArchiveReadError:
+    number = rows[start][0]
     if number in decode_bitmap(archived.discarded_frames):
-        return f"frame {number} was discarded by `wedgeline archive --keep hits`"
-    problems = [
-        describe_unusable_file(
-            get_layout(location).get_wedge_path(number // location.wedge_size), location.directory.host
-        )
-        for location in archived.locations
-    ]
-    return f"frame {number} is only in the archive, but {'; '.join(dict.fromkeys(problems))}"
+        return ArchiveReadError(f"frame {number} was discarded by `wedgeline archive --keep hits`", [number])
+    problems, directory_ids = [], []
+    for location in archived.locations:
+        path = get_layout(location).get_wedge_path(number // location.wedge_size)
+        problems.append(describe_unusable_file(path, location.directory.host))
+        if can_confirm_loss(location, path):
+            directory_ids.append(location.directory_id)
+    message = f"frame {number} is only in the archive, but {'; '.join(dict.fromkeys(problems))}"
+    return ArchiveReadError(message, _find_unreadable_frames(archived, rows, start), directory_ids)

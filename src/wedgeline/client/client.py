@@ -6,13 +6,17 @@ import os
 import secrets
 import socket
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
+from wedgeline.client.archive_access import ArchiveAccess
+from wedgeline.client.creation import build_run_request, build_stage_requests, register_run, require_same_parameters
 from wedgeline.client.lease import Lease
-from wedgeline.client.run import Run, create_run
+from wedgeline.client.run import Run
+from wedgeline.client.stage import Stage
 from wedgeline.config import ClusterConfig, load_config
-from wedgeline.errors import RunNotFoundError
+from wedgeline.errors import RunExistsError, RunNotFoundError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import validate_name
 from wedgeline.protocol.records import Payload
@@ -42,12 +46,13 @@ def connect(cluster_file: str | os.PathLike[str] | None = None, timeout: float =
 class Client:
     """Thread-safe. Leases and senders end when the client is closed. Do not use a client across `fork`."""
 
-    def __init__(self, config: ClusterConfig) -> None:
+    def __init__(self, config: ClusterConfig, archive_directory: Path | None = None) -> None:
         self.config = config
         credential = config.load_credential()
         self.registry = RegistryClient(config.registry_nodes, credential)
         self.records = RecordClient(credential, self.registry.get_membership)
         self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
+        self._archive_access = ArchiveAccess(archive_directory)
         self._first_run_info: control.RunInfo | None = None  # From the first grant.
         self._get_run_info = functools.lru_cache(256)(self._fetch_run_info)
 
@@ -72,26 +77,42 @@ class Client:
         timeout: float | None = DEFAULT_TIMEOUT,
         exist_ok: bool = False,
         image_format: "ImageFormat | None" = None,
+        on_gap: control.GapPolicy = "wait",
+        group_by: str | None = None,
+        stages: Sequence[Stage] = (),
     ) -> Run:
         """Create an open run. `metadata` is JSON data; larger or binary data belongs in `attachments`.
 
         With `processor` None, the frames are only stored. With `exist_ok`, an existing run that has the same name and
         parameters is returned, so each of several senders can make the same call. `send_image` needs `image_format`.
+        With `on_gap` "exclude", a wedge is processed without the frames that its sender reports as failed or missing.
+        `group_by` is a key of each image's metadata, by whose values results and status are divided.
+        Each of `stages` is created with the run, as the run `NAME.STAGE`, and processes its hits.
         """
-        return create_run(
-            self.registry,
-            self.records,
-            name,
-            processor,
-            wedge_size,
-            metadata or {},
-            attachments or {},
-            expected_frame_count,
-            source_run_id=None,
-            exist_ok=exist_ok,
-            image_format=image_format,
-            timeout=timeout,
-        )
+        request = build_run_request(name, processor, wedge_size, metadata or {}, expected_frame_count, on_gap, group_by)
+        all_attachments = attachments = attachments or {}
+        if image_format is not None:
+            from wedgeline.formats.image_format import encode_attachments  # Imports NumPy, which is slow.
+
+            all_attachments = {**attachments, **encode_attachments(image_format, attachments)}
+        stage_requests = build_stage_requests(request, all_attachments, stages)
+        try:
+            info = register_run(self.registry, self.records, request, all_attachments, timeout, stage_requests)
+            run = Run(self.registry, self.records, info)
+        except RunExistsError as error:
+            if not exist_ok:
+                raise
+            try:
+                run = Run(self.registry, self.records, self._fetch_run_info(name, timeout))
+            except RunNotFoundError as cause:
+                raise error from cause  # Another run has the name of a stage.
+            require_same_parameters(run, request, attachments, image_format, [stage.name for stage in stages])
+            for stage in stage_requests:
+                stage_run = Run(self.registry, self.records, self._fetch_run_info(stage.request.name, timeout))
+                require_same_parameters(stage_run, stage.request, stage.attachments, image_format)
+        if image_format is not None:
+            run.image_format = image_format
+        return run
 
     def get_run(self, name: str, timeout: float = DEFAULT_TIMEOUT) -> Run:
         validate_name("run name", name)
@@ -114,11 +135,14 @@ class Client:
         worker_id: str | None = None,
         fingerprint: str | None = None,
         request_key: str | None = None,
+        writes_drafts: bool = False,
     ) -> Lease | None:
         """Wait for a wedge of a run that names `processor`. Return None if there is none within `timeout`.
 
         The first result of a run pins `fingerprint` (default: `processor`), and other fingerprints get nothing from it.
         A caller that supplies a unique `request_key` can end the wait from another thread with `cancel_claim`.
+        Wedges that are only in an archive which this host cannot read are left to other workers.
+        `writes_drafts` is for `wedgeline worker`: it makes archivers wait for the draft of the wedge.
         """
         deadline = math.inf if timeout is None else time.monotonic() + timeout
         while True:
@@ -131,12 +155,19 @@ class Client:
                 lease_duration,
                 min(remaining_seconds, MAX_WAIT_SECONDS),
                 needs_run_info=self._first_run_info is None,
+                unreadable_run_ids=self._archive_access.list_unreadable_run_ids(),
+                writes_drafts=writes_drafts,
             )
             grace_seconds = max(remaining_seconds - request.wait_seconds, CLAIM_GRACE_SECONDS)
             try:
                 reply = self.registry.call_any(request, None if timeout is None else grace_seconds)
                 if isinstance(reply, control.Grant):
-                    return Lease(self.registry, self.records, self._get_granted_run(reply), reply)
+                    self._archive_access.add_local_paths(reply)
+                    lease = Lease(self.registry, self.records, self._get_granted_run(reply), reply)
+                    if self._archive_access.check_grant(reply):
+                        return lease
+                    lease.release()
+                    continue
             except RunNotFoundError:
                 continue  # The run was deleted between the grant and the lookup.
             except BaseException:
@@ -149,7 +180,7 @@ class Client:
 
     def cancel_claim(self, request_key: str) -> None:
         """Withdraw a claim in the background. If it was granted already, the lease is released."""
-        self.registry.send_without_waiting(control.CancelClaim(request_key))
+        self.registry.start_call(control.CancelClaim(request_key))
 
     def get_status(self, timeout: float = DEFAULT_TIMEOUT) -> ClusterStatus:
         return self.registry.call(control.GetClusterStatus(), control.ClusterStatusReply, timeout).status
@@ -167,5 +198,5 @@ class Client:
         info = self._first_run_info = grant.run_info or self._first_run_info
         return info if info and info.run_id == grant.run_id else self._get_run_info(grant.run_id)
 
-    def _fetch_run_info(self, key: str | int, timeout: float = DEFAULT_TIMEOUT) -> control.RunInfo:
+    def _fetch_run_info(self, key: str | int, timeout: float | None = DEFAULT_TIMEOUT) -> control.RunInfo:
         return self.registry.call(control.GetRun(key), control.RunInfo, timeout)

@@ -1,5 +1,6 @@
 """Reads the recorded exports of a run from the disk, to find out what they still hold."""
 
+import contextlib
 import os
 import socket
 from collections.abc import Callable, Iterable, Iterator
@@ -7,13 +8,20 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
-from wedgeline.client.archive_reader import describe_unusable_file, get_layout, restore_lost_rows
+from wedgeline.client.archive_reader import (
+    can_confirm_loss,
+    describe_unusable_file,
+    get_layout,
+    is_mounted,
+    restore_lost_rows,
+    send_reports,
+)
+from wedgeline.client.run_reader import RunReader
 from wedgeline.errors import ProtocolError, StorageError
 from wedgeline.formats.result_file import ResultFile
-from wedgeline.formats.wedge_file import iter_intact_views
+from wedgeline.formats.wedge_file import iter_intact_views, read_contents
 from wedgeline.protocol import control
-from wedgeline.protocol.records import ObjectPointer, Row, decode_bitmap, find_wedges, unpack_rows
-from wedgeline.rpc.registry_client import RegistryClient
+from wedgeline.protocol.records import ObjectPointer, Row, Series, decode_bitmap, find_wedges, unpack_rows
 from wedgeline.storage.disk_reader import DiskReader, evict_file, limit_page_cache
 
 MAX_LISTED_PROBLEM_COUNT = 3
@@ -49,22 +57,56 @@ def _read_rows_or_error(path: Path) -> set[Row] | str:
 
 
 class ExportAudit:
-    def __init__(self, registry: RegistryClient, run: control.RunInfo, timeout: float, map_files: FileMapper) -> None:
-        self._registry = registry
-        self._run = run
+    def __init__(self, run: RunReader, timeout: float, map_files: FileMapper) -> None:
+        self._reader = run
+        self._registry = run.registry
+        self._run = run.info
         self._timeout = timeout
         self._map_files = map_files
         self._problems: list[str] = []
 
     def verify_contents(self) -> control.RunContents:
         """Return the part of what a deletion would remove that has a whole copy at a recorded location."""
-        contents = self._registry.call(control.PlanDeletion(self._run.run_id), control.RunContents, self._timeout)
+        contents = self._registry.call(
+            control.PlanDeletion(self._run.run_id, frame_set_id=self._run.frame_set_id),
+            control.RunContents,
+            self._timeout,
+        )
         exports = self._registry.call(control.GetExports(self._run.run_id), control.ExportList, self._timeout)
         return control.RunContents(
             self.verify_frames(decode_bitmap(contents.frames), exports.frame_locations).serialize(),
-            self._verify_results(exports.result_files).serialize(),
+            self._verify_results(decode_bitmap(contents.result_wedges), exports.result_files).serialize(),
             [name for name in contents.attachments if self._verify_attachment(name, exports.frame_locations)],
+            self.verify_stubs(decode_bitmap(contents.non_hits), exports.frame_locations).serialize(),
         )
+
+    def verify_stubs(self, frames: BitMap, locations: list[control.FrameLocation]) -> BitMap:
+        """Return those of `frames` whose metadata a wedge file holds."""
+        missing_frames = frames.copy()
+        for location in locations:
+            for index in find_wedges(missing_frames, location.wedge_size):
+                path = get_layout(location).get_wedge_path(index)
+                with contextlib.suppress(OSError):
+                    evict_file(path)
+                if contents := read_contents(path):
+                    missing_frames -= self._match_rows(location, index, {stub.row for stub in contents.stubs.values()})
+                if missing_frames.range_cardinality(index * location.wedge_size, (index + 1) * location.wedge_size):
+                    self._add_problem(path, location.directory.host, None)
+        return frames - missing_frames
+
+    def count_lost_objects(self, archived: control.ArchivedObjects, released: dict[Series, BitMap]) -> int:
+        """Count the `released` results and attachments that no file holds."""
+
+        def is_released(pointer: ObjectPointer) -> bool:
+            return pointer.row[0] in released.get(pointer.series, ())
+
+        names = [name for name, pointer in self._run.attachments.items() if is_released(pointer)]
+        lost_count = sum(not self._verify_attachment(name, archived.locations) for name in names)
+        if sum(map(len, released.values())) > len(names):
+            entries = self._reader.list_accepted_results(self._timeout)
+            wedge_indexes = BitMap(entry.wedge_index for entry in entries if is_released(entry.pointer))
+            lost_count += len(wedge_indexes - self._verify_results(wedge_indexes, archived.result_files))
+        return lost_count
 
     def describe_problems(self) -> str:
         """Return a clause for each of the first files that lacked something, or an empty string."""
@@ -73,51 +115,62 @@ class ExportAudit:
         return "; ".join(self._problems[:MAX_LISTED_PROBLEM_COUNT] + ending)
 
     def verify_frames(self, frames: BitMap, locations: list[control.FrameLocation]) -> BitMap:
+        """Also tell the registry what the directories of an archive hold and lack."""
         verified_frames = BitMap()
         for location in locations:
-            wedge_size = location.wedge_size
+            wedge_size, found_frames, absent_frames = location.wedge_size, BitMap(), BitMap()
             wedge_indexes = find_wedges(frames - verified_frames, wedge_size)
             paths = list(map(get_layout(location).get_wedge_path, wedge_indexes))
             for index, path, rows in zip(
                 wedge_indexes, paths, self._map_files(_read_rows_or_error, paths), strict=True
             ):
                 if rows and not isinstance(rows, str):
-                    request = control.GetFrameTable(
-                        self._run.run_id, index * wedge_size, wedge_size, awaits_reports=False
-                    )
-                    table = self._registry.call(request, control.FrameTable, self._timeout).table
-                    verified_frames.update(row[0] for row in restore_lost_rows(unpack_rows(table), rows) if row in rows)
-                if not frames & BitMap(range(index * wedge_size, (index + 1) * wedge_size)) <= verified_frames:
+                    found_frames |= self._match_rows(location, index, rows)
+                wedge_frames = frames & BitMap(range(index * wedge_size, (index + 1) * wedge_size))
+                if wedge_frames - verified_frames - found_frames:
                     self._add_problem(path, location.directory.host, rows if isinstance(rows, str) else None)
+                    if not isinstance(rows, str) and can_confirm_loss(location, path):
+                        absent_frames |= wedge_frames - found_frames
+            verified_frames |= found_frames
+            if location.marker_id and is_mounted(location) and (found_frames or absent_frames):
+                bitmaps = found_frames.serialize(), absent_frames.serialize()
+                send_reports(self._registry, [control.ReportFiles(self._run.run_id, location.directory_id, *bitmaps)])
         return verified_frames
 
-    def _verify_results(self, files: list[control.HostPath]) -> BitMap:
-        verified_wedges, run_id = BitMap(), self._run.run_id
-        status = self._registry.call(control.GetRunStatus(run_id, 0), control.RunStatusReply, self._timeout).status
+    def _match_rows(self, location: control.FrameLocation, wedge_index: int, rows: set[Row]) -> BitMap:
+        """Return the frames of one wedge whose saved size and checksum are among `rows`."""
+        first_frame = wedge_index * location.wedge_size
+        request = control.GetFrameTable(
+            self._run.run_id,
+            first_frame,
+            location.wedge_size,
+            awaits_reports=False,
+            frame_set_id=self._run.frame_set_id,
+        )
+        table = self._registry.call(request, control.FrameTable, self._timeout).table
+        return BitMap(row[0] for row in restore_lost_rows(unpack_rows(table), rows) if row in rows)
+
+    def _verify_results(self, wedge_indexes: BitMap, files: list[control.HostPath]) -> BitMap:
+        """Return those of `wedge_indexes` whose result one of `files` holds."""
+        missing_wedges, status = wedge_indexes.copy(), self._reader.get_status(0, self._timeout)
         for file in files:
-            if len(verified_wedges) >= status.completed_wedge_count:
+            if not missing_wedges:
                 break
-            path, cursor = Path(os.fsdecode(file.path)), 0
+            path = Path(os.fsdecode(file.path))
             try:
                 result_file = ResultFile(path, status.creation_time)
                 if result_file.index:
                     evict_file(path)
-                while page := self._list_results(cursor):
-                    verified_wedges.update(
-                        entry.wedge_index for entry in page if result_file.read_part(entry) is not None
-                    )
-                    cursor = page[-1].cursor
-                if len(verified_wedges) < status.completed_wedge_count:
+                for entry in self._reader.list_accepted_results(self._timeout):
+                    if entry.wedge_index in missing_wedges and result_file.read_part(entry) is not None:
+                        missing_wedges.remove(entry.wedge_index)
+                if missing_wedges:
                     self._add_problem(
                         path, file.host, None if result_file.index or not path.exists() else "no valid index"
                     )
             except OSError as error:
                 self._add_problem(path, file.host, str(error))
-        return verified_wedges
-
-    def _list_results(self, cursor: int) -> list[control.AcceptedResult]:
-        request = control.ListResults(self._run.run_id, cursor)
-        return self._registry.call(request, control.ResultList, self._timeout).results
+        return wedge_indexes - missing_wedges
 
     def _verify_attachment(self, name: str, locations: list[control.FrameLocation]) -> bool:
         for location in locations:

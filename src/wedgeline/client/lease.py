@@ -1,5 +1,6 @@
 """A claim on one wedge."""
 
+import contextlib
 import itertools
 import threading
 import time
@@ -8,10 +9,12 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from wedgeline.client.archive_reader import iter_archived_frames
+from wedgeline.client.archive_reader import iter_archived_frames, report_losses
+from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.validation import encode_hit_frames, validate_counters
-from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundError, StaleTokenError
+from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundError, StaleTokenError, WedgelineError
 from wedgeline.protocol import control
+from wedgeline.protocol.groups import FrameGroup
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.records import ROW, ObjectPointer, Payload, Row, decode_bitmap, pack_rows, unpack_rows
@@ -20,6 +23,13 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
+
+
+LOCATION_TIMEOUT = 2.0
+
+
+class _ReleasedError(Exception):
+    """Frames were released after their grant. The argument says where the archive has them."""
 
 
 class Frame(msgspec.Struct, frozen=True, gc=False):
@@ -79,6 +89,20 @@ def decode_frame_numbers(bitmap: bytes | None) -> list[int]:
     return [] if bitmap is None else list(decode_bitmap(bitmap))
 
 
+class ReadTimer:
+    """Sums the time for which a consumer waits for frames, which tells status whether reads limit the workers."""
+
+    def __init__(self) -> None:
+        self.seconds = 0.0
+
+    def iter_timed(self, frames: Iterator[Frame]) -> Iterator[Frame]:
+        start_time = time.monotonic()
+        for frame in frames:
+            self.seconds += time.monotonic() - start_time
+            yield frame
+            start_time = time.monotonic()
+
+
 class Lease:
     """Does not renew itself. After `StaleTokenError`, abandon the wedge: another worker has it or will get it."""
 
@@ -94,16 +118,50 @@ class Lease:
         self.token = grant.token
         self.frame_numbers = get_frame_numbers(grant)
         self.excluded_frames = decode_frame_numbers(grant.excluded_frames)
+        self.read_timer = ReadTimer()
+        self._collector = GroupCollector(run_info.group_by, grant) if run_info.group_by else None
         self._commit_lock = threading.Lock()
         self._pointer: ObjectPointer | None = None
-        self._is_stored = False
+        self.is_stored = False  # The result has two copies, and the commit request follows at once.
 
     def __repr__(self) -> str:
         return f"Lease(run_name={self.run_name!r}, wedge_index={self.wedge_index}, token={self.token})"
 
     def iter_frames(self, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
         """Yield the frames in order. `timeout` applies to each frame."""
-        return iter_table_frames(self._records, self.run_info, self.grant, self.token, timeout)
+        return self._iter_frames(self.grant, timeout)
+
+    def _iter_frames(self, source: control.Grant, timeout: float) -> Iterator[Frame]:
+        run = self.run_info
+
+        def check_missing(rows: list[Row]) -> None:
+            first_frame, last_frame = self.frame_numbers[0], self.frame_numbers[-1]
+            request = control.GetFrameTable(
+                run.run_id,
+                first_frame,
+                last_frame + 1 - first_frame,
+                awaits_reports=False,
+                frame_set_id=run.frame_set_id,
+            )
+            with contextlib.suppress(WedgelineError):  # A read needs no registry while the receivers have the frames.
+                archived = self._registry.call(request, control.FrameTable, LOCATION_TIMEOUT).archived
+                if archived and rows[0][0] in decode_bitmap(archived.frames):
+                    raise _ReleasedError(archived)
+
+        while source.table:
+            read_count = 0
+            frames = iter_table_frames(self._records, run, source, self.token, timeout, check_missing)
+            try:
+                with report_losses(self._registry, run.run_id):
+                    for frame in self.read_timer.iter_timed(frames):
+                        read_count += 1
+                        if self._collector:
+                            self._collector.add_frame(frame)
+                        yield frame
+                return
+            except _ReleasedError as error:
+                table = source.table[read_count * ROW.size :]
+                source = msgspec.structs.replace(source, table=table, archived=error.args[0])
 
     def renew(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         request = control.RenewLease(self.grant.run_id, self.wedge_index, self.token)
@@ -121,11 +179,22 @@ class Lease:
         counters: Mapping[str, int] | None = None,
         timeout: float = DEFAULT_TIMEOUT,
         hit_frames: Iterable[int] | None = None,
+        is_complete: bool = True,
+        crystal_counts: Mapping[int, int] | None = None,
+        indexed_frames: Iterable[int] = (),
+        groups: dict[str, FrameGroup] | None = None,
     ) -> None:
         """Store `result` on two receivers, then ask the registry to accept it. Safe to repeat with the same bytes.
 
         `hit_frames` names the frames that are hits, and so marks the others as not being hits. None marks no frame.
+        Pass `is_complete=False` if the result may omit frames: then no frame counts as a non-hit.
+
+        `crystal_counts`, by frame number, and `indexed_frames` count in the groups of a run that has `group_by`. In
+        such a run, the frames that `iter_frames` has not yielded are read first, for their metadata. A worker passes
+        the `groups` that its child process has collected instead.
         """
+        if groups is None:
+            groups = self._collect_groups(crystal_counts or {}, indexed_frames, timeout)
         deadline = time.monotonic() + timeout
         view = get_byte_view("result", result)
         validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
@@ -138,14 +207,34 @@ class Lease:
                 self.renew(timeout)
                 raise InvalidRequestError(f"token {self.token} was already committed with different bytes")
             self._pointer = pointer
-            if not self._is_stored:
+            if not self.is_stored:
                 try:
                     self._records.write_object(self.grant.run_id, self.token, view, self.run_info.primaries, timeout)
                 except RunNotFoundError as error:
                     raise StaleTokenError(f"token {self.token} is stale: {error}") from None
-                self._is_stored = True
-        request = control.CommitResult(self.wedge_index, pointer, valid_counters, encoded_hit_frames)
+                self.is_stored = True
+        request = control.CommitResult(
+            self.wedge_index,
+            pointer,
+            valid_counters,
+            encoded_hit_frames,
+            bool(is_complete),
+            self.read_timer.seconds,
+            groups,
+        )
         self._call_with_token(request, round(max(deadline - time.monotonic(), RETRY_DELAY), 2))
+
+    def _collect_groups(
+        self, crystal_counts: Mapping[int, int], indexed_frames: Iterable[int], timeout: float
+    ) -> dict[str, FrameGroup]:
+        def fetch_frames(source: control.Grant) -> Iterator[Frame]:
+            self.renew(timeout)  # The read gets a whole lease duration, and a stale lease reads nothing.
+            return self._iter_frames(source, timeout)
+
+        if self._collector is None:
+            return {}
+        self._collector.read_remaining_frames(fetch_frames)
+        return self._collector.create_groups(crystal_counts, indexed_frames)
 
     def _call_with_token(self, request: control.Request, timeout: float) -> None:
         try:

@@ -13,8 +13,9 @@ from wedgeline.client.client import Client
 from wedgeline.client.export_audit import ExportAudit
 from wedgeline.client.run import Run
 from wedgeline.protocol import control, data
+from wedgeline.protocol.gaps import list_intervals
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import Series, decode_bitmap, find_overlaps, iter_ranges
+from wedgeline.protocol.records import Series, count_overlaps, decode_bitmap
 from wedgeline.rpc.connection_pool import receive_reply
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
@@ -34,6 +35,7 @@ class VerificationReport(msgspec.Struct, kw_only=True):
     corrupt_copy_count: int  # Found now. The receivers have dropped them, and repair replaces them.
     under_replicated_frames: list[tuple[int, int]]
     lost_frames: list[tuple[int, int]]
+    lost_metadata_frames: list[tuple[int, int]]  # Discarded frames whose metadata no archive file holds.
     under_replicated_object_count: int
     lost_object_count: int
     unreachable_receivers: dict[str, str]
@@ -81,8 +83,10 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
     finally:
         executor.shutdown(wait=False)  # After Ctrl-C, closing the client ends the scans.
 
-    # After the scans, because frames can be released during them.
+    # After the scans, because records can be released during them.
     exports = client.registry.call(control.GetExports(run.info.run_id), control.ExportList)
+    archived = client.registry.call(control.GetArchivedObjects(run.info.run_id), control.ArchivedObjects)
+    released_objects = {records.series: records.decode_numbers() for records in archived.objects}
     # Index 0 counts objects, and index 1 frames.
     totals, single_counts, lost_counts = [0, 0], [0, 0], [0, 0]
     single_frames, lost_frames = BitMap(), BitMap()
@@ -90,10 +94,11 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
         numbers, is_frames = records.decode_numbers(), records.series.holds_frames
         if is_frames:
             numbers -= decode_bitmap(exports.released_frames)
+        numbers -= released_objects.get(records.series, BitMap())
         by_domain: defaultdict[str, BitMap] = defaultdict(BitMap)
         for scan in scans:
             by_domain[scan.receiver.failure_domain] |= scan.valid[records.series] & numbers
-        once, twice = find_overlaps(by_domain.values())
+        once, twice = count_overlaps(by_domain.values())
         totals[is_frames] += len(numbers)
         single_counts[is_frames] += len(once - twice)
         lost_counts[is_frames] += len(numbers - once)
@@ -101,18 +106,23 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
             single_frames |= once - twice
             lost_frames |= numbers - once
     released_frames = decode_bitmap(exports.released_frames) - decode_bitmap(exports.discarded_frames)
-    audit = ExportAudit(client.registry, run.info, DEFAULT_TIMEOUT, map)
+    audit = ExportAudit(run, DEFAULT_TIMEOUT, map)
     lost_frames |= released_frames - audit.verify_frames(released_frames, exports.frame_locations)
+    stub_frames = decode_bitmap(exports.stub_frames)
+    lost_stubs = stub_frames - audit.verify_stubs(stub_frames, exports.frame_locations)
+    totals[0] += sum(map(len, released_objects.values()))
+    lost_counts[0] += audit.count_lost_objects(archived, released_objects)
     return VerificationReport(
-        is_valid=not (lost_frames or any(single_counts + lost_counts)),
+        is_valid=not (lost_frames or lost_stubs or any(single_counts + lost_counts)),
         frame_count=totals[1] + len(released_frames),
         released_frame_count=len(released_frames),
         archive_problems=audit.describe_problems(),
         object_count=totals[0],
         read_bytes=sum(scan.byte_count for scan in scans),
         corrupt_copy_count=sum(scan.corrupt_count for scan in scans),
-        under_replicated_frames=[(numbers[0], numbers[-1]) for numbers in iter_ranges(single_frames)],
-        lost_frames=[(numbers[0], numbers[-1]) for numbers in iter_ranges(lost_frames)],
+        under_replicated_frames=list_intervals(single_frames),
+        lost_frames=list_intervals(lost_frames),
+        lost_metadata_frames=list_intervals(lost_stubs),
         under_replicated_object_count=single_counts[0],
         lost_object_count=lost_counts[0],
         unreachable_receivers={scan.receiver.name: scan.error for scan in scans if scan.error},

@@ -10,7 +10,7 @@ from wedgeline.cluster.files import write_file
 from wedgeline.cluster.recovery import collect_seen_epoch
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import PreconditionError
-from wedgeline.registry.dump import count_runs, decode_dump, encode_dump, read_dump, restore_dump
+from wedgeline.registry.dump import count_runs, decode_dump, encode_dump, omit_damaged_records, read_dump, restore_dump
 from wedgeline.units import format_size
 
 ADOPTION_TIMEOUT = 30.0
@@ -26,9 +26,11 @@ def dump_registry(config: ClusterConfig, path: Path, force: bool) -> str:
     return f"Wrote {path} ({format_size(path.stat().st_size)}). Runs: {count_runs(dump)}."
 
 
-def restore_registry(config: ClusterConfig, path: Path, force: bool) -> str:
+def restore_registry(config: ClusterConfig, path: Path, force: bool, omit_damaged: bool = False) -> str:
     """Return a sentence that says what was done."""
     dump = decode_dump(path.read_bytes(), str(path))
+    if omit_damaged:
+        dump = omit_damaged_records(dump)
     # Whatever was saved under an id is in two failure domains, so one that answers has seen the epoch of that id.
     seen_epoch, silent_receivers = collect_seen_epoch(config)
     if len({receiver.domain for receiver in silent_receivers}) > 1:
@@ -37,7 +39,8 @@ def restore_registry(config: ClusterConfig, path: Path, force: bool) -> str:
             "after the dump are unknown; start them, or remove those that are gone for good from the cluster file"
         )
     credential, nodes = config.load_credential(), config.registry_nodes
-    reports = probes.probe_nodes(functools.partial(probes.get_guard_report, include_log=True), nodes, credential)
+    get_report = functools.partial(probes.get_guard_report, include_log=True, timeout=probes.COMMAND_TIMEOUT)
+    reports = probes.probe_nodes(get_report, nodes, credential)
     if len(reports) == len(nodes) and not any(report.state.log for report in reports.values()):
         probes.permit_bootstrap(nodes[0], credential)
     epoch = asyncio.run(restore_dump(config, dump, seen_epoch, force))
@@ -54,7 +57,8 @@ def _wait_for_receiver_epochs(config: ClusterConfig, epoch: int) -> list[str]:
     """
     credential, deadline = config.load_credential(), time.monotonic() + ADOPTION_TIMEOUT
     while True:
-        reports = probes.probe_nodes(probes.get_receiver_report, config.receivers, credential)
+        get_receiver_report = functools.partial(probes.get_receiver_report, timeout=probes.COMMAND_TIMEOUT)
+        reports = probes.probe_nodes(get_receiver_report, config.receivers, credential)
         stale_names = [name for name, report in reports.items() if report.seen_position.epoch < epoch]
         if not stale_names or time.monotonic() > deadline:
             return stale_names

@@ -18,8 +18,8 @@ import urllib.request
 from pathlib import Path
 
 from wedgeline.cluster.etcd_binary import EtcdBinary, inspect_etcd_binary
-from wedgeline.cluster.files import get_cache_directory, lock_file, write_file
-from wedgeline.config import ClusterConfig
+from wedgeline.cluster.files import lock_file, write_file
+from wedgeline.config import ClusterConfig, get_cache_directory
 from wedgeline.errors import ConfigurationError
 
 logger = logging.getLogger(__name__)

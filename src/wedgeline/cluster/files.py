@@ -3,17 +3,12 @@
 import contextlib
 import fcntl
 import os
+import secrets
 from collections.abc import Iterator
 from pathlib import Path
 
-from wedgeline.storage.atomic_file import replace_atomically
-from wedgeline.storage.files import open_descriptor
-
-
-def get_cache_directory() -> Path:
-    directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "wedgeline"
-    directory.mkdir(parents=True, exist_ok=True)
-    return directory
+from wedgeline.errors import InvalidRequestError
+from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
 
 
 @contextlib.contextmanager
@@ -41,7 +36,17 @@ def sync_tree(directory: Path) -> None:
 def write_file(path: Path, content: str | bytes, mode: int = 0o644) -> None:
     """Replace `path` atomically and durably. The content is never readable beyond `mode`."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    with replace_atomically(path) as temporary_path:
+    path = path.resolve()
+    if path.exists() and not path.is_file():
+        raise InvalidRequestError(f"{path} exists and is not a regular file; name a file to create or replace")
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.partial")
+    try:
         temporary_path.touch(0o600, exist_ok=False)
         temporary_path.write_bytes(content.encode() if isinstance(content, str) else content)
         temporary_path.chmod(mode)
+        with open_descriptor(temporary_path, os.O_RDONLY) as descriptor:
+            sync_file(descriptor)
+        temporary_path.replace(path)
+        sync_directory(path.parent)
+    finally:
+        temporary_path.unlink(missing_ok=True)

@@ -5,17 +5,7 @@ from collections.abc import Sequence
 
 from wedgeline.config import NodeConfig
 from wedgeline.errors import ConfigurationError
-from wedgeline.transport.connection import describe_error
-
-
-def is_local_host(host: str) -> bool:
-    try:
-        family, _, _, _, address = socket.getaddrinfo(host, 0)[0]
-        with socket.socket(family) as probe_socket:
-            probe_socket.bind(address)
-    except OSError:
-        return False
-    return True
+from wedgeline.transport.connection import describe_error, is_local_host
 
 
 def listen_on(host: str, port: int) -> socket.socket:

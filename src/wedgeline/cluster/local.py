@@ -18,7 +18,14 @@ from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.files import lock_file
 from wedgeline.cluster.guard_messages import GuardReport
 from wedgeline.cluster.layout import CONFIG_FILE, WORKER_CONFIG_FILE
-from wedgeline.cluster.node_process import PID_DIRECTORY, NodeProcess
+from wedgeline.cluster.node_process import (
+    PID_DIRECTORY,
+    NodeProcess,
+    get_start_time,
+    is_paused_or_ended,
+    list_child_pids,
+)
+from wedgeline.cluster.python_installation import ensure_python
 from wedgeline.config import ClusterConfig, load_config
 from wedgeline.errors import InvalidRequestError, UnavailableError
 from wedgeline.protocol.placement import ReceiverState
@@ -27,6 +34,7 @@ from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
 START_TIMEOUT = 120.0
 REJOIN_TIMEOUT = 20.0
 STOP_TIMEOUT = 5.0
+KILL_TIMEOUT = 120.0  # A killed process does not exit until its disk I/O has completed.
 EXIT_DELAY = 1.0
 POLL_INTERVAL = 0.05
 WEDGELINE_COMMAND = [sys.executable, "-m", "wedgeline"]
@@ -60,6 +68,7 @@ class LocalCluster:
         self.config_path = self.directory / CONFIG_FILE
         self.worker_config_path = self.directory / WORKER_CONFIG_FILE
         self.receiver_command = [*WEDGELINE_COMMAND, "receiver", "serve"]  # `--cluster` and `--name` are appended.
+        self.coordinator_prefix: list[str] = []  # A program that runs the command of a coordinator, such as `env`.
         self._has_parent_death_signal = False
         self._last_unblocked_time = 0.0
         local_files.read_settings(self.directory)
@@ -182,15 +191,15 @@ class LocalCluster:
         return statuses
 
     def signal_node(self, name: str, signal_number: int) -> None:
-        """Send a signal to the node, unless it is down. After SIGKILL, wait until it has exited."""
+        """Send a signal to the node, unless it is down. Wait until SIGKILL or SIGSTOP has taken effect."""
         node = self._get_node(name)
-        if etcd_pid := self._get_etcd_pid(node):
+        if pid := self._get_etcd_pid(node) or node.process.get_pid():
             with contextlib.suppress(ProcessLookupError):
-                os.kill(etcd_pid, signal_number)
-        else:
-            node.process.send_signal(signal_number)
+                os.kill(pid, signal_number)
         if signal_number == signal.SIGKILL:
-            _wait_for_exit([node], START_TIMEOUT)
+            _wait_for_exit([node], KILL_TIMEOUT)
+        elif signal_number == signal.SIGSTOP and pid:
+            _wait_for_pause(pid)
 
     def _list_nodes(self) -> dict[str, _Node]:
         config, nodes = self.config, {}
@@ -226,9 +235,12 @@ class LocalCluster:
         return probes.get_guard_report(self.config.get_registry_node(node.config_name), self._credential)
 
     def _get_etcd_pid(self, node: _Node) -> int | None:
+        """Ask a late guard again, because the caller would otherwise signal the guard instead of its etcd."""
+        deadline = time.monotonic() + STOP_TIMEOUT
         with contextlib.suppress(*CONNECTION_ERRORS):
-            if node.role == "etcd" and node.process.get_pid():
-                return self._get_guard_report(node).etcd_pid
+            while node.role == "etcd" and node.process.get_pid() and time.monotonic() < deadline:
+                with contextlib.suppress(TimeoutError, BlockingIOError):
+                    return self._get_guard_report(node).etcd_pid
         return None
 
     def _build_command(self, node: _Node) -> list[str]:
@@ -238,12 +250,15 @@ class LocalCluster:
         options = ["--cluster", str(self.config_path), "--name", node.config_name]
         if node.role == "receiver":
             return [*self.receiver_command, *options]
-        return [*WEDGELINE_COMMAND, "registry", "serve", *options, "--only", node.role]
+        prefix = self.coordinator_prefix if node.role == "coordinator" else []
+        return [*prefix, *WEDGELINE_COMMAND, "registry", "serve", *options, "--only", node.role]
 
     def _launch_nodes(self, nodes: list[_Node], started_nodes: list[_Node]) -> None:
         """Start those of `nodes` that are down, and append them to `started_nodes`."""
         if any(node.role == "etcd" for node in nodes):
             ensure_etcd_binary(self.config)
+        if any(node.role == "receiver" for node in nodes):
+            ensure_python()
         with lock_file(self.directory / "lock"):
             # A process that was killed just now may still be exiting.
             _wait_for_exit(nodes, EXIT_DELAY)
@@ -339,9 +354,32 @@ def _wait_for_exit(nodes: Iterable[_Node], timeout: float) -> None:
             time.sleep(POLL_INTERVAL / 5)
 
 
+def _wait_for_pause(pid: int) -> None:
+    deadline = time.monotonic() + STOP_TIMEOUT
+    while not is_paused_or_ended(pid) and time.monotonic() < deadline:
+        time.sleep(POLL_INTERVAL / 50)
+
+
 def _stop_nodes(nodes: Iterable[_Node]) -> None:
     nodes = list(nodes)
-    for signal_numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
-        for node, signal_number in itertools.product(nodes, signal_numbers):
-            node.process.send_signal(signal_number)
-        _wait_for_exit(nodes, STOP_TIMEOUT)
+    for node, signal_number in itertools.product(nodes, (signal.SIGTERM, signal.SIGCONT)):
+        node.process.send_signal(signal_number)
+    _wait_for_exit(nodes, STOP_TIMEOUT)
+    _kill_nodes(nodes)
+
+
+def _kill_nodes(nodes: list[_Node]) -> None:
+    """Also wait for the etcd of each killed launch guard, which exits after the guard and holds no pid file lock."""
+    guard_pids = filter(None, (node.process.get_pid() for node in nodes if node.role == "etcd"))
+    etcd_start_times = {pid: get_start_time(pid) for guard_pid in guard_pids for pid in list_child_pids(guard_pid)}
+    for node in nodes:
+        node.process.send_signal(signal.SIGKILL)
+    deadline = time.monotonic() + KILL_TIMEOUT
+    while True:
+        names = [node.process.name for node in nodes if node.process.get_pid() or node.process.is_exiting()]
+        names += [f"pid {pid}" for pid, value in etcd_start_times.items() if value and get_start_time(pid) == value]
+        if not names:
+            return
+        if time.monotonic() > deadline:
+            raise UnavailableError(f"{', '.join(names)} did not exit within {KILL_TIMEOUT:g} s of SIGKILL")
+        time.sleep(POLL_INTERVAL / 5)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from wedgeline.cluster.files import get_cache_directory, lock_file, write_file
+from wedgeline.cluster.files import lock_file, write_file
 from wedgeline.cluster.layout import (
     RECEIVER_PORT_KEYS,
     REGISTRY_PORT_KEYS,
@@ -19,6 +19,7 @@ from wedgeline.cluster.layout import (
     create_cluster_files,
     format_config,
 )
+from wedgeline.config import get_cache_directory
 from wedgeline.errors import ConfigurationError, InvalidRequestError
 from wedgeline.protocol.limits import validate_range
 from wedgeline.transport.memory import read_memory_limit

@@ -6,6 +6,7 @@ reused, or a pid file from before a reboot, never leads to a signal.
 
 import contextlib
 import fcntl
+import glob
 import os
 import subprocess
 import threading
@@ -17,6 +18,35 @@ from wedgeline.cluster.parent_death import add_parent_death_signal
 PID_DIRECTORY = "pids"
 _LOG_TAIL_SIZE = 8192
 _PF_EXITING = 4
+
+
+def is_paused_or_ended(pid: int) -> bool:
+    """A process takes SIGSTOP only when one of its threads is next scheduled. Until then, the others keep running."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return _read_stat_fields(pid)[0] in "TtZX"
+    return True
+
+
+def get_start_time(pid: int) -> int | None:
+    """Return None once every thread has exited. The start time distinguishes processes and threads that reuse `pid`."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        fields = _read_stat_fields(pid)
+        state, thread_count, start_time = fields[0], int(fields[17]), int(fields[19])
+        return start_time if state not in "ZX" or thread_count > 1 else None
+    return None
+
+
+def list_child_pids(pid: int) -> list[int]:
+    child_pids: list[int] = []
+    for path in glob.glob(f"/proc/{pid}/task/*/children"):  # `Path.glob` raises if the process exits meanwhile.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            child_pids += map(int, Path(path).read_text().split())
+    return sorted(child_pids)
+
+
+def _read_stat_fields(pid: int) -> list[str]:
+    """Return the fields of /proc/PID/stat from the state onwards."""
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
 
 
 class NodeProcess:
@@ -37,9 +67,8 @@ class NodeProcess:
     def is_exiting(self) -> bool:
         """The kernel can release the lock of a killed process before it closes the sockets of that process."""
         with contextlib.suppress(FileNotFoundError, ProcessLookupError, ValueError):
-            fields = Path(f"/proc/{int(self._pid_path.read_text())}/stat").read_text().rpartition(") ")[2].split()
-            state, flags, thread_count = fields[0], int(fields[6]), int(fields[17])
-            return bool(flags & _PF_EXITING) and (state not in "ZX" or thread_count > 1)
+            pid = int(self._pid_path.read_text())
+            return bool(int(_read_stat_fields(pid)[6]) & _PF_EXITING) and get_start_time(pid) is not None
         return False
 
     def start(self, command: list[str], has_parent_death_signal: bool) -> None:

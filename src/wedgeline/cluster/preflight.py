@@ -1,5 +1,6 @@
 """Checks a cluster from this host: credentials, ports, versions and free space."""
 
+import functools
 import importlib.metadata
 import os
 import shutil
@@ -17,12 +18,12 @@ from wedgeline.cluster.etcd_installation import find_etcd_binary
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import get_etcd_directory
 from wedgeline.cluster.files import find_existing_ancestor
-from wedgeline.cluster.hosts import is_local_host, listen_on
+from wedgeline.cluster.hosts import listen_on
 from wedgeline.config import ClusterConfig, Credential, NodeConfig, ReceiverConfig, RegistryNodeConfig, Role
 from wedgeline.errors import AuthenticationError, ConfigurationError
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.storage.directory import describe_missing_disk
-from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
+from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error, is_local_host
 from wedgeline.units import format_size
 
 MIN_REGISTRY_FREE_BYTES = 1 << 30
@@ -36,6 +37,13 @@ class Finding(msgspec.Struct, frozen=True):
     detail: str
 
 
+_ONE_DOMAIN_FINDING = Finding(
+    "layout",
+    "error",
+    "all receivers are in one failure domain, so no frame can be saved; add another host",
+)
+
+
 def check_cluster(config: ClusterConfig) -> list[Finding]:
     credential = config.load_credential()
     checks = [
@@ -45,7 +53,7 @@ def check_cluster(config: ClusterConfig) -> list[Finding]:
         *(_check_guard(config, node, credential) for node in config.registry_nodes if credential.role == Role.ADMIN),
         _check_receivers(config, credential),
     ]
-    return _run_checks(checks)
+    return list(dict.fromkeys(_run_checks(checks)))
 
 
 def _run_checks(checks: list[Iterator[Finding]]) -> list[Finding]:
@@ -54,10 +62,9 @@ def _run_checks(checks: list[Iterator[Finding]]) -> list[Finding]:
 
 
 def check_layout(config: ClusterConfig) -> Iterator[Finding]:
-    if config.receivers and len({receiver.domain for receiver in config.receivers}) < 2:
-        detail = "all receivers are in one failure domain, so no frame can be saved; add a host or set failure_domain"
-        yield Finding("layout", "error", detail)
-    hosts = [node.host for node in config.registry_nodes]
+    if len({receiver.domain for receiver in config.receivers}) == 1:
+        yield _ONE_DOMAIN_FINDING
+    hosts = [node.host.lower() for node in config.registry_nodes]
     if (host := max(hosts, key=hosts.count)) and hosts.count(host) * 2 >= len(hosts):
         yield Finding("layout", "warning", f"the registry stops if {host} fails; use three registry hosts")
 
@@ -73,7 +80,7 @@ def _check_secrets(config: ClusterConfig, credential: Credential) -> Iterator[Fi
 def _check_coordinator(node: RegistryNodeConfig, credential: Credential) -> Iterator[Finding]:
     subject = f"{node.name} coordinator"
     try:
-        pong = probes.ping_coordinator(node, credential)
+        pong = probes.ping_coordinator(node, credential, probes.COMMAND_TIMEOUT)
     except CONNECTION_ERRORS as error:
         yield _describe_unreachable(subject, node.host, node.port, error)
     else:
@@ -83,7 +90,7 @@ def _check_coordinator(node: RegistryNodeConfig, credential: Credential) -> Iter
 def _check_guard(config: ClusterConfig, node: RegistryNodeConfig, credential: Credential) -> Iterator[Finding]:
     subject = f"{node.name} etcd"
     try:
-        report = probes.get_guard_report(node, credential)
+        report = probes.get_guard_report(node, credential, timeout=probes.COMMAND_TIMEOUT)
     except CONNECTION_ERRORS as error:
         yield _describe_unreachable(subject, node.host, node.guard_port, error)
         if _is_stopped_local_node(node, error):
@@ -99,7 +106,7 @@ def _check_guard(config: ClusterConfig, node: RegistryNodeConfig, credential: Cr
         return
     for port in (node.etcd_client_port, node.etcd_peer_port):
         try:
-            socket.create_connection((node.host, port), probes.PROBE_TIMEOUT).close()
+            socket.create_connection((node.host, port), probes.COMMAND_TIMEOUT).close()
         except OSError as error:
             yield _describe_unreachable(subject, node.host, port, error)
     role = "leader" if report.is_leader else "follower"
@@ -121,14 +128,19 @@ def _check_etcd_binary(config: ClusterConfig, node: RegistryNodeConfig, subject:
 
 def _check_receivers(config: ClusterConfig, credential: Credential) -> Iterator[Finding]:
     """The worker's file names no receivers, so those that the registry knows are checked too."""
-    statuses = probes.probe_nodes(probes.get_cluster_status, config.registry_nodes, credential)
+    get_status = functools.partial(probes.get_cluster_status, timeout=probes.COMMAND_TIMEOUT)
+    statuses = probes.probe_nodes(get_status, config.registry_nodes, credential)
     nodes: dict[str, NodeConfig] = {receiver.name: receiver for receiver in config.receivers}
     if not statuses:
         yield Finding("registry", "error", "no coordinator is active")
-    states = {}
+    states, domains = {}, set()
     for receiver in (receiver for status in statuses.values() for receiver in status.receivers):
         nodes.setdefault(receiver.name, NodeConfig(name=receiver.name, host=receiver.host, port=receiver.port))
         states[receiver.name] = receiver.state
+        if receiver.state != ReceiverState.RETIRED:
+            domains.add(receiver.failure_domain)
+    if len(domains) == 1:  # Unlike the cluster file, the registry knows which addresses belong to one machine.
+        yield _ONE_DOMAIN_FINDING
     yield from _run_checks([_check_receiver(node, credential, states.get(name)) for name, node in nodes.items()])
 
 
@@ -137,14 +149,19 @@ def _check_receiver(node: NodeConfig, credential: Credential, state: ReceiverSta
         yield Finding(node.name, "ok", "retired")
         return
     try:
-        report = probes.get_receiver_report(node, credential)
+        report = probes.get_receiver_report(node, credential, timeout=probes.COMMAND_TIMEOUT)
     except CONNECTION_ERRORS as error:
         yield _describe_unreachable(node.name, node.host, node.port, error)
         if isinstance(node, ReceiverConfig) and _is_stopped_local_node(node, error):
             yield from _check_stopped_node(node.name, node, [node.port], node.data_directories)
         return
     yield from _check_version(node.name, report.version)
-    if problem := report.health.problem or (None if report.is_serving else "it has not reached the registry"):
+    if not report.is_free_threaded:
+        detail = "runs with a GIL, at half the rate; run `wedgeline cluster install-python` on its host, and restart it"
+        yield Finding(node.name, "warning", detail)
+    if state == ReceiverState.DRAINING and report.health.problem == f"{node.name} is {state}":
+        yield Finding(node.name, "ok", "draining")
+    elif problem := report.health.problem or (None if report.is_serving else "it has not reached the registry"):
         yield Finding(node.name, "error", problem)
     else:
         yield Finding(node.name, "ok", f"serving, {format_size(report.health.free_bytes)} free")

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 
@@ -17,14 +17,14 @@ from wedgeline.cluster.guard_messages import (
     guard_reply_decoder,
 )
 from wedgeline.config import Credential, NodeConfig, RegistryNodeConfig
-from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control, data
 from wedgeline.protocol.codec import encode_value
-from wedgeline.protocol.messages import Failure, Message, Position
+from wedgeline.protocol.messages import Message, Position, unwrap_reply
 from wedgeline.protocol.status import ClusterStatus
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
 
 PROBE_TIMEOUT = 1.0
+COMMAND_TIMEOUT = 5.0  # `cluster check`, `registry restore` and `registry recover` do not retry a busy node.
 LOG_READ_TIMEOUT = 10.0
 REBUILD_TIMEOUT = 600.0
 MAX_CONCURRENT_PROBE_COUNT = 64
@@ -33,33 +33,37 @@ _Node = TypeVar("_Node", bound=NodeConfig)
 _Reply = TypeVar("_Reply")
 
 
-def get_guard_report(node: RegistryNodeConfig, credential: Credential, include_log: bool = False) -> GuardReport:
-    reply = _call_guard(node, credential, GetGuardReport(include_log), LOG_READ_TIMEOUT)
-    return _check_reply(node, reply, GuardReport)
+def get_guard_report(
+    node: RegistryNodeConfig, credential: Credential, include_log: bool = False, timeout: float = PROBE_TIMEOUT
+) -> GuardReport:
+    reply = _call_guard(node, credential, GetGuardReport(include_log), LOG_READ_TIMEOUT, timeout)
+    return unwrap_reply(reply, GuardReport)
 
 
 def request_quorum_rebuild(node: RegistryNodeConfig, credential: Credential, seen_epoch: int) -> int:
     reply = _call_guard(node, credential, RebuildQuorum(seen_epoch), REBUILD_TIMEOUT)
-    return _check_reply(node, reply, QuorumRebuilt).epoch
+    return unwrap_reply(reply, QuorumRebuilt).epoch
 
 
 def permit_bootstrap(node: RegistryNodeConfig, credential: Credential) -> None:
-    _check_reply(node, _call_guard(node, credential, PermitBootstrap(), LOG_READ_TIMEOUT), GuardReport)
+    unwrap_reply(_call_guard(node, credential, PermitBootstrap(), LOG_READ_TIMEOUT), GuardReport)
 
 
-def get_receiver_report(node: NodeConfig, credential: Credential) -> data.ReceiverReport:
-    with contextlib.closing(Connection.open(node, credential, PROBE_TIMEOUT)) as connection:
-        connection.send_message(data.GetReceiverReport())
-        return _check_reply(node, connection.receive_message(data.data_reply_decoder), data.ReceiverReport)
+def get_receiver_report(
+    node: NodeConfig, credential: Credential, includes_usage: bool = False, timeout: float = PROBE_TIMEOUT
+) -> data.ReceiverReport:
+    with contextlib.closing(Connection.open(node, credential, timeout)) as connection:
+        connection.send_message(data.GetReceiverReport(includes_usage))
+        return unwrap_reply(connection.receive_message(data.data_reply_decoder), data.ReceiverReport)
 
 
-def ping_coordinator(node: NodeConfig, credential: Credential) -> control.Pong:
-    return _check_reply(node, _call_coordinator(node, credential), control.Pong)
+def ping_coordinator(node: NodeConfig, credential: Credential, timeout: float = PROBE_TIMEOUT) -> control.Pong:
+    return unwrap_reply(_call_coordinator(node, credential, timeout), control.Pong)
 
 
-def get_cluster_status(node: NodeConfig, credential: Credential) -> ClusterStatus:
-    reply = _call_coordinator(node, credential, control.GetClusterStatus())
-    return _check_reply(node, reply, control.ClusterStatusReply).status
+def get_cluster_status(node: NodeConfig, credential: Credential, timeout: float = PROBE_TIMEOUT) -> ClusterStatus:
+    reply = _call_coordinator(node, credential, timeout, control.GetClusterStatus())
+    return unwrap_reply(reply, control.ClusterStatusReply).status
 
 
 def probe_nodes(
@@ -74,25 +78,23 @@ def probe_nodes(
     return replies
 
 
-def _call_guard(node: RegistryNodeConfig, credential: Credential, request: Message, timeout: float) -> object:
-    with contextlib.closing(Connection.open(GuardEndpoint.create(node), credential, PROBE_TIMEOUT)) as connection:
-        connection.set_timeouts(timeout, PROBE_TIMEOUT)
+def _call_guard(
+    node: RegistryNodeConfig,
+    credential: Credential,
+    request: Message,
+    timeout: float,
+    connect_timeout: float = COMMAND_TIMEOUT,
+) -> object:
+    with contextlib.closing(Connection.open(GuardEndpoint.create(node), credential, connect_timeout)) as connection:
+        connection.set_timeouts(timeout, connect_timeout)
         connection.send_message(request)
         return connection.receive_message(guard_reply_decoder)
 
 
-def _call_coordinator(node: NodeConfig, credential: Credential, *requests: Message) -> object:
+def _call_coordinator(node: NodeConfig, credential: Credential, timeout: float, *requests: Message) -> object:
     """Send `Hello`, then each of `requests`. Return the last reply."""
-    with contextlib.closing(Connection.open(node, credential, PROBE_TIMEOUT)) as connection:
+    with contextlib.closing(Connection.open(node, credential, timeout)) as connection:
         for call_id, request in enumerate([control.Hello("probe"), *requests]):
             connection.send_message(control.Call(call_id, None, Position(), msgspec.Raw(encode_value(request))))
             reply = connection.receive_message(control.answer_decoder).reply
-    return reply
-
-
-def _check_reply(node: NodeConfig, reply: Any, reply_type: type[_Reply]) -> _Reply:
-    if isinstance(reply, Failure):
-        raise reply.to_error()
-    if not isinstance(reply, reply_type):
-        raise UnavailableError(f"{node.name} answered {type(reply).__name__}, expected {reply_type.__name__}")
     return reply

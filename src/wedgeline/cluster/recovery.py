@@ -30,7 +30,8 @@ def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
             "Halted coordinators resume by themselves; start any that has exited."
         )
 
-    reports = probes.probe_nodes(functools.partial(probes.get_guard_report, include_log=True), candidates, credential)
+    get_report = functools.partial(probes.get_guard_report, include_log=True, timeout=probes.COMMAND_TIMEOUT)
+    reports = probes.probe_nodes(get_report, candidates, credential)
     positions = {
         node: log.position
         for node in candidates
@@ -55,8 +56,10 @@ def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
 def collect_seen_epoch(config: ClusterConfig) -> tuple[int, list[ReceiverConfig]]:
     """Return the highest epoch that a receiver or a coordinator has seen, and the receivers that did not answer."""
     credential = config.load_credential()
-    reports = probes.probe_nodes(probes.get_receiver_report, config.receivers, credential)
-    pongs = probes.probe_nodes(probes.ping_coordinator, config.registry_nodes, credential)
+    get_report = functools.partial(probes.get_receiver_report, timeout=probes.COMMAND_TIMEOUT)
+    ping_coordinator = functools.partial(probes.ping_coordinator, timeout=probes.COMMAND_TIMEOUT)
+    reports = probes.probe_nodes(get_report, config.receivers, credential)
+    pongs = probes.probe_nodes(ping_coordinator, config.registry_nodes, credential)
     epochs = [*(report.seen_position.epoch for report in reports.values()), *(pong.epoch for pong in pongs.values())]
     return max(epochs, default=0), [receiver for receiver in config.receivers if receiver.name not in reports]
 

@@ -18,7 +18,7 @@ ExecStart={command}
 Restart=always
 RestartSec=1
 KillMode=mixed
-UMask=0077
+UMask={umask}
 
 [Install]
 WantedBy=default.target
@@ -60,7 +60,8 @@ def write_service_files(
     ):
         if role in roles:
             command_line = " ".join([*map(_quote_unit_argument, command), instance_option])
-            unit = _UNIT.format(description=description, command=command_line)
+            umask = "0027" if role == "archive" else "0077"  # The user group and its workers read the archive.
+            unit = _UNIT.format(description=description, command=command_line, umask=umask)
             write_file(directory / "systemd" / f"wedgeline-{role}@.service", unit)
     for role, command, usage in (
         ("worker", worker_command, "--processor package.module:function"),

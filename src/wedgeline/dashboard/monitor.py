@@ -1,21 +1,29 @@
 """One poll of the registry that every viewer shares. The last answer outlives an outage, marked as stale."""
 
+import contextlib
 import functools
 import logging
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from typing import Any, Self
+from typing import Any, Self, cast
 
 import msgspec
 
 from wedgeline.client.client import Client
 from wedgeline.dashboard import views
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, UnavailableError, WedgelineError
+from wedgeline.health.findings import LIST_LIMIT
 from wedgeline.health.run_rules import select_current_run
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_TEXT_LENGTH, validate_name, validate_range
+from wedgeline.protocol.limits import (
+    MAX_FAULT_PAGE_SIZE,
+    MAX_FRAME_COUNT,
+    MAX_TEXT_LENGTH,
+    validate_name,
+    validate_range,
+)
 from wedgeline.protocol.status import ClusterStatus, Gap, RunStatus
 
 POLL_INTERVAL = 1.0
@@ -97,14 +105,17 @@ class StatusMonitor:
         validate_range("wedge", wedge_index, 0, MAX_FRAME_COUNT)
         return self._fetch_shared(self._fetch_history, run_name, wedge_index)
 
-    def get_gap_page(self, run_name: str, first_frame: int) -> object:
+    def get_fault_page(self, run_name: str, first_frame: int) -> object:
         validate_range("first_frame", first_frame, 0, MAX_FRAME_COUNT)
-        return self._fetch_shared(self._fetch_gap_page, run_name, first_frame)
+        return self._fetch_shared(self._fetch_fault_page, run_name, first_frame)
 
     def get_run_page(self, text: str, is_sorted_by_hit_rate: bool, offset: int) -> object:
         validate_range("offset", offset, 0, MAX_FRAME_COUNT)
         request = control.SearchRuns(text[:MAX_TEXT_LENGTH], is_sorted_by_hit_rate, offset, RUN_PAGE_SIZE)
         return self._fetch_shared(self._fetch_run_page, request)
+
+    def get_run_status(self, run_name: str) -> RunStatus:
+        return cast(RunStatus, self._fetch_shared(self._fetch_run_status, run_name))
 
     def _fetch_shared(self, fetch: Callable[..., object], *arguments: Any) -> object:
         if error := self._error:
@@ -114,29 +125,31 @@ class StatusMonitor:
     def _fetch_run_page(self, request: control.SearchRuns) -> views.RunPage:
         return views.create_run_page(self._client.registry.call(request, control.RunSearchResult, self._timeout))
 
-    def _fetch_gaps(self, run_id: int, first_frame: int, limit: int) -> list[list[Gap]]:
-        """Return the ranges of missing frames, and those of unreachable frames."""
-        requests = [control.GetGaps(run_id, first_frame, limit, is_lost) for is_lost in (False, True)]
-        return [self._client.registry.call(request, control.GapList, self._timeout).gaps for request in requests]
+    def _fetch_faults(self, run_id: int, first_frame: int, limit: int) -> control.FaultList:
+        request = control.ListFaults(run_id, first_frame, limit)
+        return self._client.registry.call(request, control.FaultList, self._timeout)
 
-    def _fetch_gap_page(self, run_name: str, first_frame: int) -> views.GapPage:
+    def _fetch_fault_page(self, run_name: str, first_frame: int) -> views.FaultPage:
         run = self._client.get_run(run_name, self._timeout)
-        gaps, lost_frames = self._fetch_gaps(run.info.run_id, first_frame, views.GAP_PAGE_SIZE + 1)
-        return views.create_gap_page(gaps, lost_frames, run.wedge_size, views.GAP_PAGE_SIZE)
+        faults = self._fetch_faults(run.info.run_id, first_frame, views.FAULT_PAGE_SIZE + 1)
+        return views.create_fault_page(faults, run.wedge_size)
 
     def _fetch_history(self, run_name: str, wedge_index: int) -> views.HistoryView:
         run = self._client.get_run(run_name, self._timeout)
         frames = range(wedge_index * run.wedge_size, (wedge_index + 1) * run.wedge_size)
-        gaps, lost_frames = (
-            [
-                msgspec.structs.replace(gap, last_frame=min(gap.last_frame, frames[-1]))
-                for gap in ranges
-                if gap.first_frame in frames
-            ]
-            for ranges in self._fetch_gaps(run.info.run_id, frames.start, run.wedge_size)
+
+        def create_faults(gaps: list[Gap], condition: str) -> list[views.Fault]:
+            gaps = [msgspec.structs.replace(gap, last_frame=min(gap.last_frame, frames[-1])) for gap in gaps]
+            return [views.create_gap_fault(gap, condition, run.wedge_size) for gap in gaps if gap.first_frame in frames]
+
+        limit = min(run.wedge_size, MAX_FAULT_PAGE_SIZE)
+        faults = self._fetch_faults(run.info.run_id, frames.start, limit)
+        request = control.GetGaps(run.info.run_id, frames.start, limit, is_excluded=True)
+        return views.create_history_view(
+            run.get_wedge_history(wedge_index, self._timeout),
+            create_faults(faults.missing_frames, "missing") + create_faults(faults.lost_frames, "unreachable"),
+            create_faults(self._client.registry.call(request, control.GapList, self._timeout).gaps, "excluded"),
         )
-        page = views.create_gap_page(gaps, lost_frames, run.wedge_size, run.wedge_size)
-        return views.create_history_view(run.get_wedge_history(wedge_index, self._timeout), page.faults)
 
     def _register_view(self, run_name: str) -> None:
         validate_name("run name", run_name)
@@ -188,9 +201,16 @@ class StatusMonitor:
     def _fetch_run_view(self, run_name: str) -> PolledRun:
         try:
             run = self._client.get_run(run_name, self._timeout)
-            status = run.get_status(views.GAP_PAGE_SIZE + 1, self._timeout)
+            status = run.get_status(LIST_LIMIT + 1, self._timeout)
             wedge_map = run.get_wedge_map(self._timeout)
         except (RunNotFoundError, InvalidRequestError) as error:
             return PolledRun(error=str(error))
         samples = self._samples.get((run_name, status.creation_time), ())
-        return PolledRun(status, views.create_run_view(status, wedge_map, samples))
+        stages = []
+        for stage_name in status.stages:
+            with contextlib.suppress(RunNotFoundError):  # It was deleted after `status` was read.
+                stages.append(self._fetch_run_status(stage_name))
+        return PolledRun(status, views.create_run_view(status, stages, wedge_map, samples))
+
+    def _fetch_run_status(self, run_name: str) -> RunStatus:
+        return self._client.get_run(run_name, self._timeout).get_status(0, self._timeout)

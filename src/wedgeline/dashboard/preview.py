@@ -13,11 +13,13 @@ import msgspec
 
 from wedgeline.client.client import Client
 from wedgeline.client.lease import iter_table_frames
-from wedgeline.client.run import BULK_READ_PRIORITY, Run
+from wedgeline.client.run import Run
 from wedgeline.dashboard.thumbnail import create_thumbnail
 from wedgeline.errors import ProtocolError, WedgelineError
 from wedgeline.formats.nxmx import load_start_message
+from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.protocol import control
+from wedgeline.protocol.data import BULK_READ_PRIORITY
 from wedgeline.protocol.records import decode_bitmap, pack_rows, unpack_rows
 
 REFRESH_INTERVAL = 2.0
@@ -36,6 +38,14 @@ class PreviewImage(msgspec.Struct, frozen=True):
 class Preview(msgspec.Struct, frozen=True):
     latest: PreviewImage = PreviewImage("Loading")
     hit: PreviewImage = PreviewImage("Loading")
+
+
+def is_image(payload: bytes) -> bool:
+    try:
+        parse_image(payload)
+    except ProtocolError:
+        return False
+    return True
 
 
 class _RunPreview:
@@ -71,7 +81,10 @@ class _RunPreview:
 
     def _render_last_frame(self, numbers: range, previous: PreviewImage) -> PreviewImage | None:
         """Return None if none of `numbers` is saved."""
-        request = control.GetFrameTable(self.run.info.run_id, numbers.start, len(numbers), awaits_reports=False)
+        info = self.run.info
+        request = control.GetFrameTable(
+            info.run_id, numbers.start, len(numbers), awaits_reports=False, frame_set_id=info.frame_set_id
+        )
         page = self._client.registry.call(request, control.FrameTable, self._timeout)
         rows = unpack_rows(page.table)[-1:]
         if not rows:
@@ -84,6 +97,8 @@ class _RunPreview:
         try:
             page = msgspec.structs.replace(page, table=pack_rows(rows))
             (frame,) = iter_table_frames(self._client.records, self.run.info, page, BULK_READ_PRIORITY, self._timeout)
+            if not is_image(frame.payload):
+                return PreviewImage(f"Frame {number:,} cannot be shown: it is not an image", number)
             thumbnail = create_thumbnail(frame.to_array(), load_start_message(self.run.attachments))
         except ProtocolError as error:
             return PreviewImage(f"Frame {number:,} cannot be shown: {error}", number)

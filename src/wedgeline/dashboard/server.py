@@ -18,9 +18,11 @@ import msgspec
 
 from wedgeline.config import Credential, Role, format_address
 from wedgeline.dashboard.monitor import StatusMonitor
+from wedgeline.dashboard.views import MergeView
 from wedgeline.errors import ConfigurationError, InvalidRequestError, RunNotFoundError, WedgelineError
 
 if TYPE_CHECKING:
+    from wedgeline.dashboard.merge_service import MergeService
     from wedgeline.dashboard.preview import PreviewService
 
 CONTENT_TYPES = {
@@ -29,6 +31,7 @@ CONTENT_TYPES = {
     "js": "text/javascript; charset=utf-8",
     "svg": "image/svg+xml",
 }
+MERGE_HINT = "To plot completeness, multiplicity and CC1/2, use `wedgeline dashboard --space-group SYMBOL`"
 RESPONSE_HEADERS = {
     # Trusted Types with no policy make every assignment to innerHTML an error.
     "Content-Security-Policy": (
@@ -59,6 +62,10 @@ class RunQuery(msgspec.Struct):
     offset: int = 0
 
 
+class MergeQuery(msgspec.Struct):
+    run: str
+
+
 class PreviewQuery(msgspec.Struct):
     run: str
     id: str = ""
@@ -79,8 +86,15 @@ class DashboardServer(socketserver.ThreadingTCPServer):
     request_queue_size = 256
 
     def __init__(
-        self, monitor: StatusMonitor, host: str, port: int, secret: str, previews: "PreviewService | None" = None
+        self,
+        monitor: StatusMonitor,
+        host: str,
+        port: int,
+        secret: str,
+        previews: "PreviewService | None" = None,
+        merges: "MergeService | None" = None,
     ) -> None:
+        self.merges = merges
         self.previews = previews
         self.monitor = monitor
         self.path_prefix = f"/{secret}"
@@ -142,11 +156,15 @@ class _RequestHandler(BaseHTTPRequestHandler):
             self._send_json(HTTPStatus.OK, self.server.monitor.get_history(query.run, query.wedge))
         elif path == "/api/gaps":
             gap_query = msgspec.convert(parameters, GapQuery, strict=False)
-            self._send_json(HTTPStatus.OK, self.server.monitor.get_gap_page(gap_query.run, gap_query.first_frame))
+            self._send_json(HTTPStatus.OK, self.server.monitor.get_fault_page(gap_query.run, gap_query.first_frame))
         elif path == "/api/runs":
             run_query = msgspec.convert(parameters, RunQuery, strict=False)
             page = self.server.monitor.get_run_page(run_query.text, run_query.order == "hit_rate", run_query.offset)
             self._send_json(HTTPStatus.OK, page)
+        elif path == "/api/merge":
+            run = self.server.monitor.get_run_status(msgspec.convert(parameters, MergeQuery).run)
+            merges = self.server.merges
+            self._send_json(HTTPStatus.OK, merges.get_view(run) if merges else MergeView(MERGE_HINT))
         elif path == "/api/preview" and previews is not None:
             self._send_json(HTTPStatus.OK, previews.get_preview(msgspec.convert(parameters, PreviewQuery).run))
         elif path == "/api/preview.png" and previews is not None:

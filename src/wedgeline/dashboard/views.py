@@ -11,10 +11,11 @@ from wedgeline.health.history import RECENT_SECONDS
 from wedgeline.health.indicators import Indicator
 from wedgeline.health.run_rules import format_frame_range
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.protocol.groups import MAX_GROUP_COUNT, OVERFLOW_GROUP, GroupStatus
 from wedgeline.protocol.status import ClusterStatus, Gap, RunStatus
 
-GAP_PAGE_SIZE = 20
+FAULT_PAGE_SIZE = 20
+GROUP_COLUMNS = ["Group", "Frames", "Hits", "Hit rate", "Indexed", "Crystals", "Indexing rate"]
 
 
 class Sample(msgspec.Struct, frozen=True):
@@ -33,7 +34,7 @@ class Fault(msgspec.Struct, frozen=True):
     reason: str
 
 
-class GapPage(msgspec.Struct, frozen=True):
+class FaultPage(msgspec.Struct, frozen=True):
     faults: list[Fault]
     next_frame: int | None  # The first frame of the next page, if there is one.
 
@@ -41,11 +42,38 @@ class GapPage(msgspec.Struct, frozen=True):
 class RunRow(msgspec.Struct, frozen=True):
     state: Indicator
     hit_rate: str
+    is_archived: bool
 
 
 class RunPage(msgspec.Struct, frozen=True):
     runs: list[RunRow]
     match_count: int
+
+
+class GroupTable(msgspec.Struct, frozen=True):
+    note: str
+    columns: list[str]
+    rows: list[list[str]]
+
+
+class PlotPoint(msgspec.Struct, frozen=True):
+    x: float  # A crystal count, or 1/d^2 at the high-resolution limit of a shell.
+    completeness: float
+    multiplicity: float
+    cc_half: float | None
+
+
+class MergeSeries(msgspec.Struct, frozen=True):
+    label: str
+    cells: list[str]  # Its row of the table, after the label.
+    history: list[PlotPoint]
+    shells: list[PlotPoint]
+
+
+class MergeView(msgspec.Struct, frozen=True):
+    note: str
+    problems: list[Indicator] = []
+    series: list[MergeSeries] = []  # The total, then each group. Empty until a crystal is merged.
 
 
 class RunView(msgspec.Struct, frozen=True, kw_only=True):
@@ -57,17 +85,19 @@ class RunView(msgspec.Struct, frozen=True, kw_only=True):
     planned_wedge_count: int
     map_states: list[int]  # The wedge map, run-length encoded.
     map_lengths: list[int]
-    failures: list[Fault]
-    gaps: GapPage
-    unlisted_faults: str
+    fault_counts: str
     samples: list[Sample]
+    parent: str | None
+    stages: list[str]
+    groups: GroupTable | None  # None without `group_by`.
+    merged_run: str | None  # The run itself or else its first stage that has indexed a frame.
 
 
 class ClusterView(msgspec.Struct, frozen=True, kw_only=True):
     headline: Indicator
     notices: list[Indicator]
     space: Indicator
-    replication: Indicator
+    copies: list[Indicator]
     nodes: list[Indicator]
 
 
@@ -83,6 +113,7 @@ class HistoryView(msgspec.Struct, frozen=True):
     events: list[EventView]
     omitted_event_count: int
     missing_frames: list[Fault]
+    excluded_frames: list[Fault]
 
 
 def create_sample(sample_time: float, cluster: ClusterStatus, run: RunStatus) -> Sample:
@@ -104,43 +135,91 @@ def create_cluster_view(cluster: ClusterStatus, run: RunStatus | None) -> Cluste
         headline=indicators.select_headline(cluster, run),
         notices=indicators.list_notices(cluster, run),
         space=indicators.describe_space(cluster),
-        replication=indicators.describe_replication(cluster),
+        copies=indicators.list_copy_indicators(cluster, run),
         nodes=indicators.list_node_indicators(cluster),
     )
 
 
 def create_run_page(result: control.RunSearchResult) -> RunPage:
     rows = [
-        RunRow(indicators.describe_finding(run.name, run.findings[0]), indicators.format_mean_rate(run, "hits"))
+        RunRow(
+            indicators.describe_finding(run.name, run.findings[0]),
+            indicators.format_mean_rate(run, "hits"),
+            run.is_archived,
+        )
         for run in result.runs
     ]
     return RunPage(rows, result.match_count)
 
 
-def create_gap_page(gaps: list[Gap], lost_frames: list[Gap], wedge_size: int, limit: int) -> GapPage:
-    """Merge the lists in frame order. Each must hold more than `limit` ranges, unless it is complete."""
-    entries = [(gap, "missing") for gap in gaps]
-    entries += [(gap, "unreachable") for gap in lost_frames]
-    entries.sort(key=lambda entry: entry[0].first_frame)
-    faults = []
-    for gap, condition in entries[:limit]:
-        label = f"Frame{'s' * (gap.last_frame > gap.first_frame)} {format_frame_range(gap)} {condition}"
-        faults.append(Fault(gap.first_frame // wedge_size, "gap", label, shorten_reason(gap.reason)))
-    return GapPage(faults, entries[limit][0].first_frame if len(entries) > limit else None)
+def create_gap_fault(gap: Gap, condition: str, wedge_size: int) -> Fault:
+    label = f"Frame{'s' * (gap.last_frame > gap.first_frame)} {format_frame_range(gap)} {condition}"
+    return Fault(gap.first_frame // wedge_size, "gap", label, shorten_reason(gap.reason))
 
 
-def create_run_view(run: RunStatus, wedge_map: bytes, samples: Iterable[Sample]) -> RunView:
+def create_fault_page(faults: control.FaultList, wedge_size: int) -> FaultPage:
+    """Merge the lists in frame order. Each must hold more than `FAULT_PAGE_SIZE` entries, unless it is complete."""
+    entries = []
+    for wedge in faults.failing_wedges:
+        fault = Fault(
+            wedge.wedge_index, "failing", f"Wedge {wedge.wedge_index} fails", indicators.describe_failure(wedge)
+        )
+        entries.append((wedge.wedge_index * wedge_size, fault))
+    for condition, gaps in (("missing", faults.missing_frames), ("unreachable", faults.lost_frames)):
+        entries += [(gap.first_frame, create_gap_fault(gap, condition, wedge_size)) for gap in gaps]
+    entries.sort(key=lambda entry: entry[0])
+    if len(entries) <= FAULT_PAGE_SIZE:
+        return FaultPage([fault for _, fault in entries], None)
+    next_frame = entries[FAULT_PAGE_SIZE][0]
+    return FaultPage([fault for first_frame, fault in entries if first_frame < next_frame], next_frame)
+
+
+def _has_crystals(run: RunStatus) -> bool:
+    return run.counters.get("indexed", 0) > 0 or any(group.indexed_count for group in run.groups.values())
+
+
+def _format_share(count: int, total_count: int) -> str:
+    return f"{count / total_count:.1%}" if total_count else indicators.NO_VALUE
+
+
+def _format_group_row(label: str, own: GroupStatus, indexing: GroupStatus | None) -> list[str]:
+    row = [label, f"{own.frame_count:,}", f"{own.hit_count:,}", _format_share(own.hit_count, own.frame_count)]
+    if indexing is None:
+        return row + [indicators.NO_VALUE] * 3
+    rate = _format_share(indexing.indexed_count, indexing.hit_count)
+    return [*row, f"{indexing.indexed_count:,}", f"{indexing.crystal_count:,}", rate]
+
+
+def create_group_table(run: RunStatus, indexing_run: RunStatus | None) -> GroupTable | None:
+    """Join the frames and hits of `run` with the crystals of `indexing_run`, which is `run` or one of its stages."""
+    if run.group_by is None:
+        return None
+    notes = [f"By {run.group_by}, over the processed frames"]
+    indexing_groups = indexing_run.groups if indexing_run else {}
+    is_joinable = indexing_run is not None
+    if indexing_run is not None and indexing_run is not run:
+        notes.append(f"indexing by {indexing_run.name}, as a share of the hits that it has processed")
+        # Each frame of a stage is a hit of its parent, whatever the stage's own program decides.
+        indexing_groups = {
+            name: msgspec.structs.replace(group, hit_count=group.frame_count) for name, group in indexing_groups.items()
+        }
+        # After an overflow, the two runs can name different values. Only their totals are then comparable.
+        is_joinable = OVERFLOW_GROUP not in {*run.groups, *indexing_groups}
+    if OVERFLOW_GROUP in run.groups:
+        notes.append(f"there are more than {MAX_GROUP_COUNT} values, and {OVERFLOW_GROUP} sums the later ones")
+    rows = [
+        _format_group_row(name, group, indexing_groups.get(name, GroupStatus()) if is_joinable else None)
+        for name, group in run.groups.items()
+    ]
+    indexing_total = sum(indexing_groups.values(), GroupStatus()) if indexing_run else None
+    total_row = _format_group_row("All frames", sum(run.groups.values(), GroupStatus()), indexing_total)
+    return GroupTable("; ".join(notes), GROUP_COLUMNS, [total_row, *rows])
+
+
+def create_run_view(run: RunStatus, stages: list[RunStatus], wedge_map: bytes, samples: Iterable[Sample]) -> RunView:
+    indexing_run = next((status for status in (run, *stages) if _has_crystals(status)), None)
     states = np.frombuffer(wedge_map, np.int8)
     starts = np.flatnonzero(np.diff(states, prepend=np.int8(-1)))
-    gaps = [gap for gap in run.gaps if indicators.is_missing(run, gap)]
-    page = create_gap_page(gaps, run.lost_frames, run.wedge_size, GAP_PAGE_SIZE)
-    stop = MAX_FRAME_COUNT if page.next_frame is None else page.next_frame
-    listed = msgspec.structs.replace(
-        run,
-        gaps=[gap for gap in gaps if gap.first_frame < stop],
-        lost_frames=[gap for gap in run.lost_frames if gap.first_frame < stop],
-        failing_wedges=run.failing_wedges[:GAP_PAGE_SIZE],
-    )
     return RunView(
         name=run.name,
         details=indicators.describe_run_details(run),
@@ -150,19 +229,20 @@ def create_run_view(run: RunStatus, wedge_map: bytes, samples: Iterable[Sample])
         planned_wedge_count=max(indicators.count_planned_wedges(run), len(states)),
         map_states=states[starts].tolist(),
         map_lengths=np.diff(starts, append=len(states)).tolist(),
-        failures=[
-            Fault(wedge.wedge_index, "failing", f"Wedge {wedge.wedge_index} fails", indicators.describe_failure(wedge))
-            for wedge in listed.failing_wedges
-        ],
-        gaps=page,
-        unlisted_faults=indicators.describe_unlisted_faults(listed),
+        fault_counts=indicators.describe_fault_counts(run),
         samples=list(samples),
+        parent=run.parent,
+        stages=[stage.name for stage in stages],
+        groups=create_group_table(run, indexing_run),
+        merged_run=indexing_run.name if indexing_run else None,
     )
 
 
-def create_history_view(history: control.WedgeHistory, missing_frames: list[Fault]) -> HistoryView:
+def create_history_view(
+    history: control.WedgeHistory, missing_frames: list[Fault], excluded_frames: list[Fault]
+) -> HistoryView:
     events = [
         EventView(event.kind, event.event_time, str(event.token), event.worker_id, event.detail)
         for event in history.events
     ]
-    return HistoryView(events, history.omitted_event_count, missing_frames)
+    return HistoryView(events, history.omitted_event_count, missing_frames, excluded_frames)

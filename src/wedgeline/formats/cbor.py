@@ -4,8 +4,10 @@ CBOR libraries copy byte strings, which here are the pixels of every image. Tags
 """
 
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
+
+import cbor2
 
 from wedgeline.errors import ProtocolError
 
@@ -14,6 +16,7 @@ MAX_ITEM_COUNT = 1 << 18
 UNSIGNED, NEGATIVE, BYTES, TEXT, ARRAY, MAP, TAG, SIMPLE = range(8)
 _BREAK = 0xFF
 _FLOAT_FORMATS = {3: ">e", 5: ">f", 9: ">d"}  # By encoded size.
+_MAP_HEAD = struct.Struct(">BI")  # With the additional information 26, the entry count has four bytes.
 _BOOLEANS = {20: False, 21: True}
 
 
@@ -163,6 +166,26 @@ def decode_cbor(view: memoryview, user_key: str | None = None) -> Any:
     if reader.offset != len(view):
         raise ProtocolError(f"invalid CBOR: the first item has {reader.offset} bytes, the message has {len(view)}")
     return item
+
+
+def replace_map_entries(view: memoryview, values: Mapping[str, Any]) -> bytes:
+    """Return the map that `view` encodes with `values`, of which None removes an entry. Other entries keep their bytes.
+
+    `decode_cbor` must have accepted `view`.
+    """
+    start_offset = 0
+    while (head := read_head(view, start_offset))[0] == TAG:
+        start_offset = head[2]
+    offset = head[2]
+    entries = []
+    while offset < len(view) and view[offset] != _BREAK:
+        value_offset = _skip_item(view, offset)
+        end_offset = _skip_item(view, value_offset)
+        if not (isinstance(key := decode_cbor(view[offset:value_offset]), str) and key in values):
+            entries.append(bytes(view[offset:end_offset]))
+        offset = end_offset
+    entries += [cbor2.dumps(key) + cbor2.dumps(value) for key, value in values.items() if value is not None]
+    return b"".join([view[:start_offset], _MAP_HEAD.pack(MAP << 5 | 26, len(entries)), *entries])
 
 
 def convert_to_builtins(item: Any) -> Any:

@@ -24,6 +24,7 @@ Compression: TypeAlias = Literal["bslz4", "bszstd", "lz4"]
 
 CHUNK_HEADER = struct.Struct(">QI")  # Uncompressed size and block size, in bytes.
 BLOCK_SIZE = 64 << 10  # Bytes. A repeated image must give the same chunk, so this value cannot change.
+DEFAULT_BLOCK_SIZE = 8192  # Bytes. Bitshuffle's, for elements of 1 to 8 bytes, if the header has the block size 0.
 MAX_BLOCK_SIZE = 2**31 - 1
 _BLOCK_HEADER = struct.Struct(">I")  # Compressed size of the block.
 
@@ -70,7 +71,7 @@ def compress_array(array: "NDArray[Any]", output: memoryview) -> int:
         raise ValueError(f"output has {len(output)} bytes, expected at least {required_size}")
     array = np.ascontiguousarray(array)
     CHUNK_HEADER.pack_into(output, 0, array.nbytes, BLOCK_SIZE)
-    address = get_address(output) + CHUNK_HEADER.size
+    address = ctypes.addressof(ctypes.c_char.from_buffer(output, CHUNK_HEADER.size))  # Cheaper than `get_address`.
     size: int = load_codec().bshuf_compress_lz4(
         array.ctypes.data, address, array.size, array.itemsize, BLOCK_SIZE // array.itemsize
     )
@@ -79,9 +80,14 @@ def compress_array(array: "NDArray[Any]", output: memoryview) -> int:
     return CHUNK_HEADER.size + size
 
 
+def _read_header(chunk: memoryview, compression: Compression) -> tuple[int, int]:
+    size, block_size = CHUNK_HEADER.unpack_from(chunk)
+    return size, block_size if block_size or compression == "lz4" else DEFAULT_BLOCK_SIZE
+
+
 def validate_blocks(chunk: memoryview, compression: Compression, element_size: int) -> None:
     """Check that every block is nonempty and lies inside `chunk`, which the codec and the HDF5 filters assume."""
-    size, block_size = CHUNK_HEADER.unpack_from(chunk)
+    size, block_size = _read_header(chunk, compression)
     group_size = 1 if compression == "lz4" else 8 * element_size
     if not 0 < block_size <= MAX_BLOCK_SIZE or block_size % group_size:
         raise ProtocolError(f"the {compression} data of the image has an invalid block size of {block_size}")
@@ -101,7 +107,7 @@ def decompress_chunk(
 ) -> "NDArray[Any]":
     """Return a new array. The caller has checked that the size in the chunk's header is that of `shape` and `dtype`."""
     validate_blocks(chunk, compression, dtype.itemsize)
-    block_size = CHUNK_HEADER.unpack_from(chunk)[1]
+    block_size = _read_header(chunk, compression)[1]
     array = np.empty(shape, dtype)
     if compression == "lz4":
         is_valid = _decompress_lz4_blocks(chunk, block_size, array.reshape(-1).view("u1").data)

@@ -40,8 +40,12 @@ class Chunk:
     event: bytes
 
     @property
+    def has_hit_flag(self) -> bool:
+        return b"\nhit = 0\n" in self.text or b"\nhit = 1\n" in self.text
+
+    @property
     def is_hit(self) -> bool:
-        return b"\nhit = 1\n" in self.text
+        return b"\nhit = 1\n" in self.text or self.crystal_count > 0
 
     @property
     def crystal_count(self) -> int:

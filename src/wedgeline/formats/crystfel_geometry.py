@@ -1,17 +1,13 @@
 """The CrystFEL geometry file of a run, for its wedge files and its master file."""
 
-import math
-
 import numpy as np
 
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.geometry import Module, Vector
 from wedgeline.formats.nxmx import DATA_PATH, Channel, list_missing_fields
 from wedgeline.formats.nxmx_detector import DETECTOR_PATH
-from wedgeline.formats.pixel_validity import get_valid_range
+from wedgeline.formats.pixel_validity import MAX_INTEGER_LIMIT, get_integer_limits
 from wedgeline.formats.stream_v2 import StartMessage
-
-MAX_FLAG_VALUE = 2**31 - 256  # CrystFEL parses a flag value as a float, and stores it as a 32-bit integer.
 
 
 def format_geometry(channel: Channel, start: StartMessage | None) -> str:
@@ -21,7 +17,7 @@ def format_geometry(channel: Channel, start: StartMessage | None) -> str:
         raise InvalidRequestError(f"the run has no usable {', '.join(missing_fields)}, which a geometry file needs")
     if start.pixel_size_x != start.pixel_size_y:
         raise InvalidRequestError("pixel_size_x and pixel_size_y differ, and CrystFEL needs square pixels")
-    lowest, highest = get_valid_range(start, np.dtype(channel.dtype))
+    lowest, highest = get_integer_limits(start, dtype := np.dtype(channel.dtype))
     lines = [
         f"wavelength = {start.incident_wavelength!r} A",
         f"clen = {start.distance!r} m",
@@ -30,9 +26,10 @@ def format_geometry(channel: Channel, start: StartMessage | None) -> str:
         f"data = {DATA_PATH}",
         f"mask0_data = {DETECTOR_PATH}/pixel_mask",
         "mask0_badbits = 0xFFFFFFFF",
-        f"flag_lessthan = {math.ceil(max(lowest, -MAX_FLAG_VALUE))}",
-        f"flag_morethan = {math.floor(min(highest, MAX_FLAG_VALUE))}",
+        f"flag_lessthan = {min(lowest, MAX_INTEGER_LIMIT)}",
     ]
+    if dtype.kind != "f" or highest <= MAX_INTEGER_LIMIT:  # Only this limit excludes the markers of an integer type.
+        lines.append(f"flag_morethan = {min(highest, MAX_INTEGER_LIMIT)}")
     for index, module in enumerate(start.get_modules(channel.shape)):
         values = _describe_panel(module, start.pixel_size_x)
         lines += ["", *(f"panel{index}/{key} = {value}" for key, value in values.items())]

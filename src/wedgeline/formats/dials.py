@@ -6,7 +6,7 @@ The program exits with status 0 whatever happens to an image, so its debug log i
 import io
 import re
 import tarfile
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +30,12 @@ OUTCOME_COUNTERS = {
 
 class InvalidDialsOutputError(WedgelineError):
     """The files are not the whole output of `dials.stills_process` for one wedge."""
+
+
+def format_image_selection(input_path: Path, image_indexes: Iterable[int]) -> str:
+    """Return the parameters that restrict the program to these images. A file's only image may have no index."""
+    tags = [input_path.stem, *(f"{input_path.stem}_{index:05d}" for index in image_indexes)]
+    return "".join(f'input.image_tag = "{tag}"\n' for tag in tags)
 
 
 def read_outcomes(output_directory: Path, input_path: Path) -> dict[int, str]:

@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 from urllib.parse import quote
 
 import h5py
@@ -18,19 +18,26 @@ for _filter_name in ("bshuf", "lz4"):
     if not hdf5plugin.get_config().registered_filters.get(_filter_name, "").startswith(hdf5plugin.PLUGIN_PATH):
         hdf5plugin.register(_filter_name)
 
-__all__ = ["create_file", "create_group", "escape_name", "h5py", "hdf5plugin", "replace_nul", "write_field"]
+__all__ = ["h5py", "hdf5plugin"]
+
+TILE_SIZE = 128  # Pixels a side. Smaller chunks cost more in HDF5 calls than they save in decompression.
 
 
 @contextmanager
-def create_file(path: Path) -> Iterator[h5py.File]:
-    """Create or truncate `path`. A write error, which h5py reports as one of two types, becomes a `StorageError`."""
+def create_file(path: Path | BinaryIO, mode: str = "w") -> Iterator[h5py.File]:
+    """Open `path` for writing. A write error, which h5py reports as one of two types, becomes a `StorageError`."""
     try:
-        with h5py.File(path, "w", rdcc_nbytes=0, locking=False) as file:
+        with h5py.File(path, mode, rdcc_nbytes=0, locking=False) as file:
             yield file
     except (OSError, RuntimeError) as error:
         errno = getattr(error, "errno", None)  # HDF5's own message for it has several lines of internal values.
         reason = os.strerror(errno) if errno else " ".join(str(error).split())
         raise StorageError(f"could not write {path}: {reason}") from None
+
+
+def get_tile_shape(image_shape: tuple[int, ...]) -> tuple[int, ...]:
+    """Return a chunk shape with which a reader of one panel decompresses little more than that panel."""
+    return (*(1 for _ in image_shape[:-2]), *(min(size, TILE_SIZE) for size in image_shape[-2:]))
 
 
 def create_group(parent: h5py.Group, name: str, nexus_class: str) -> h5py.Group:

@@ -18,6 +18,7 @@ import numpy as np
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.compression import compress_array, get_max_chunk_size, load_codec
 from wedgeline.formats.geometry import Geometry, resolve_modules
+from wedgeline.formats.geometry_checks import validate_geometry
 from wedgeline.formats.pixel_validity import convert_mask
 from wedgeline.formats.pixels import MAX_MODULE_COUNT, TYPE_TAGS, create_array_item
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage, parse_start
@@ -63,7 +64,9 @@ class ImageFormat:
         if self.pixel_mask is not None:
             values["pixel_mask"] = _validate_mask(self.pixel_mask, shape)
         if self.geometry is not None:
-            values["geometry"] = _validate_geometry(self.geometry, shape)
+            values["geometry"] = geometry = convert_geometry(self.geometry, shape)
+            start = parse_start(cbor2.dumps({"type": "start", **create_geometry_fields(geometry)}))
+            validate_geometry(start, is_strict=False)  # A geometry can be corrected later, so it stops no acquisition.
         for name, value in values.items():
             object.__setattr__(self, name, value)
         load_codec()  # Now, because 0.1 s at the first image would delay a detector.
@@ -79,7 +82,12 @@ class ImageFormat:
             return None
         mask = start.pixel_mask.get(CHANNEL_NAME)
         optional_values = {name: getattr(start, name) for name in _OPTIONAL_FIELDS}
-        return cls(**stored_format, pixel_mask=mask.to_array() if mask else None, **optional_values)
+        geometry = stored_format.get("geometry")
+        stored_format = stored_format | {"geometry": None}
+        image_format = cls(**stored_format, pixel_mask=mask.to_array() if mask else None, **optional_values)
+        # Without the check of its units, whose warning would mislead a caller that is correcting them.
+        object.__setattr__(image_format, "geometry", geometry and convert_geometry(geometry, image_format.shape))
+        return image_format
 
     def encode_start(self) -> bytes:
         return cbor2.dumps({"type": "start", "arm_date": datetime.now(UTC), **self._create_start_fields()})
@@ -103,19 +111,24 @@ class ImageFormat:
             buffer = np.empty(get_max_chunk_size(mask.size, mask.itemsize), "u1").data
             item = create_array_item(mask.shape, mask.dtype, "bslz4", bytes(buffer[: compress_array(mask, buffer)]))
             fields |= {"pixel_mask": {CHANNEL_NAME: item}, "pixel_mask_enabled": False}
-        if (geometry := self.geometry) is not None:
-            fields |= {
-                "incident_wavelength": geometry.wavelength,
-                "detector_translation": (0.0, 0.0, geometry.distance),
-                "pixel_size_x": geometry.pixel_size,
-                "pixel_size_y": geometry.pixel_size,
-                "sensor_material": geometry.sensor_material,
-                "sensor_thickness": geometry.sensor_thickness,
-                "beam_center_x": geometry.beam_center and geometry.beam_center[0],
-                "beam_center_y": geometry.beam_center and geometry.beam_center[1],
-                "modules": msgspec.to_builtins(geometry.modules) or None,
-            }
+        if self.geometry is not None:
+            fields |= create_geometry_fields(self.geometry)
         return {name: value for name, value in fields.items() if value is not None}
+
+
+def create_geometry_fields(geometry: Geometry) -> dict[str, Any]:
+    """Return the fields of a start message that hold `geometry`. A field whose value is None must be absent."""
+    return {
+        "incident_wavelength": geometry.wavelength,
+        "detector_translation": (0.0, 0.0, geometry.distance),
+        "pixel_size_x": geometry.pixel_size,
+        "pixel_size_y": geometry.pixel_size,
+        "sensor_material": geometry.sensor_material,
+        "sensor_thickness": geometry.sensor_thickness,
+        "beam_center_x": geometry.beam_center and geometry.beam_center[0],
+        "beam_center_y": geometry.beam_center and geometry.beam_center[1],
+        "modules": msgspec.to_builtins(geometry.modules) or None,
+    }
 
 
 def encode_attachments(image_format: ImageFormat, other_attachments: Mapping[str, object]) -> dict[str, bytes]:
@@ -223,15 +236,16 @@ def _validate_mask(pixel_mask: "NDArray[Any]", shape: tuple[int, ...]) -> "NDArr
     return mask
 
 
-def _validate_geometry(geometry: Geometry, shape: tuple[int, ...]) -> Geometry:
+def convert_geometry(geometry: Geometry, shape: tuple[int, ...] | None) -> Geometry:
+    """Check the types of `geometry`, and its modules against `shape` if that is known. Return it in built-in types."""
     try:
         fields = msgspec.to_builtins(geometry, enc_hook=lambda value: _convert_value("geometry", value))
         geometry = msgspec.convert(fields, Geometry)
     except msgspec.ValidationError as error:
         raise InvalidRequestError(f"geometry is invalid: {error}") from None
-    if geometry.modules:
+    if shape and geometry.modules:
         resolve_modules(geometry.modules, shape)
-    elif math.prod(shape[:-2]) > 1:
+    elif shape and math.prod(shape[:-2]) > 1:
         raise InvalidRequestError(f"geometry has no modules, expected {shape[0]} for the shape {shape}")
     if (geometry.beam_center is None) != bool(geometry.modules):
         raise InvalidRequestError("geometry must have exactly one of beam_center and modules")

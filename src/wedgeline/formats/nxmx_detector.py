@@ -8,7 +8,7 @@ import numpy as np
 
 from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.geometry import Module, get_default_region
-from wedgeline.formats.hdf5 import create_group, h5py, write_field
+from wedgeline.formats.hdf5 import create_group, get_tile_shape, h5py, write_field
 from wedgeline.formats.pixel_validity import get_valid_range, load_pixel_mask
 from wedgeline.formats.stream_v2 import StartMessage
 
@@ -61,9 +61,8 @@ def write_calibration(
 
 
 def _write_array(group: h5py.Group, name: str, array: "NDArray[Any]") -> None:
-    """Use gzip, which every HDF5 reader has without a plugin, and one chunk for each module."""
-    chunk_shape = get_default_region(array.shape, 0)[1]
-    group.create_dataset(name, data=array, chunks=chunk_shape, compression="gzip", compression_opts=1)
+    """Use gzip, which every HDF5 reader has without a plugin. CrystFEL reads the mask for each panel and image."""
+    group.create_dataset(name, data=array, chunks=get_tile_shape(array.shape), compression="gzip", compression_opts=1)
 
 
 def _write_valid_range(detector: h5py.Group, dtype: np.dtype[Any], start: StartMessage) -> None:

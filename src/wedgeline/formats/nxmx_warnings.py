@@ -6,6 +6,7 @@ import numpy as np
 
 from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.cbor import convert_to_builtins
+from wedgeline.formats.geometry_checks import DETECTOR_AXIS_NAMES, list_geometry_problems
 from wedgeline.formats.nxmx import Channel, list_missing_fields
 from wedgeline.formats.pixel_validity import load_pixel_mask
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage
@@ -21,6 +22,11 @@ def list_warnings(channels: list[Channel], start: StartMessage | None) -> list[s
     warnings = []
     if (dtype := np.dtype(channels[0].dtype)).kind in "iu" and dtype.itemsize == 8:
         warnings.append(f"the images have the type {dtype}, which DIALS cannot read")
+    if dtype.kind == "f":
+        warnings.append(
+            f"the images have the type {dtype}, and are exported unchanged: DIALS finds no spot in one that has a NaN "
+            "or infinite pixel, and truncates the valid range to integers; `worker --command` converts them for it"
+        )
     if start is None:
         return [
             *warnings,
@@ -37,6 +43,7 @@ def _check_values(channel: Channel, start: StartMessage) -> Iterator[str]:
         yield f"{name} of the start message is {value!r:.100}, which is unusable ({reason:.200}); {effect}"
     if start.sensor_material not in (None, *DIALS_SENSOR_MATERIALS):
         yield f"sensor_material is {start.sensor_material!r:.100}; DIALS needs one of {list(DIALS_SENSOR_MATERIALS)}"
+    yield from (problem.description for problem in list_geometry_problems(start))
     if start.arm_date is None:
         yield "the start message has no usable arm_date, so /entry/start_time is the creation time of the run"
     try:
@@ -44,7 +51,7 @@ def _check_values(channel: Channel, start: StartMessage) -> Iterator[str]:
     except InvalidRequestError as error:
         yield f"the modules have no positions, which NXmx readers need: {error}"
     for name, axis in start.goniometer.items():
-        if axis.increment:
+        if axis.increment and name not in DETECTOR_AXIS_NAMES:
             yield (
                 f"goniometer axis {name!r:.100} rotates by {axis.increment:g} degrees per image, but its direction "
                 "is unknown: readers treat the images as stills, and the angles are in /entry/sample/goniometer"

@@ -17,6 +17,9 @@ from wedgeline.formats.stream_v2 import StartMessage
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
+MAX_INTEGER_LIMIT = 2**31 - 256  # CrystFEL parses a limit as a 32-bit float, and stores it as a 32-bit integer.
+INVALID_FLOAT = -(2.0**31)  # The marker in the images that programs read.
+
 
 @functools.lru_cache(maxsize=2)
 def load_pixel_mask(start: StartMessage | None, channel: str | None, shape: tuple[int, ...]) -> "NDArray[Any] | None":
@@ -58,30 +61,54 @@ def require_pixel_mask(
 
 
 def get_valid_range(start: StartMessage | None, dtype: np.dtype[Any]) -> tuple[float, float]:
-    """Return the lowest and the highest valid value. A floating-point type without a stated limit gives infinity."""
-    lowest, highest = -math.inf, math.inf
-    if dtype.kind != "f":
-        lowest, highest = np.iinfo(dtype).min + (dtype.kind == "i"), np.iinfo(dtype).max - 2
-    if start is None:
-        return lowest, highest
-    if start.underload_value is not None:
-        lowest = max(lowest, start.underload_value)
-    if start.saturation_value is not None:
-        highest = min(highest, start.saturation_value)
+    """Return the lowest and the highest valid value. A floating-point type without a stated limit gives infinity.
+
+    A limit inside the range of `dtype` is a value of that type, so a comparison has the same outcome at any precision.
+    """
+    start = start or StartMessage.create_empty()
+    lowest = -math.inf if start.underload_value is None else start.underload_value
+    highest = math.inf if start.saturation_value is None else start.saturation_value
+    if dtype.kind == "f":
+        lowest, highest = _round_to_type(lowest, dtype), _round_to_type(highest, dtype)
+    else:
+        lowest = math.ceil(max(lowest, np.iinfo(dtype).min + (dtype.kind == "i")))
+        highest = math.floor(min(highest, np.iinfo(dtype).max - 2))
     if start.error_value is not None and start.error_value <= 0:  # NXmx can exclude a value only by a limit.
-        lowest = max(lowest, start.error_value + 1)
+        lowest = max(lowest, _get_adjacent_value(start.error_value, 1, dtype))
     elif start.error_value is not None:
-        highest = min(highest, start.error_value - 1)
+        highest = min(highest, _get_adjacent_value(start.error_value, -1, dtype))
     return lowest, highest
+
+
+def _round_to_type(value: float, dtype: np.dtype[Any]) -> float:
+    with np.errstate(over="ignore"):
+        return float(dtype.type(value))
+
+
+def _get_adjacent_value(value: int, direction: int, dtype: np.dtype[Any]) -> float:
+    if dtype.kind != "f":
+        return value + direction
+    return float(np.nextafter(dtype.type(_round_to_type(value, dtype)), dtype.type(direction * math.inf)))
+
+
+def get_integer_limits(start: StartMessage | None, dtype: np.dtype[Any]) -> tuple[int, int]:
+    """Return the valid range for a reader that takes only integers: rounded outward, and above `INVALID_FLOAT`."""
+    lowest, highest = get_valid_range(start, dtype)
+    largest_value = float(np.finfo(np.float32).max)
+    return math.floor(min(max(lowest, -MAX_INTEGER_LIMIT), largest_value)), math.ceil(min(highest, largest_value))
+
+
+def find_valid_values(image: "NDArray[Any]", start: StartMessage | None) -> "NDArray[np.bool_]":
+    """Like `find_valid_pixels`, without the pixel mask."""
+    lowest, highest = get_valid_range(start, image.dtype)
+    is_valid = (image >= lowest) & (image <= highest)
+    return is_valid & np.isfinite(image) if image.dtype.kind == "f" else is_valid
 
 
 def find_valid_pixels(
     image: "NDArray[Any]", start: StartMessage | None, channel: str | None = None
 ) -> "NDArray[np.bool_]":
-    lowest, highest = get_valid_range(start, image.dtype)
-    is_valid = (image >= lowest) & (image <= highest)
-    if image.dtype.kind == "f":
-        is_valid &= np.isfinite(image)
+    is_valid = find_valid_values(image, start)
     if (mask := require_pixel_mask(start, channel, image.shape)) is not None:
         is_valid &= mask == 0
     return is_valid

@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+from pyroaring import BitMap
 
 from wedgeline.protocol.control import AcceptedResult
 from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum
@@ -25,6 +26,7 @@ class ExportedResult(msgspec.Struct, frozen=True):
     checksum: str | None = None  # None in an index of version 0.1.0.
     hit_frames: list[int] | None = None
     excluded_frames: list[int] = []
+    is_complete: bool = False  # The result accounts for every frame, so the others are no hits.
 
 
 class ResultIndex(msgspec.Struct, kw_only=True):
@@ -32,6 +34,7 @@ class ResultIndex(msgspec.Struct, kw_only=True):
 
     run_name: str
     creation_time: float | None = None  # None in an index of version 0.1.0.
+    generation: int | None = None  # Set in the archive.
     is_finished: bool = False
     wedge_count: int = 0
     missing_wedges: list[tuple[int, int]] = []  # Without an accepted result.
@@ -42,6 +45,7 @@ class ResultIndex(msgspec.Struct, kw_only=True):
     excluded_frames: list[Gap] = []  # No result covers them.
     size: int = 0
     chunk_count: int | None = None  # Set for a CrystFEL stream.
+    group: str | None = None  # Set if the file has only one group's part of each result.
     results: list[ExportedResult] = []
 
     @property
@@ -57,6 +61,11 @@ def get_index_path(path: Path) -> Path:
     return Path(f"{path}{INDEX_SUFFIX}")
 
 
+def get_backup_path(path: Path) -> Path:
+    """The result file and its index cannot be replaced in one step, so meanwhile the old ones have this name too."""
+    return path.with_name(f".{path.name}.backup")
+
+
 def read_index(path: Path) -> ResultIndex | None:
     """Return the index of the result file `path`, or None if either file is absent or the index is invalid."""
     if not (path.is_file() and get_index_path(path).is_file()):
@@ -68,23 +77,27 @@ def read_index(path: Path) -> ResultIndex | None:
 
 
 class ResultFile:
-    """Reads the results of the run that was created at `creation_time`. A file of any other run holds none."""
+    """Reads the results of the run that was created at `creation_time`. A file of any other run holds none.
 
-    def __init__(self, path: Path, creation_time: float) -> None:
-        self._path = path
-        self.index = index = read_index(path)
-        parts = index.results if index and index.creation_time in (None, creation_time) else []
+    Nor does a file of another `group`, so the export of one group never counts as a copy of a result.
+    """
+
+    def __init__(self, path: Path, creation_time: float, group: str | None = None) -> None:
+        self.path = path if get_index_path(path).exists() else get_backup_path(path)
+        self.index = index = read_index(self.path)
+        parts = index.results if index and index.creation_time in (None, creation_time) and index.group == group else []
         self._parts = {(part.wedge_index, part.token): part for part in parts}
+        self.wedge_indexes = BitMap(part.wedge_index for part in parts)
 
     def read_part(self, result: AcceptedResult) -> bytes | None:
         """Return the bytes that came from `result`, or None if they are absent or damaged."""
         pointer = result.pointer
         part = self._parts.get((result.wedge_index, pointer.object_id))
-        if not (self.index and part and 0 <= part.offset <= part.offset + part.size <= self._path.stat().st_size):
+        if not (self.index and part and 0 <= part.offset <= part.offset + part.size <= self.path.stat().st_size):
             return None
-        with self._path.open("rb") as file:
+        with self.path.open("rb") as file:
             file.seek(part.offset)
             data = file.read(part.size)
-        if self.index.format == "raw":
+        if self.index.format == "raw" and self.index.group is None:
             return data if ObjectPointer.create(pointer.collection_id, pointer.object_id, data) == pointer else None
         return data if format_checksum(data) == part.checksum else None

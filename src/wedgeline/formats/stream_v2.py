@@ -6,6 +6,7 @@ detector, or from `ImageFormat`. Every function raises `ProtocolError` for a mal
 
 import contextlib
 import functools
+import json
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -14,7 +15,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, TypeVar
 import msgspec
 
 from wedgeline.errors import InvalidRequestError, ProtocolError
-from wedgeline.formats.cbor import Tag, convert_to_builtins, decode_cbor
+from wedgeline.formats.cbor import MAX_DEPTH, Tag, convert_to_builtins, decode_cbor
 from wedgeline.formats.geometry import Finite, Module, Positive, Unsigned, Vector, resolve_modules
 from wedgeline.formats.pixels import PixelData, is_unsigned, parse_pixel_data, parse_typed_array
 from wedgeline.protocol.records import Payload
@@ -133,9 +134,9 @@ class ImageMessage:
 
     @property
     def metadata(self) -> Any:
-        """The image's `user_data`, or an empty dict if it has none."""
+        """The image's `user_data`, or an empty dict if it has none. JSON text of an object or array is parsed."""
         user_data = self.fields.get("user_data")
-        return {} if user_data is None else convert_to_builtins(user_data)
+        return {} if user_data is None else parse_json_text(convert_to_builtins(user_data))
 
     @functools.cached_property
     def channels(self) -> dict[str, PixelData]:
@@ -157,6 +158,27 @@ class EndMessage:
 
 
 _OPTIONAL_START_FIELDS = {info.name: info.type for info in msgspec.structs.fields(StartMessage) if not info.required}
+
+
+def parse_json_text(user_data: Any) -> Any:
+    """Return the object or array of which `user_data` is JSON text, or else `user_data`.
+
+    Control systems often set `header_appendix` and `image_appendix` as text. Python's writes NaN, which is accepted.
+    The result has only what a CBOR message can have: valid Unicode, 64-bit integers and `MAX_DEPTH` levels.
+    """
+    if not isinstance(user_data, str):
+        return user_data
+    try:
+        value = json.loads(user_data, parse_int=lambda text: int(text) if -(2**63) <= int(text) < 2**64 else text)
+        msgspec.json.encode(value)  # It refuses a lone surrogate.
+    except (ValueError, RecursionError):
+        return user_data
+    return value if isinstance(value, dict | list) and _is_within_depth(value, MAX_DEPTH) else user_data
+
+
+def _is_within_depth(value: Any, max_depth: int) -> bool:
+    children = value.values() if isinstance(value, dict) else value if isinstance(value, list) else ()
+    return max_depth >= 0 and all(_is_within_depth(child, max_depth - 1) for child in children)
 
 
 def _parse_channel_map(item: object, parse_entry: Callable[[str, object], _T]) -> dict[str, _T]:

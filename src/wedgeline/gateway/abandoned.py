@@ -48,5 +48,5 @@ class AbandonedRunFinisher(threading.Thread):
                 return True
             if status.sender_count or not (status.saved_frame_count or self.has_new_series.is_set()):
                 return False
-            finish_run(run, ABANDONED_REASON, self._settings)
+            finish_run(run, ABANDONED_REASON, is_truncated=True)
         return True

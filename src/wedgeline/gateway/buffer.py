@@ -1,59 +1,80 @@
-"""The one memory budget of a gateway, and which images an overflow drops. No I/O.
+"""The one memory budget of a gateway, across the queues of its series and its senders. No I/O.
 
-A message counts from its arrival until its acknowledgment. The rules are those of `sender/send_queue.py`:
+A message counts from its arrival until its acknowledgment. `sender/send_queue.py` says which images are sheddable.
 - No image is dropped while it fits.
-- A wedge with a dropped image is *broken*. Its unsent images are *sheddable*, and are sent only when no other waits.
 - An image of an intact wedge that does not fit takes the space of sheddable images: those in the queue of any series,
   or else those that a sender holds. Only if there are none does it break its own wedge.
 """
 
 import threading
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from pyroaring import BitMap
 
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import Payload
+from wedgeline.sender.remote import RemotePayload
+from wedgeline.sender.send_queue import SendQueue
 
 MESSAGE_OVERHEAD = 2048  # Python objects per buffered frame, in the gateway and the sender. It also bounds the count.
 START_SHARE = 1 / 16  # Images may not use it, so that the next start message fits after an overflow.
 
 
+@dataclass(slots=True, eq=False)
+class HeldImage(RemotePayload):
+    """An image in a reader process, which keeps it for as long as this object lives."""
+
+    memory_size: int
+    series_date: str | None
+    released_keys: deque[int]
+
+    def __del__(self) -> None:
+        self.released_keys.append(self.key)
+
+
+ImagePayload = Payload | HeldImage
+
+
 class ImageBatch(NamedTuple):
-    image_ids: list[int]
-    payloads: list[Payload]
-
-
-def get_memory_size(payloads: Sequence[Payload]) -> int:
-    """A view counts with the whole pooled buffer that it keeps in use."""
-    if memoryview in map(type, payloads):
-        payloads = [memoryview(payload.obj) if isinstance(payload, memoryview) else payload for payload in payloads]
-    return sum(map(len, payloads)) + len(payloads) * MESSAGE_OVERHEAD
-
-
-@dataclass(eq=False, slots=True)
-class ImageQueue:
-    """The images of one series that no sender has. Only `ImageBuffer` changes the last three fields."""
-
-    wedge_size: int
-    first_image_id: int = 0  # The first of a wedge.
-    intact: deque[ImageBatch] = field(default_factory=deque)
-    sheddable: deque[ImageBatch] = field(default_factory=deque)
-    dropped_ids: BitMap = field(default_factory=BitMap)
+    numbers: list[int]  # Image ids.
+    payloads: list[ImagePayload]
 
     @property
-    def has_images(self) -> bool:
-        return bool(self.intact or self.sheddable)
+    def number_set(self) -> BitMap:
+        return BitMap(self.numbers)
 
-    def get_wedge_start(self, image_id: int) -> int:
-        return image_id - (image_id - self.first_image_id) % self.wedge_size
+    @property
+    def size(self) -> int:
+        return sum(map(len, self.payloads))
 
-    def has_broken_wedge(self, first_id: int, last_id: int) -> bool:
-        start, stop = max(self.get_wedge_start(first_id), 0), self.get_wedge_start(last_id) + self.wedge_size
-        return self.dropped_ids.range_cardinality(start, stop) > 0
+    def split_images(self, keys: Sequence[int]) -> dict[int, "ImageBatch"]:
+        parts: dict[int, ImageBatch] = defaultdict(lambda: ImageBatch([], []))
+        for key, number, payload in zip(keys, *self, strict=True):
+            parts[key].numbers.append(number)
+            parts[key].payloads.append(payload)
+        return parts
+
+
+ImageQueue = SendQueue[ImageBatch]  # The images of one series that no sender has. Its missing frames were dropped.
+
+
+def create_image_queue(wedge_size: int) -> ImageQueue:
+    return SendQueue(wedge_size, ImageBatch.split_images)
+
+
+def _get_payload_memory_size(payload: ImagePayload) -> int:
+    if isinstance(payload, HeldImage):
+        return payload.memory_size
+    return len(memoryview(payload.obj) if isinstance(payload, memoryview) else payload)
+
+
+def get_memory_size(payloads: Sequence[ImagePayload]) -> int:
+    """A large image counts with the whole pooled buffer that it keeps in use."""
+    get_size = len if set(map(type, payloads)) == {bytes} else _get_payload_memory_size
+    return sum(map(get_size, payloads)) + len(payloads) * MESSAGE_OVERHEAD
 
 
 class ImageBuffer:
@@ -65,12 +86,15 @@ class ImageBuffer:
         self.dropped_frame_count = 0
         self._image_limit = int(capacity * (1 - START_SHARE))
         self._shed_sender_frames = shed_sender_frames
-        self._sheddable_queues: dict[ImageQueue, None] = {}
+        self._sheddable_queues: dict[ImageQueue, None] = {}  # Every queue that has sheddable images, and some others.
         self._lock = threading.RLock()
 
     def get_occupancy(self) -> float:
         """1 when the next image does not fit."""
         return self.used_bytes / self._image_limit
+
+    def has_space(self, payloads: Sequence[ImagePayload]) -> bool:
+        return self.used_bytes + get_memory_size(payloads) <= self._image_limit
 
     def reserve_start(self, payload: Payload) -> bool:
         with self._lock:
@@ -86,51 +110,42 @@ class ImageBuffer:
                 self.used_bytes += size
                 self._enqueue_batch(queue, batch)
                 return
-        admitted = ImageBatch([], [])
         for image_id, payload in zip(*batch, strict=True):
-            is_broken = queue.has_broken_wedge(image_id, image_id)
-            if self._reserve_image(payload, may_displace=not is_broken):
-                admitted.image_ids.append(image_id)
-                admitted.payloads.append(payload)
-                continue
+            is_reserved = self._reserve_image(payload, may_displace=not queue.has_broken_wedge(image_id, image_id))
             with self._lock:
-                queue.dropped_ids.add(image_id)
-                self.dropped_frame_count += 1
-                if not is_broken:
-                    self._reclassify_batches(queue, queue.get_wedge_start(image_id))
-                    self._enqueue_batch(queue, admitted)
-                    admitted = ImageBatch([], [])
-        with self._lock:
-            self._enqueue_batch(queue, admitted)
+                if is_reserved:
+                    self._enqueue_batch(queue, ImageBatch([image_id], [payload]))
+                else:
+                    self._record_drops(queue, [image_id])
 
     def take_batch(self, queue: ImageQueue) -> ImageBatch | None:
         """Each image of the batch must end in `release_messages`, `drop_batch` or `return_batch`."""
         with self._lock:
-            batch = (queue.intact or queue.sheddable).popleft() if queue.has_images else None
-            if not queue.sheddable:
+            if batch := queue.get_next_batch():
+                queue.remove_next_batch()
+            if not queue.sheddable_frame_count:
                 self._sheddable_queues.pop(queue, None)
             return batch
 
     def return_batch(self, queue: ImageQueue, batch: ImageBatch) -> None:
         with self._lock:
-            queue.intact.appendleft(batch)
+            queue.return_batch(batch)
 
-    def release_messages(self, payloads: Sequence[Payload]) -> None:
+    def release_messages(self, payloads: Sequence[ImagePayload]) -> None:
         size = get_memory_size(payloads)
         with self._lock:
             self.used_bytes -= size
 
     def drop_batch(self, queue: ImageQueue, batch: ImageBatch) -> None:
         with self._lock:
-            queue.dropped_ids.update(batch.image_ids)
-            self.dropped_frame_count += len(batch.image_ids)
+            self._record_drops(queue, batch.numbers)
             self.release_messages(batch.payloads)
 
-    def list_images(self, queue: ImageQueue) -> list[tuple[int, Payload]]:
+    def list_images(self, queue: ImageQueue) -> list[tuple[int, ImagePayload]]:
         with self._lock:
-            return [image for batch in (*queue.intact, *queue.sheddable) for image in zip(*batch, strict=True)]
+            return [image for batch in queue.list_batches() for image in zip(*batch, strict=True)]
 
-    def _reserve_image(self, payload: Payload, may_displace: bool) -> bool:
+    def _reserve_image(self, payload: ImagePayload, may_displace: bool) -> bool:
         size = get_memory_size([payload])
         if len(payload) > MAX_FRAME_SIZE or size > self._image_limit:
             return False
@@ -147,32 +162,18 @@ class ImageBuffer:
             may_displace = self._shed_sender_frames(max(excess * len(payload) // size, 1))
 
     def _shed_queued_image(self) -> None:
-        queue = next(iter(self._sheddable_queues))
-        image_ids, payloads = queue.sheddable[-1]
-        self.drop_batch(queue, ImageBatch([image_ids.pop()], [payloads.pop()]))
-        if not image_ids:
-            queue.sheddable.pop()
-        if not queue.sheddable:
+        if (queue := next(iter(self._sheddable_queues))).sheddable_frame_count:
+            self.drop_batch(queue, queue.shed_frame())
+        else:
             del self._sheddable_queues[queue]
 
     def _enqueue_batch(self, queue: ImageQueue, batch: ImageBatch) -> None:
-        intact, sheddable = batch, ImageBatch([], [])
-        if queue.dropped_ids and batch.image_ids and queue.has_broken_wedge(min(batch.image_ids), max(batch.image_ids)):
-            intact = ImageBatch([], [])
-            for image_id, payload in zip(*batch, strict=True):
-                part = sheddable if queue.has_broken_wedge(image_id, image_id) else intact
-                part.image_ids.append(image_id)
-                part.payloads.append(payload)
-        if intact.image_ids:
-            queue.intact.append(intact)
-        if sheddable.image_ids:
-            queue.sheddable.append(sheddable)
+        queue.add_batch(batch)
+        if queue.sheddable_frame_count:
             self._sheddable_queues[queue] = None
 
-    def _reclassify_batches(self, queue: ImageQueue, wedge_start: int) -> None:
-        """Endpoints are read concurrently, so the search goes on for one wedge before `wedge_start`."""
-        batches = []
-        while queue.intact and max(queue.intact[-1].image_ids) >= wedge_start - queue.wedge_size:
-            batches.append(queue.intact.pop())
-        for batch in reversed(batches):
-            self._enqueue_batch(queue, batch)
+    def _record_drops(self, queue: ImageQueue, image_ids: list[int]) -> None:
+        queue.record_missing_frames(BitMap(image_ids))
+        self.dropped_frame_count += len(image_ids)
+        if queue.sheddable_frame_count:
+            self._sheddable_queues[queue] = None

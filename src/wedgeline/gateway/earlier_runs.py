@@ -9,16 +9,18 @@ from pyroaring import BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.errors import ProtocolError, WedgelineError
-from wedgeline.formats.stream_v2 import SeriesKey, parse_image
+from wedgeline.errors import WedgelineError
+from wedgeline.formats.stream_v2 import SeriesKey
+from wedgeline.gateway.buffer import HeldImage, ImagePayload
+from wedgeline.gateway.messages import get_series_date
 from wedgeline.gateway.settings import GatewaySettings
-from wedgeline.protocol.records import Payload
+from wedgeline.protocol.records import compute_checksum
 
 SOURCE = "stream-v2"
 NO_TIMEOUT = 1e9  # A detector never resends, so a buffered frame waits out any outage.
 EVIDENCE_TIMEOUT = 2.0
 
-Image = tuple[int, Payload]
+Image = tuple[int, ImagePayload]
 
 
 def list_gateway_runs(client: Client) -> list[Run]:
@@ -64,24 +66,19 @@ def is_same_series(run: Run, images: list[Image]) -> bool:
     readable_ids = readable_frames.shift(first_image_id)
     repeat = next((image for image in images if image[0] in readable_ids), None)
     if repeat and (saved_payload := _read_frame_if_reachable(run, repeat[0] - first_image_id)):
-        return saved_payload == bytes(repeat[1])
+        payload = repeat[1]
+        checksum = payload.checksum if isinstance(payload, HeldImage) else compute_checksum(payload)
+        return checksum == compute_checksum(saved_payload)
     sample_numbers = {readable_frames.min(), readable_frames.max()} if readable_frames else ()
     saved_payloads = filter(None, (_read_frame_if_reachable(run, number) for number in sample_numbers))
-    saved_dates = [_get_series_date(payload) for payload in saved_payloads]
-    new_dates = [_get_series_date(payload) for _, payload in (images[0], images[-1])]
+    saved_dates = [get_series_date(payload) for payload in saved_payloads]
+    new_dates = [get_series_date(payload) for _, payload in (images[0], images[-1])]
     is_date_constant = saved_dates and saved_dates[0] == saved_dates[-1] and new_dates[0] == new_dates[-1]
     if is_date_constant and (saved_dates[0] or new_dates[0]):
         return saved_dates[0] == new_dates[0]
     armed_count: int = run.metadata.get("number_of_images") or 0
     is_count_reliable = armed_count and first_image_id + frame_extent <= armed_count
     return not is_count_reliable or min(image_id for image_id, _ in images) < armed_count
-
-
-def _get_series_date(payload: Payload) -> object:
-    try:
-        return parse_image(payload).fields.get("series_date")
-    except ProtocolError:
-        return None
 
 
 def _read_frame_if_reachable(run: Run, frame_number: int) -> bytes | None:

@@ -4,10 +4,11 @@ import re
 from typing import NamedTuple
 
 from wedgeline.errors import ProtocolError
-from wedgeline.formats.stream_v2 import EndMessage, ImageMessage, SeriesKey, StartMessage, parse_message
-from wedgeline.gateway.buffer import ImageBatch
+from wedgeline.formats.stream_v2 import EndMessage, ImageMessage, SeriesKey, StartMessage, parse_image, parse_message
+from wedgeline.gateway.buffer import HeldImage, ImageBatch, ImagePayload
 from wedgeline.gateway.layout import ImageLayout, create_layout
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.protocol.messages import Message
 from wedgeline.protocol.records import Payload
 
 LEGACY_MESSAGE = re.compile(rb'\s*\{.{0,4096}?"htype"', re.DOTALL)
@@ -24,12 +25,28 @@ class StartReceived(NamedTuple):
     payload: Payload
 
 
-class MessageRejected(NamedTuple):
-    size: int
+class MessageRejected(Message, frozen=True):
+    size: int | None
     error: str
+    is_lost: bool = False  # It could not be read, so it may have been a valid image.
 
 
-Event = ImagesReceived | StartReceived | EndMessage | MessageRejected
+class ConnectionEnded(Message, frozen=True):
+    """The detector has discarded the messages that it had queued for the connection."""
+
+
+Event = ImagesReceived | StartReceived | EndMessage | MessageRejected | ConnectionEnded
+
+
+def get_series_date(payload: ImagePayload) -> str | None:
+    """Return a text that is equal for equal dates."""
+    if isinstance(payload, HeldImage):
+        return payload.series_date
+    try:
+        date = parse_image(payload).fields.get("series_date")
+    except ProtocolError:
+        return None
+    return f"{date!r:.200}" if date else None
 
 
 class MessageParser:
@@ -45,7 +62,7 @@ class MessageParser:
             event: Event
             if self._layout and (image_ids := self._layout.find_image_ids(payloads, index)):
                 event = ImagesReceived(
-                    self._layout.series, ImageBatch(image_ids, payloads[index : index + len(image_ids)])
+                    self._layout.series, ImageBatch(image_ids, [*payloads[index : index + len(image_ids)]])
                 )
                 index += len(image_ids)
             else:
@@ -53,7 +70,7 @@ class MessageParser:
                 index += 1
             previous = events[-1] if events else None
             if isinstance(event, ImagesReceived) and isinstance(previous, ImagesReceived) and event.key == previous.key:
-                previous.batch.image_ids.extend(event.batch.image_ids)
+                previous.batch.numbers.extend(event.batch.numbers)
                 previous.batch.payloads.extend(event.batch.payloads)
             else:
                 events.append(event)

@@ -10,34 +10,29 @@ import itertools
 import logging
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 from pyroaring import AbstractBitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.errors import (
-    InvalidRequestError,
-    PreconditionError,
-    RunExistsError,
-    RunNotFoundError,
-    UnavailableError,
-    WedgelineError,
-)
+from wedgeline.errors import RunExistsError, RunNotFoundError, UnavailableError, WedgelineError
+from wedgeline.formats.geometry_checks import list_geometry_problems
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import log_missing_attachment
-from wedgeline.gateway.buffer import ImageBatch, ImageBuffer
+from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImagePayload
 from wedgeline.gateway.earlier_runs import NO_TIMEOUT, SOURCE, find_earlier_runs, is_same_series
 from wedgeline.gateway.series import DetectorSeries
-from wedgeline.gateway.settings import GatewaySettings, format_run_name
+from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, GatewaySettings, format_run_name
 from wedgeline.gateway.user_data import describe_user_data, is_store_only
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
 from wedgeline.sender.api import Sender
+from wedgeline.sender.remote import RemotePayload
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +40,6 @@ logger = logging.getLogger(__name__)
 FALLBACK_TIMEOUT = 30.0
 FALLBACK_OCCUPANCY = 0.5
 ATTACHMENT_POLL_INTERVAL = 1.0
-EXCLUSION_REASON = "the gateway did not save the image, and a detector cannot resend"
 
 
 @dataclass(slots=True)
@@ -111,7 +105,7 @@ class SeriesRuns:
             part.sender = part.run.open_sender(self._settings.buffer_bytes, "refuse", timeout=NO_TIMEOUT)
             part.sender.attach_buffer(self._buffer.get_occupancy, partial(self._forward_outcome, part.first_image_id))
             self._series.queue.wedge_size = self.parts[-1].run.wedge_size
-            self._series.queue.first_image_id = self.parts[-1].first_image_id
+            self._series.queue.wedge_offset = self.parts[-1].first_image_id
         return part, part.sender
 
     def report_gaps(self, image_ids: AbstractBitMap, reason: str) -> None:
@@ -132,14 +126,17 @@ class SeriesRuns:
         for part in self.parts:
             with contextlib.suppress(RunNotFoundError):
                 if part.frame_count is None:
-                    finish_run(part.run, reason, self._settings)
-                else:
-                    _exclude_gaps(part.run, self._settings)
+                    finish_run(part.run, reason, self._series.is_truncated)
 
     def _forward_outcome(
-        self, first_image_id: int, frame_numbers: list[int], payloads: list[Payload], error: WedgelineError | None
+        self,
+        first_image_id: int,
+        frame_numbers: list[int],
+        payloads: Sequence[Payload | RemotePayload],
+        error: WedgelineError | None,
     ) -> None:
-        self._on_outcome(ImageBatch([first_image_id + number for number in frame_numbers], payloads), error)
+        images = cast(list[ImagePayload], payloads)  # They are those that the writer has sent.
+        self._on_outcome(ImageBatch([first_image_id + number for number in frame_numbers], images), error)
 
     def _wait_for_attachment_files(self) -> dict[str, Payload]:
         start_time = time.monotonic()
@@ -155,11 +152,11 @@ class SeriesRuns:
         """Omit an attachment that is lost, since it would block the frames of the continuation for ever."""
         attachments: dict[str, Payload] = {}
         start_time = time.monotonic()
-        for name, pointer in run.info.attachments.items():
+        for name in run.attachments:
             timeout = ATTACHMENT_POLL_INTERVAL
             while name not in attachments:
                 try:
-                    attachments[name] = self._client.records.read_object(pointer, run.info.primaries, timeout)
+                    attachments[name] = run.objects.read_attachment(name, timeout)
                 except UnavailableError as error:
                     if self.is_fallback_due(start_time):
                         log_missing_attachment(f"attachment {name} of run {run.name} has no reachable copy: {error}")
@@ -171,7 +168,7 @@ class SeriesRuns:
         metadata: dict[str, Any]
         if self.parts:
             first_run, first_image_id = self.parts[0].run, self.parts[-1].image_ids.stop
-            base_name = f"{first_run.name.encode()[:112].decode(errors='ignore')}-part{len(self.parts) + 1}"
+            base_name = f"{self._settings.truncate_run_name(first_run.name, 112)}-part{len(self.parts) + 1}"
             metadata = first_run.metadata | {"continues": self.parts[-1].run.name}
             processor = first_run.processor
             wedge_size = first_run.wedge_size
@@ -179,6 +176,7 @@ class SeriesRuns:
         else:
             series, settings, first_image_id = self._series, self._settings, 0
             base_name = format_run_name(settings.name_template, series.key, series.start, series.arrival_time)
+            base_name = settings.truncate_run_name(base_name, MAX_BASE_NAME_LENGTH)
             metadata = _describe_series(series) | {"endpoints": list(settings.endpoints)}
             processor = None if is_store_only(metadata) else settings.processor
             wedge_size = settings.wedge_size
@@ -194,26 +192,28 @@ class SeriesRuns:
             with contextlib.suppress(RunExistsError):
                 # A timeout would lead to a new reservation, under which the start message would be stored again.
                 run = self._client.create_run(
-                    name, processor, wedge_size, metadata, attachments, expected_count, timeout=NO_TIMEOUT
+                    name,
+                    processor,
+                    wedge_size,
+                    metadata,
+                    attachments,
+                    expected_count,
+                    timeout=NO_TIMEOUT,
+                    on_gap=self._settings.on_gap,
+                    stages=self._settings.stages if processor else (),
+                    group_by=self._settings.group_by,
                 )
                 break
         fields = {key: value for key, value in metadata.items() if key != "user_data"}
         logger.info("created a run", extra={"event": "run_created", "run": run.name, "processor": processor, **fields})
         self.parts.append(RunPart(run, first_image_id))
+        for problem in list_geometry_problems(self._series.start) if self._series.start else ():
+            logger.warning(problem.description, extra={"event": "wrong_geometry", "run": run.name})
         return self.parts[-1]
 
 
-def _exclude_gaps(run: Run, settings: GatewaySettings) -> None:
-    try:
-        if settings.excludes_gaps:
-            run.exclude_gaps(EXCLUSION_REASON, timeout=None)
-    except (InvalidRequestError, PreconditionError) as error:  # A retry would fail too, and block the series.
-        fields = {"event": "exclusion_failed", "run": run.name, "error": str(error)}
-        logger.error("the gaps of the run were not excluded; use `wedgeline run exclude`", extra=fields)
-
-
-def finish_run(run: Run, reason: str, settings: GatewaySettings) -> None:
-    """Finish at the highest image that arrived. The images after it were either lost or never taken."""
+def finish_run(run: Run, reason: str, is_truncated: bool) -> None:
+    """Finish at the highest image or gap. With `is_truncated`, status warns if further images may have been taken."""
     saved_count, expected_count = run.get_status(0, NO_TIMEOUT).saved_frame_count, run.info.expected_frame_count
     if expected_count is None:
         reason += f"; saved {saved_count} frames, and the expected count is unknown"
@@ -221,9 +221,7 @@ def finish_run(run: Run, reason: str, settings: GatewaySettings) -> None:
         reason += f"; saved {saved_count} of {expected_count} expected frames"
     if START_ATTACHMENT not in run.attachments:
         reason += "; the start message is missing"
-    _exclude_gaps(run, settings)  # First, because a gateway that restarts examines only open runs.
-    run.finish(reason=reason, timeout=None, stopped_early=True)
-    _exclude_gaps(run, settings)  # The frame count also covers the frames in the buffer of a killed gateway.
+    run.finish(reason=reason, timeout=None, stopped_early=True, may_lack_last_frames=is_truncated)
     status = run.get_status(0, NO_TIMEOUT)
     logger.log(
         logging.WARNING if status.missing_frame_count or saved_count != expected_count else logging.INFO,

@@ -4,12 +4,22 @@ Rules:
 - A message belongs to the series that its own ids name, never to whichever series is current.
 - An image is never refused for its order. Without an open series it opens one, which waits `reorder_timeout` for a
   start message. Whether that series continues an earlier run is decided by its writer.
-- After an end message, or a start message of another series on its endpoint, a series stays open until it has been
+- After an end message, or a start message of another series on its connection, a series stays open until it has been
   silent for `reorder_timeout`.
 - A series holds each image id once. A repeated id opens a separate series.
+- A connection delivers its messages in the detector's order, to within `reorder_timeout`, but one connection can lag
+  any time behind another. So an image is *skipped* only once each connection that may carry its series has been past
+  its id for `reorder_timeout`. A series that lacks an image which a lagging connection may hold stays open.
+- A connection is *interrupted* when it ends, its reader ends, or one of its messages is rejected. Unless it delivers a
+  later image, the series that it may carry close as *truncated*, as do those of a connection that is silent then. Every
+  id from the highest image of a truncated series to the start message's `number_of_images` is skipped.
+
+A connection is an index into `SeriesTracker.endpoints`. The detector deals its messages out to the connections of one
+endpoint in turn, so only one of them gets the start message, and one the end message. The connection of a reader
+that has ended carries no series.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from datetime import datetime
 
@@ -17,17 +27,19 @@ from pyroaring import BitMap
 
 from wedgeline.errors import ProtocolError
 from wedgeline.formats.stream_v2 import SeriesKey, StartMessage
-from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImageQueue
-from wedgeline.gateway.settings import GatewaySettings
-from wedgeline.protocol.limits import MAX_OBJECT_SIZE
+from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImageQueue, create_image_queue
+from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_OBJECT_SIZE
 from wedgeline.protocol.records import Payload
 from wedgeline.units import format_duration
 
 MAX_OPEN_SERIES_COUNT = 512
 MAX_UNSAVED_SERIES_COUNT = 16_384  # An outage of 54 minutes at five series a second.
+LAGGING_START_TIMEOUT = 30.0  # Images stay unsaved while another connection may hold their start message.
 END_REASON = "the detector sent the end message"
 NEW_START_REASON = "another series started before the end message"
 STOP_REASON = "the gateway was stopped"
+TRUNCATION_REASON = "a connection was interrupted or silent, so the last images were either lost or never taken"
 
 
 @dataclass(eq=False, slots=True)
@@ -44,12 +56,27 @@ class DetectorSeries:
     start_payload: Payload | None = None
     received_ids: BitMap = field(default_factory=BitMap)
     received_bytes: int = 0
-    endpoints: set[str] = field(default_factory=set)
-    started_endpoints: set[str] = field(default_factory=set)
-    ended_endpoints: set[str] = field(default_factory=set)
+    connections: set[int] = field(default_factory=set)
+    started_connections: set[int] = field(default_factory=set)
+    ended_connections: set[int] = field(default_factory=set)
+    interrupted_connections: set[int] = field(default_factory=set)  # Since their latest image of this series.
+    next_ids: dict[int, int] = field(default_factory=dict)  # By connection: the id after that of its latest image.
+    skipped_ids: BitMap = field(default_factory=BitMap)  # An id stays in it if its image arrives after all.
+    skip_limit: int = 0  # The lowest id that any connection has awaited since `skip_limit_time`.
+    skip_limit_time: float = 0.0
     is_ready: bool = False  # It has a start message, or has stopped waiting for one.
     ending_reason: str | None = None
+    is_truncated: bool = False  # Images after the highest one may have been lost.
     close_reason: str | None = None  # Set after the last change to any other field.
+
+    @property
+    def extent(self) -> int:
+        return self.received_ids.max() + 1 if self.received_ids else 0
+
+    @property
+    def expected_count(self) -> int | None:
+        count = self.start.number_of_images if self.start else None
+        return count if count is not None and 0 < count <= MAX_FRAME_COUNT else None
 
 
 class SeriesTracker:
@@ -59,48 +86,76 @@ class SeriesTracker:
         self, settings: GatewaySettings, buffer: ImageBuffer, on_ready: Callable[[DetectorSeries], None]
     ) -> None:
         self._settings, self._buffer, self._on_ready = settings, buffer, on_ready
+        self.endpoints = list(settings.endpoints)
+        self._vacant_connections: set[int] = set()  # Their readers have ended.
+        self._silent_connections: Collection[int] = ()  # As of the last `expire_timers`.
+        self._interruption_times: dict[int, float] = {}  # By connection, until its next image or start message.
         self._open: dict[SeriesKey, list[DetectorSeries]] = {}
+        self._latest_series: dict[int, DetectorSeries] = {}  # By connection: the series of its latest message.
         self.series_count = 0  # The caller decrements it when a series is saved.
         self.received_frame_count = self.received_bytes = self.orphan_frame_count = 0
         self.refused_frame_count = 0  # Images for which no series could be opened.
 
+    def open_connection(self, endpoint: str) -> int:
+        """A reader takes the index of a predecessor, so that it continues that one's series."""
+        if len(self.endpoints) - len(self._vacant_connections) >= MAX_ENDPOINT_COUNT:
+            raise ProtocolError(f"the gateway has {MAX_ENDPOINT_COUNT} connections, which is the limit")
+        if connections := [index for index in self._vacant_connections if self.endpoints[index] == endpoint]:
+            self._vacant_connections.remove(connection := min(connections))
+        else:
+            connection = len(self.endpoints)
+            self.endpoints.append(endpoint)
+        return connection
+
+    def record_interruption(self, connection: int, now: float) -> None:
+        """Call when messages that follow the latest one of `connection` may have been lost."""
+        self._interruption_times[connection] = now
+        for series in self.list_open_series():
+            if connection in self._list_carriers(series):
+                series.interrupted_connections.add(connection)
+
+    def close_connection(self, connection: int) -> None:
+        self._vacant_connections.add(connection)
+
     def list_open_series(self) -> list[DetectorSeries]:
         return [series for candidates in self._open.values() for series in candidates]
 
-    def add_images(self, endpoint: str, key: SeriesKey, batch: ImageBatch, now: float) -> None:
-        image_ids = BitMap(batch.image_ids)
-        series = next((other for other in self._open.get(key, ()) if endpoint in other.endpoints), None)
-        if series and len(image_ids) == len(batch.image_ids) and not series.received_ids.intersect(image_ids):
-            self._store_images(series, batch, now)
+    def add_images(self, connection: int, key: SeriesKey, batch: ImageBatch, now: float) -> None:
+        image_ids = BitMap(batch.numbers)
+        series = next((other for other in self._open.get(key, ()) if connection in other.connections), None)
+        if series and len(image_ids) == len(batch.numbers) and not series.received_ids.intersect(image_ids):
+            self._store_images(connection, series, batch, now)
             return
         refusal = None
         for image_id, payload in zip(*batch, strict=True):
             try:
-                series = self._find_series(endpoint, key, image_id, now)
+                series = self._find_series(connection, key, image_id, now)
             except ProtocolError as error:
                 refusal = str(error)
                 self.refused_frame_count += 1
             else:
-                self._store_images(series, ImageBatch([image_id], [payload]), now)
+                self._store_images(connection, series, ImageBatch([image_id], [payload]), now)
         if refusal:
             raise ProtocolError(refusal)
 
-    def add_start(self, endpoint: str, start: StartMessage, payload: Payload, now: float) -> None:
+    def add_start(self, connection: int, start: StartMessage, payload: Payload, now: float) -> None:
+        self._interruption_times.pop(connection, None)
         series = next(
-            (other for other in self._open.get(start.series, ()) if _is_start_of_series(other, endpoint, start)), None
+            (other for other in self._open.get(start.series, ()) if _is_start_of_series(other, connection, start)), None
         )
         for other in self.list_open_series():
-            if other is series or endpoint not in other.endpoints:
+            if other is series or connection not in other.connections:
                 continue
             if other.key == start.series:  # Its further images could not be told from those of the new series.
                 self._close_series(other, other.ending_reason or NEW_START_REASON)
             elif other.ending_reason is None:
                 other.ending_reason, other.last_message_time = NEW_START_REASON, now
         series = series or self._create_series(start.series, now)
-        series.endpoints.add(endpoint)
-        series.started_endpoints.add(endpoint)
+        series.connections.add(connection)
+        series.started_connections.add(connection)
+        self._latest_series[connection] = series
         series.last_message_time = now
-        series.ending_reason = END_REASON if len(series.ended_endpoints) >= len(series.started_endpoints) else None
+        series.ending_reason = END_REASON if len(series.ended_connections) >= len(series.started_connections) else None
         if series.is_ready:
             return
         is_stored = len(payload) <= MAX_OBJECT_SIZE and self._buffer.reserve_start(payload)
@@ -112,26 +167,33 @@ class SeriesTracker:
         if not is_stored:
             raise ProtocolError(f"the start message of {len(payload)} bytes does not fit; raise --buffer")
 
-    def add_end(self, endpoint: str, key: SeriesKey, now: float) -> None:
+    def add_end(self, connection: int, key: SeriesKey, now: float) -> None:
         candidates = self._open.get(key, [])
-        for series in [other for other in candidates if endpoint in other.endpoints] or [
-            self._find_other_series(endpoint, key, None, now)
+        for series in [other for other in candidates if connection in other.connections] or [
+            self._find_other_series(connection, key, None, now)
         ]:
-            series.ended_endpoints.add(endpoint)
+            series.ended_connections.add(connection)
+            self._latest_series[connection] = series
             series.last_message_time = now
-            if len(series.ended_endpoints) >= len(series.started_endpoints):
+            if len(series.ended_connections) >= len(series.started_connections):
                 series.ending_reason = END_REASON
 
-    def expire_timers(self, now: float) -> None:
-        settings = self._settings
+    def expire_timers(self, now: float, silent_connections: Collection[int] = ()) -> None:
+        settings, self._silent_connections = self._settings, silent_connections
         for series in self.list_open_series():
             if not series.is_ready and (
-                now - series.first_message_time >= settings.reorder_timeout
+                now - series.first_message_time >= self._get_start_timeout(series)
                 or series.received_bytes > self._buffer.capacity // 4
             ):
                 self._mark_ready(series)
+            extent, carriers = series.extent, self._list_carriers(series)
+            awaited_id = min([extent, *(series.next_ids.get(other, 0) for other in carriers)])
+            self._record_skipped_ids(series, awaited_id, now)
+            is_lagging = series.received_ids.range_cardinality(awaited_id, extent) < extent - awaited_id
+            is_lagging |= self._has_silent_carrier(series) and extent < (series.expected_count or 0)
+            ending_timeout = settings.silence_timeout if is_lagging else settings.reorder_timeout
             silent_seconds = now - series.last_message_time
-            if series.ending_reason is not None and silent_seconds >= settings.reorder_timeout:
+            if series.ending_reason is not None and silent_seconds >= ending_timeout:
                 self._close_series(series, series.ending_reason)
             elif series.is_ready and series.received_ids and silent_seconds >= settings.silence_timeout:
                 # An armed detector can wait any time for its first trigger.
@@ -141,34 +203,73 @@ class SeriesTracker:
         for series in self.list_open_series():
             self._close_series(series, series.ending_reason or STOP_REASON)
 
-    def _store_images(self, series: DetectorSeries, batch: ImageBatch, now: float) -> None:
+    def _shares_endpoint(self, connection: int, series: DetectorSeries) -> bool:
+        return any(self.endpoints[other] == self.endpoints[connection] for other in series.connections)
+
+    def _list_carriers(self, series: DetectorSeries) -> list[int]:
+        """Return the connections that may still deliver messages of `series`."""
+        carriers = []
+        for connection in range(len(self.endpoints)):
+            if connection in self._vacant_connections or connection in series.ended_connections:
+                continue
+            if latest := self._latest_series.get(connection):
+                has_higher_id = (latest.key.series_id or 0) > (series.key.series_id or 0)
+                is_later_series = has_higher_id and latest.first_message_time >= series.first_message_time
+                is_other_detector = latest.connections.isdisjoint(series.connections)
+                if is_later_series or (is_other_detector and not self._shares_endpoint(connection, series)):
+                    continue
+            carriers.append(connection)
+        return carriers
+
+    def _has_silent_carrier(self, series: DetectorSeries) -> bool:
+        return any(connection in self._silent_connections for connection in self._list_carriers(series))
+
+    def _get_start_timeout(self, series: DetectorSeries) -> float:
+        silent_carriers = set(self._list_carriers(series)) - series.connections
+        is_lagging = any(self._shares_endpoint(connection, series) for connection in silent_carriers)
+        return self._settings.reorder_timeout + (LAGGING_START_TIMEOUT if is_lagging else 0.0)
+
+    def _record_skipped_ids(self, series: DetectorSeries, awaited_id: int, now: float) -> None:
+        """The minimum over an interval counts, so that one image with a wrong, high id does not skip the others."""
+        series.skip_limit = min(series.skip_limit, awaited_id)
+        if now - series.skip_limit_time >= self._settings.reorder_timeout:
+            series.skipped_ids |= series.received_ids.flip(0, series.skip_limit) - series.received_ids
+            series.skip_limit, series.skip_limit_time = awaited_id, now
+
+    def _store_images(self, connection: int, series: DetectorSeries, batch: ImageBatch, now: float) -> None:
+        self._latest_series[connection] = series
+        self._interruption_times.pop(connection, None)
+        series.interrupted_connections.discard(connection)
+        series.next_ids[connection] = batch.numbers[-1] + 1
         size = sum(map(len, batch.payloads))
-        series.received_ids.update(batch.image_ids)
+        series.received_ids.update(batch.numbers)
         series.received_bytes += size
         series.last_message_time = now
-        self.received_frame_count += len(batch.image_ids)
+        self.received_frame_count += len(batch.numbers)
         self.received_bytes += size
         if series.start is None and series.is_ready:
-            self.orphan_frame_count += len(batch.image_ids)
+            self.orphan_frame_count += len(batch.numbers)
         self._buffer.add_images(series.queue, batch)
 
-    def _find_series(self, endpoint: str, key: SeriesKey, image_id: int, now: float) -> DetectorSeries:
+    def _find_series(self, connection: int, key: SeriesKey, image_id: int, now: float) -> DetectorSeries:
         for series in self._open.get(key, ()):
-            if endpoint in series.endpoints and image_id not in series.received_ids:
+            if connection in series.connections and image_id not in series.received_ids:
                 return series
-        return self._find_other_series(endpoint, key, image_id, now)
+        return self._find_other_series(connection, key, image_id, now)
 
-    def _find_other_series(self, endpoint: str, key: SeriesKey, image_id: int | None, now: float) -> DetectorSeries:
-        """Return a series that this endpoint joins, or a new one."""
+    def _find_other_series(self, connection: int, key: SeriesKey, image_id: int | None, now: float) -> DetectorSeries:
+        """Return a series that this connection joins, or a new one."""
         for series in self._open.get(key, ()):
-            if endpoint in series.endpoints:
+            if connection in series.connections:
                 if series.is_independent and series.start is None:
                     series.ending_reason = series.ending_reason or "an image id was repeated"
-            elif key.series_unique_id is not None and (image_id is None or image_id not in series.received_ids):
+            elif (key.series_unique_id is not None or self._shares_endpoint(connection, series)) and (
+                image_id is None or image_id not in series.received_ids
+            ):
                 break
         else:
             series = self._create_series(key, now)
-        series.endpoints.add(endpoint)
+        series.connections.add(connection)
         return series
 
     def _create_series(self, key: SeriesKey, now: float) -> DetectorSeries:
@@ -178,8 +279,12 @@ class SeriesTracker:
             raise ProtocolError(f"{MAX_UNSAVED_SERIES_COUNT} series are not saved yet, which is the limit")
         self.series_count += 1
         series = DetectorSeries(
-            key, now, now, is_independent=key in self._open, queue=ImageQueue(self._settings.wedge_size)
+            key, now, now, is_independent=key in self._open, queue=create_image_queue(self._settings.wedge_size)
         )
+        # The connection that opens the series can lag behind one that has already lost its share of the images.
+        series.interrupted_connections = {
+            connection for connection, time in self._interruption_times.items() if now - time < LAGGING_START_TIMEOUT
+        }
         self._open.setdefault(key, []).append(series)
         return series
 
@@ -191,6 +296,13 @@ class SeriesTracker:
             self._on_ready(series)
 
     def _close_series(self, series: DetectorSeries, reason: str) -> None:
+        has_only_end_message = series.start is None and not series.received_ids  # It follows a gateway's restart.
+        is_interrupted = series.interrupted_connections or self._has_silent_carrier(series) or has_only_end_message
+        if is_interrupted and series.extent < (series.expected_count or MAX_FRAME_COUNT):
+            series.is_truncated = True
+            if reason != STOP_REASON:  # After a stop the detector goes on, and the next gateway saves further images.
+                series.skipped_ids.add_range(series.extent, series.expected_count or series.extent)
+            reason = f"{reason}; {TRUNCATION_REASON}"
         self._open[series.key].remove(series)
         if not self._open[series.key]:
             del self._open[series.key]
@@ -198,12 +310,12 @@ class SeriesTracker:
         series.close_reason = reason
 
 
-def _is_start_of_series(series: DetectorSeries, endpoint: str, start: StartMessage) -> bool:
-    """Tell whether `start` is the one that `series` waits for, or its copy from another endpoint."""
+def _is_start_of_series(series: DetectorSeries, connection: int, start: StartMessage) -> bool:
+    """Tell whether `start` is the one that `series` waits for, or its copy from another connection."""
     if series.start is None:
-        return not series.is_ready and endpoint not in series.ended_endpoints
+        return not series.is_ready and connection not in series.ended_connections
     return (
-        endpoint not in series.started_endpoints
+        connection not in series.started_connections
         and series.start.arm_date == start.arm_date
         and series.start.detector_serial_number == start.detector_serial_number
     )

@@ -1,8 +1,13 @@
-"""The gateway. Each endpoint has a thread that never waits for the cluster; a pool of threads saves the series."""
+"""The leading gateway. It assigns the messages of every connection to series, and a pool of threads saves those.
+
+Each of its own connections has a thread. Those of gateways that have joined it are read by reader processes.
+"""
 
 import logging
+import socket
 import threading
 import time
+from collections.abc import Callable
 from functools import partial
 
 from wedgeline.client.client import Client
@@ -11,15 +16,16 @@ from wedgeline.errors import ProtocolError, UnavailableError
 from wedgeline.formats.stream_v2 import EndMessage
 from wedgeline.gateway.abandoned import AbandonedRunFinisher
 from wedgeline.gateway.attachments import AttachmentReader
-from wedgeline.gateway.buffer import ImageBuffer
+from wedgeline.gateway.buffer import ImageBuffer, ImagePayload
 from wedgeline.gateway.earlier_runs import get_series_key
-from wedgeline.gateway.messages import Event, ImagesReceived, MessageParser, MessageRejected, StartReceived
+from wedgeline.gateway.messages import ConnectionEnded, Event, ImagesReceived, MessageRejected, StartReceived
+from wedgeline.gateway.remote_source import RemoteSource
 from wedgeline.gateway.series import DetectorSeries, SeriesTracker
 from wedgeline.gateway.settings import GatewaySettings
-from wedgeline.gateway.source import Source
+from wedgeline.gateway.source import Source, create_source, drain_sources
 from wedgeline.gateway.writer import SeriesWriter
 from wedgeline.gateway.writer_pool import WriterPool
-from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
+from wedgeline.protocol.records import format_ranges, iter_ranges
 from wedgeline.sender.pool import FramePool
 
 logger = logging.getLogger(__name__)
@@ -28,13 +34,16 @@ POLL_INTERVAL = 0.025
 MAX_CLOCK_STEP = 0.25  # A longer step means that the process was paused, which is no silence of the detector.
 REPORT_INTERVAL = 1.0  # A warning that repeats is logged at most this often.
 STALL_REPORT_INTERVAL = 2.0
-DRAIN_TIMEOUT = 1.0  # After `stop`, how long the gateway still reads messages that keep arriving.
-DRAIN_IDLE_INTERVAL = 0.05
-SPARE_WRITER_THREAD_COUNT = 23  # In addition to one for each endpoint. A series is open for a second after its end.
+SPARE_WRITER_THREAD_COUNT = 23  # In addition to one for each connection. A series is open for a second after its end.
+
+
+def _list_payloads(events: list[Event]) -> list[ImagePayload]:
+    images = [payload for event in events if isinstance(event, ImagesReceived) for payload in event.batch.payloads]
+    return images + [event.payload for event in events if isinstance(event, StartReceived)]
 
 
 class Gateway:
-    """`serve` runs in one thread. The other public methods may be called from any thread or a signal handler."""
+    """`serve` runs in one thread. Any thread may call the other methods, and a signal handler `stop` or `abort`."""
 
     def __init__(self, client: Client, settings: GatewaySettings) -> None:
         self._client, self._settings = client, settings
@@ -42,20 +51,17 @@ class Gateway:
         self._buffer = ImageBuffer(settings.buffer_bytes, self._shed_sender_frames)
         self._tracker = SeriesTracker(settings, self._buffer, self._start_writer)
         self._attachment_reader = AttachmentReader(settings.attachment_paths)
+        self._remote_sources: dict[int, RemoteSource] = {}  # By connection.
         frame_pool = FramePool()
         self._sources = [
-            Source(
-                endpoint,
-                frame_pool,
-                partial(self._handle_messages, endpoint, MessageParser()),
-                partial(self._record_rejection, endpoint),
-            )
-            for endpoint in settings.endpoints
+            create_source(endpoint, frame_pool, partial(self.offer_events, connection))
+            for connection, endpoint in enumerate(settings.endpoints)
         ]
         self._pool = WriterPool(len(settings.endpoints) + SPARE_WRITER_THREAD_COUNT)
         self._finisher = AbandonedRunFinisher(client, settings, self._is_run_in_use)
         self._saved_frame_count = self._oversized_run_count = 0  # Of writers that have ended.
         self._rejected_message_count = self._reported_rejection_count = self._reported_drop_count = 0
+        self._lost_message_count = 0
         self._last_rejection: dict[str, object] = {}
         self._next_report_time = self._next_stall_report_time = 0.0
         self._progress: dict[SeriesWriter, int] = {}
@@ -76,11 +82,17 @@ class Gateway:
                 if failed_endpoints := [source.endpoint for source in self._sources if not source.is_alive()]:
                     raise RuntimeError(f"the thread that reads {failed_endpoints[0]} failed; its traceback is above")
         finally:
+            deadline = time.monotonic() + self._settings.shutdown_timeout
+            self._is_stopping = True
             self._finisher.is_stopping.set()
-            self._close_sources()
-            with self._lock:
-                self._tracker.close_all()
-            self._wait_for_writers()
+            try:
+                self._drain_sources(deadline)
+                with self._lock:
+                    self._tracker.close_all()
+                self._wait_for_writers(deadline)
+            finally:
+                for remote_source in self._list_remote_sources():
+                    remote_source.close()
 
     def stop(self) -> None:
         self._is_stopping = True
@@ -89,22 +101,58 @@ class Gateway:
         """Stop as if `shutdown_timeout` had expired."""
         self._is_aborted = self._is_stopping = True
 
+    def accept_link(self, link_socket: socket.socket) -> None:
+        RemoteSource(link_socket, self).start()
+
+    def add_source(self, source: RemoteSource) -> int:
+        with self._lock:
+            if self._is_stopping:
+                raise UnavailableError("the leading gateway is stopping")
+            connection = self._tracker.open_connection(source.endpoint)
+            self._remote_sources[connection] = source
+            return connection
+
+    def remove_source(self, connection: int) -> None:
+        with self._lock:
+            if not self._remote_sources.pop(connection).is_drained:
+                self._tracker.record_interruption(connection, self._advance_clock())
+            self._tracker.close_connection(connection)
+
+    def offer_events(self, connection: int, events: list[Event], may_wait: bool) -> bool:
+        """Return False if `may_wait` is set and the images do not fit."""
+        with self._lock:
+            if may_wait and not self._buffer.has_space(_list_payloads(events)):
+                return False
+            now = self._advance_clock()
+            for event in events:
+                try:
+                    self._handle_event(connection, event, now)
+                except ProtocolError as error:
+                    self._record_rejection(connection, MessageRejected(None, str(error)))
+            self._wake_writers()
+            return True
+
     def get_metrics(self) -> dict[str, float]:
         tracker, writers = self._tracker, self._pool.list_writers()
+        dropped_count = self._buffer.dropped_frame_count + tracker.refused_frame_count + self._lost_message_count
         metrics = {
             "received_frames_total": tracker.received_frame_count,
             "received_bytes_total": tracker.received_bytes,
             "saved_frames_total": self._saved_frame_count + sum(len(writer.saved_ids) for writer in writers),
-            "dropped_frames_total": self._buffer.dropped_frame_count + tracker.refused_frame_count,
+            "dropped_frames_total": dropped_count,
             "orphan_frames_total": tracker.orphan_frame_count,
             "rejected_messages_total": self._rejected_message_count,
             "oversized_runs_total": self._oversized_run_count + sum(writer.is_too_large for writer in writers),
             "buffered_bytes": self._buffer.used_bytes,
             "buffer_capacity_bytes": self._buffer.capacity,
             "active_series": tracker.series_count,
-            "connected_endpoints": sum(source.is_connected for source in self._sources),
+            "connected_endpoints": sum(source.is_reachable for source in self._get_sources().values()),
         }
         return {f"gateway_{name}": value for name, value in metrics.items()}
+
+    def _get_sources(self) -> dict[int, Source | RemoteSource]:
+        """Return the sources by connection."""
+        return {**dict(enumerate(self._sources)), **self._remote_sources}
 
     def _advance_clock(self) -> float:
         """Return the time for which this process has run."""
@@ -114,38 +162,34 @@ class Gateway:
 
     def _handle_tick(self) -> None:
         with self._lock:
-            self._tracker.expire_timers(self._advance_clock())
+            silent_connections = [index for index, source in self._get_sources().items() if source.is_silent]
+            self._tracker.expire_timers(self._advance_clock(), silent_connections)
             self._remove_ended_writers()
             self._wake_writers()
+        for source in self._sources:
+            source.check_link()
         self._report_problems(time.monotonic())
 
-    def _handle_messages(self, endpoint: str, parser: MessageParser, payloads: list[Payload]) -> None:
-        events = parser.parse_messages(payloads)
-        with self._lock:
-            now = self._advance_clock()
-            for event in events:
-                try:
-                    self._handle_event(endpoint, event, now)
-                except ProtocolError as error:
-                    self._record_rejection(endpoint, None, str(error))
-            self._wake_writers()
-
-    def _handle_event(self, endpoint: str, event: Event, now: float) -> None:
+    def _handle_event(self, connection: int, event: Event, now: float) -> None:
         match event:
             case ImagesReceived():
-                self._tracker.add_images(endpoint, event.key, event.batch, now)
+                self._tracker.add_images(connection, event.key, event.batch, now)
             case StartReceived():
                 self._finisher.has_new_series.set()
-                self._tracker.add_start(endpoint, event.start, event.payload, now)
+                self._tracker.add_start(connection, event.start, event.payload, now)
             case EndMessage():
-                self._tracker.add_end(endpoint, event.series, now)
+                self._tracker.add_end(connection, event.series, now)
             case MessageRejected():
-                self._record_rejection(endpoint, event.size, event.error)
+                self._record_rejection(connection, event)
+                self._tracker.record_interruption(connection, now)
+            case ConnectionEnded():
+                self._tracker.record_interruption(connection, now)
 
-    def _record_rejection(self, endpoint: str, size: int | None, error: str) -> None:
-        with self._lock:
-            self._last_rejection = {"endpoint": endpoint, "error": error, "size": size}
-            self._rejected_message_count += 1
+    def _record_rejection(self, connection: int, rejection: MessageRejected) -> None:
+        endpoint = self._tracker.endpoints[connection]
+        self._last_rejection = {"endpoint": endpoint, "error": rejection.error, "size": rejection.size}
+        self._rejected_message_count += 1
+        self._lost_message_count += rejection.is_lost
 
     def _shed_sender_frames(self, byte_count: int) -> bool:
         return any(writer.shed_frames(byte_count) for writer in self._pool.running)
@@ -158,18 +202,25 @@ class Gateway:
             writers = self._pool.list_writers()
         return any(writer.series.key == key and writer.may_write_chain(chain_id) for writer in writers)
 
-    def _close_sources(self) -> None:
-        deadline = time.monotonic() + DRAIN_TIMEOUT
-        while time.monotonic() < deadline:
-            read_counts = {source: source.read_count for source in self._sources}
-            time.sleep(DRAIN_IDLE_INTERVAL)
-            if all(source.is_idle and source.read_count == count for source, count in read_counts.items()):
-                break
-        for source in self._sources:
-            source.close()
-        for source in self._sources:
-            if source.is_connected:  # Any other may be blocked in a name lookup, and will pass on no message.
-                source.join()
+    def _list_remote_sources(self) -> list[RemoteSource]:
+        with self._lock:
+            return list(self._remote_sources.values())
+
+    def _tick_while(self, condition: Callable[[], object], deadline: float) -> None:
+        while condition() and time.monotonic() < deadline and not self._is_aborted:
+            time.sleep(POLL_INTERVAL)
+            self._handle_tick()
+
+    def _drain_sources(self, deadline: float) -> None:
+        for remote_source in self._list_remote_sources():
+            remote_source.request_drain()
+        drain_sources(self._sources)
+        self._tick_while(lambda: not all(source.is_drained for source in self._list_remote_sources()), deadline)
+        for remote_source in self._list_remote_sources():
+            if not remote_source.is_drained:
+                remote_source.close()
+                remote_source.join()
+        self._handle_tick()  # A reader that was silent at the last tick may have drained since.
 
     def _start_writer(self, series: DetectorSeries) -> None:
         candidates = [] if series.start else self._pool.list_writers()
@@ -202,7 +253,7 @@ class Gateway:
             self._reported_drop_count += count
             self._next_report_time = now + REPORT_INTERVAL
             fields = {"event": "overflow", "frame_count": count, "buffered_bytes": self._buffer.used_bytes}
-            logger.error("the buffer is full: images were dropped, and are gaps in their runs", extra=fields)
+            logger.error("the buffer is full, or a reader ended: images are gaps in their runs", extra=fields)
         if now >= self._next_stall_report_time:
             self._next_stall_report_time = now + STALL_REPORT_INTERVAL
             self._report_stalled_writers()
@@ -216,12 +267,9 @@ class Gateway:
             fields = {"event": "stalled", "problem": problem, "buffered_bytes": self._buffer.used_bytes}
             logger.warning("the series is buffered and not yet saved", extra=fields | writer.get_log_fields())
 
-    def _wait_for_writers(self) -> None:
-        deadline = time.monotonic() + self._settings.shutdown_timeout
+    def _wait_for_writers(self, deadline: float) -> None:
         self._handle_tick()
-        while self._pool.list_writers() and time.monotonic() < deadline and not self._is_aborted:
-            time.sleep(POLL_INTERVAL)
-            self._handle_tick()
+        self._tick_while(self._pool.list_writers, deadline)
         self._next_report_time = 0
         self._report_problems(time.monotonic())
         unsaved_count = 0

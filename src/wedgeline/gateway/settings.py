@@ -8,9 +8,12 @@ from datetime import datetime
 from pathlib import Path
 
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE
+from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, StartMessage
 from wedgeline.protocol import limits
+from wedgeline.protocol.control import GapPolicy
+from wedgeline.protocol.groups import validate_group_key
 from wedgeline.protocol.limits import validate_name, validate_range
 from wedgeline.sender.api import DEFAULT_FRAME_TIMEOUT
 
@@ -20,18 +23,21 @@ DEFAULT_REORDER_TIMEOUT = 1.0
 DEFAULT_SILENCE_TIMEOUT = 300.0
 DEFAULT_SHUTDOWN_TIMEOUT = DEFAULT_FRAME_TIMEOUT
 MAX_ENDPOINT_COUNT = 64
+MAX_STAGE_NAME_LENGTH = 32
 MAX_BASE_NAME_LENGTH = limits.MAX_NAME_LENGTH - 24  # The rest is for the suffixes that make a name unique.
 NAME_FIELDS = ("date", "time", "series_id", "series_unique_id", "detector", "user_data")
 
 
 @dataclass(frozen=True, kw_only=True)
 class GatewaySettings:
-    endpoints: Sequence[str]
+    endpoints: Sequence[str]  # An endpoint gets one connection for each time that it is listed.
     processor: str
     name_template: str = DEFAULT_NAME_TEMPLATE
     wedge_size: int = DEFAULT_WEDGE_SIZE
     attachment_paths: Mapping[str, Path] = field(default_factory=dict)
-    excludes_gaps: bool = False
+    on_gap: GapPolicy = "wait"
+    group_by: str | None = None
+    stages: Sequence[Stage] = ()
     buffer_bytes: int = DEFAULT_BUFFER_BYTES
     reorder_timeout: float = DEFAULT_REORDER_TIMEOUT
     silence_timeout: float = DEFAULT_SILENCE_TIMEOUT
@@ -39,8 +45,6 @@ class GatewaySettings:
 
     def __post_init__(self) -> None:
         validate_range("the number of endpoints", len(self.endpoints), 1, MAX_ENDPOINT_COUNT)
-        if len(set(self.endpoints)) < len(self.endpoints):
-            raise InvalidRequestError("an endpoint is listed twice; list each once")
         validate_range("the length of processor", len(self.processor), 1, 256)
         validate_range("wedge_size", self.wedge_size, 1, limits.MAX_WEDGE_SIZE)
         validate_range("the size of the buffer", self.buffer_bytes, 1 << 20, 1 << 50)
@@ -51,7 +55,17 @@ class GatewaySettings:
             validate_name("attachment name", name)
         if START_ATTACHMENT in self.attachment_paths:
             raise InvalidRequestError(f"the attachment name {START_ATTACHMENT} is reserved; choose another")
+        validate_group_key(self.group_by)
         _validate_template(self.name_template)
+        limits.validate_stage_names([stage.name for stage in self.stages], self.processor)
+        for stage in self.stages:
+            validate_range(f"the length of stage name {stage.name}", len(stage.name.encode()), 1, MAX_STAGE_NAME_LENGTH)
+            validate_range(f"the length of the processor of stage {stage.name}", len(stage.processor), 1, 256)
+
+    def truncate_run_name(self, name: str, max_length: int) -> str:
+        """Return a prefix of `name` with which the run name of each stage has at most `max_length` bytes."""
+        suffix_length = max((len(stage.name.encode()) + 1 for stage in self.stages), default=0)
+        return name.encode()[: max_length - suffix_length].decode(errors="ignore")
 
 
 def _validate_template(template: str) -> None:

@@ -2,6 +2,10 @@
 
 The kernel copies a large message straight into the buffer from which it is sent, with the GIL released once. Small
 messages share one system call. libzmq allows neither; see journal/gateway-receive-path.md.
+
+A PUSH socket discards the messages that it has queued for a connection when that connection ends. So once the peer has
+sent a ZeroMQ greeting, no timeout closes the connection. Keepalive probes go on through any outage: a detector that
+has restarted answers one with a reset, and the gateway then reconnects. See journal/gateway-connections.md.
 """
 
 import contextlib
@@ -9,14 +13,17 @@ import logging
 import mmap
 import re
 import socket
+import struct
 import threading
+import time
 from collections.abc import Callable
 
 from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.gateway import zmtp
+from wedgeline.gateway.messages import ConnectionEnded, Event, MessageParser, MessageRejected
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import Payload
-from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
+from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool, is_pooled, mark_immutable
 
 logger = logging.getLogger(__name__)
 
@@ -24,10 +31,18 @@ READ_SIZE = 1 << 20
 MAX_QUEUED_SIZE = 2 << 20  # A larger message is rarely whole in the socket's receive buffer.
 MAX_MESSAGE_SIZE = 1 << 30  # An image between `MAX_FRAME_SIZE` and this is read only to record its gap.
 CONNECT_TIMEOUT = 2.0
-HANDSHAKE_TIMEOUT = 30.0
+GREETING_TIMEOUT = 30.0
+KEEPALIVE_INTERVAL = 1
+MAX_USER_TIMEOUT_MS = 2**31 - 1  # 24 days. It overrides `TCP_KEEPCNT`, whose maximum is 127 probes.
+LINK_DOWN_SECONDS = 3 * KEEPALIVE_INTERVAL
+CATCH_UP_FACTOR = 10  # A cluster at 90% load needs 9 times the duration of an outage to save its backlog.
+SPACE_POLL_INTERVAL = 0.002
+DRAIN_TIMEOUT = 1.0  # How long `drain_sources` still reads messages that keep arriving.
+DRAIN_IDLE_INTERVAL = 0.05
 RECONNECT_DELAY = 0.1
 PROTOCOL_ERROR_DELAY = 1.0
 MAX_SOCKET_PATH_SIZE = 107
+_TCP_INFO_IDLE_TIMES = struct.Struct("52xII")  # `tcpi_last_data_recv` and `tcpi_last_ack_recv`, in milliseconds.
 _TCP_ENDPOINT = re.compile(r"tcp://(?:\[([\w:.%-]+)\]|((?:[\w-]{1,63}\.)*[\w-]{1,63}\.?)):(\d{1,5})", re.ASCII)
 
 
@@ -42,7 +57,10 @@ def parse_endpoint(endpoint: str) -> tuple[str, int] | str:
 
 
 class Source(threading.Thread):
-    """Reconnects until `close`. `on_loss` gets the size of a message that could not be read, and the cause."""
+    """Reconnects until `close`. `on_loss` gets the size of a message that could not be read, and the cause.
+
+    `on_disconnect` follows the last message of a connection, unless `close` has ended it with no message in transit.
+    """
 
     def __init__(
         self,
@@ -50,30 +68,67 @@ class Source(threading.Thread):
         pool: FramePool,
         on_messages: Callable[[list[Payload]], None],
         on_loss: Callable[[int, str], None],
+        on_disconnect: Callable[[], object],
     ) -> None:
         super().__init__(name="wedgeline-endpoint", daemon=True)
         self.endpoint = endpoint
         self.is_connected = False
+        self.is_link_down = False  # It is connected, and the detector's host answers no keepalive probe.
+        self._catch_up_deadline = 0.0
         self.is_idle = True  # It waits for the first byte of a message.
         self.read_count = 0
         self._address = parse_endpoint(endpoint)
         self._pool, self._on_messages, self._on_loss = pool, on_messages, on_loss
+        self._on_disconnect = on_disconnect
+        self._was_silent_at_close = False
         self._socket: socket.socket | None = None
         self._is_closed = threading.Event()
 
-    def close(self) -> None:
+    @property
+    def is_reachable(self) -> bool:
+        return self.is_connected and not self.is_link_down
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether the detector may have messages that cannot reach this source."""
+        return self._was_silent_at_close if self._is_closed.is_set() else not self.is_reachable
+
+    @property
+    def is_catching_up(self) -> bool:
+        """Whether messages may come from the detector's backlog of an outage."""
+        return time.monotonic() < self._catch_up_deadline and not self._is_closed.is_set()
+
+    def close(self, has_backlog: bool = False) -> None:
         """The thread still passes on the whole messages that the kernel has received."""
+        self._was_silent_at_close = has_backlog or self.is_silent
         self._is_closed.set()
         if self._socket is not None:
             with contextlib.suppress(OSError):
                 self._socket.shutdown(socket.SHUT_RDWR)
 
+    def check_link(self) -> None:
+        """Update `is_link_down`, and log a change. Called from another thread, while this one blocks in a read."""
+        idle_seconds = 0.0
+        if self.is_connected and self._socket and not isinstance(self._address, str):
+            with contextlib.suppress(OSError):  # The connection has just ended.
+                info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_IDLE_TIMES.size)
+                idle_seconds = min(_TCP_INFO_IDLE_TIMES.unpack(info)) / 1000
+        was_link_down, self.is_link_down = self.is_link_down, idle_seconds > LINK_DOWN_SECONDS
+        if self.is_link_down:
+            self._catch_up_deadline = max(self._catch_up_deadline, time.monotonic() + CATCH_UP_FACTOR * idle_seconds)
+        if self.is_link_down and not was_link_down:
+            message = "the detector does not answer; the connection stays open for the images that it has queued"
+            self._log_event(logging.WARNING, "link_down", message)
+        elif was_link_down and not self.is_link_down and self.is_connected:
+            self._log_event(logging.INFO, "link_up", "the detector answers again")
+
     def run(self) -> None:
-        delay = 0.0
+        delay, logged_cause = 0.0, None
         while not self._is_closed.wait(delay):
-            delay = RECONNECT_DELAY
+            delay, cause = RECONNECT_DELAY, "the detector closed the connection"
             try:
-                with contextlib.suppress(OSError), self._connect() as self._socket:
+                with self._connect() as self._socket:
+                    logged_cause = None
                     if not self._is_closed.is_set():
                         _perform_handshake(self._socket)
                         self.is_connected = True
@@ -81,10 +136,18 @@ class Source(threading.Thread):
                         self._receive_messages(self._socket)
             except ProtocolError as error:
                 message = "the endpoint did not answer as a ZeroMQ PUSH socket; check its port"
-                self._log_event(logging.ERROR, "protocol_error", message, error=str(error))
-                delay = PROTOCOL_ERROR_DELAY
-            if self.is_connected and not self._is_closed.is_set():
-                self._log_event(logging.WARNING, "disconnected", "the detector disconnected")
+                delay, cause = PROTOCOL_ERROR_DELAY, str(error)
+                if not self._is_closed.is_set():
+                    self._log_event(logging.ERROR, "protocol_error", message, error=cause)
+            except OSError as error:
+                cause = str(error)
+                if not self.is_connected and cause != logged_cause:
+                    logged_cause = cause
+                    message = "cannot connect to the detector, and keeps trying; check the endpoint"
+                    self._log_event(logging.WARNING, "connect_failed", message, error=cause)
+            if self.is_connected and (self._was_silent_at_close or not self._is_closed.is_set()):
+                self._on_disconnect()
+                self._log_event(logging.WARNING, "disconnected", "the detector disconnected", error=cause)
             self.is_connected = False
             self.is_idle = True
 
@@ -100,10 +163,11 @@ class Source(threading.Thread):
             return connection
         connection = socket.create_connection(self._address, CONNECT_TIMEOUT)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        # A PULL socket sends nothing, so only keepalive detects a detector that was switched off.
+        # A PULL socket sends nothing, so only keepalive detects a detector that has restarted.
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for option, value in ((socket.TCP_KEEPIDLE, 2), (socket.TCP_KEEPINTVL, 2), (socket.TCP_KEEPCNT, 5)):
-            connection.setsockopt(socket.IPPROTO_TCP, option, value)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_INTERVAL)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, MAX_USER_TIMEOUT_MS)
         return connection
 
     def _receive_messages(self, connection: socket.socket) -> None:
@@ -158,13 +222,50 @@ class Source(threading.Thread):
         except OSError:
             self._on_loss(size, "the connection ended within the message")
             raise
-        self._on_messages([payload])
+        self._on_messages([mark_immutable(payload) if is_pooled(payload) else payload])
         return max(received_size - size, 0)
 
     def _allocate_message(self, size: int) -> memoryview:
         if size > MAX_MESSAGE_SIZE:
             raise MemoryError(f"it has {size} bytes, expected at most {MAX_FRAME_SIZE}")
         return self._pool.allocate_buffer(size) if size <= MAX_FRAME_SIZE else memoryview(mmap.mmap(-1, size))
+
+
+def create_source(endpoint: str, pool: FramePool, offer_events: Callable[[list[Event], bool], bool]) -> Source:
+    """`offer_events` may decline events that do not fit, by returning False, only if its second argument is True.
+
+    A source waits for space only after an outage of its link. The detector then sends its backlog at the speed of the
+    link, and has shown that it can hold it, so to drop what does not fit would lose images for nothing.
+    """
+
+    def handle_messages(payloads: list[Payload]) -> None:
+        if not offer_events(parser.parse_messages(payloads), source.is_catching_up):
+            for payload in payloads:
+                events = parser.parse_messages([payload])
+                while not offer_events(events, source.is_catching_up):
+                    time.sleep(SPACE_POLL_INTERVAL)
+
+    def handle_loss(size: int, error: str) -> None:
+        offer_events([MessageRejected(size, error, is_lost=True)], False)
+
+    parser = MessageParser()
+    source = Source(endpoint, pool, handle_messages, handle_loss, lambda: offer_events([ConnectionEnded()], False))
+    return source
+
+
+def drain_sources(sources: list[Source]) -> None:
+    """Close `sources` once all are idle, and wait until their last messages have been passed on."""
+    deadline = time.monotonic() + DRAIN_TIMEOUT
+    busy_sources = sources
+    while busy_sources and time.monotonic() < deadline:
+        read_counts = {source: source.read_count for source in sources}
+        time.sleep(DRAIN_IDLE_INTERVAL)
+        busy_sources = [source for source in sources if not source.is_idle or source.read_count != read_counts[source]]
+    for source in sources:
+        source.close(has_backlog=source in busy_sources)
+    for source in sources:
+        if source.is_connected:  # Any other may be blocked in a name lookup, and will pass on no message.
+            source.join()
 
 
 def _fill_buffer(connection: socket.socket, buffer: memoryview) -> None:
@@ -180,10 +281,11 @@ def _receive_bytes(connection: socket.socket, size: int) -> bytes:
 
 
 def _perform_handshake(connection: socket.socket) -> None:
-    connection.settimeout(HANDSHAKE_TIMEOUT)
+    connection.settimeout(GREETING_TIMEOUT)
     try:
         connection.sendall(zmtp.GREETING)
         zmtp.validate_version(greeting := _receive_bytes(connection, zmtp.VERSION_END))
+        connection.settimeout(None)
         zmtp.validate_mechanism(greeting + _receive_bytes(connection, len(zmtp.GREETING) - zmtp.VERSION_END))
         connection.sendall(zmtp.READY)
         data = b""  # Read byte by byte, so that the first message stays in the socket.
@@ -192,4 +294,3 @@ def _perform_handshake(connection: socket.socket) -> None:
         zmtp.validate_ready(frames)
     except OSError as error:
         raise ProtocolError(f"the handshake failed: {error}") from None
-    connection.settimeout(None)

@@ -1,13 +1,13 @@
 """The `user_data` of a start message as run metadata. No value can fail. The stored start message keeps it whole."""
 
 import base64
-import contextlib
 import math
 from typing import Any
 
 import msgspec
 
 from wedgeline.formats.cbor import MAX_DEPTH, OversizedItem, Tag
+from wedgeline.formats.stream_v2 import parse_json_text
 from wedgeline.protocol.limits import MAX_METADATA_SIZE
 
 MAX_USER_DATA_SIZE = MAX_METADATA_SIZE // 2  # As JSON. The rest is for the gateway's own keys and for reprocessing.
@@ -61,11 +61,8 @@ def _remove_tags(item: Any) -> Any:
 
 def describe_user_data(user_data: Any) -> dict[str, Any]:
     """Return the metadata `user_data`, and `is_user_data_truncated` if it is incomplete or absent for its size."""
-    if (user_data := _remove_tags(user_data)) is None:
+    if (user_data := parse_json_text(_remove_tags(user_data))) is None:
         return {}
-    if isinstance(user_data, str):
-        with contextlib.suppress(msgspec.DecodeError, RecursionError):
-            user_data = msgspec.json.decode(user_data, type=dict | list)
     if isinstance(user_data, dict):
         metadata = {"user_data": _Converter().convert_entries(user_data)}
         is_truncated = len(metadata["user_data"]) < len(user_data)

@@ -7,6 +7,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from typing import cast
 
 from pyroaring import BitMap
 
@@ -19,11 +20,12 @@ from wedgeline.errors import (
     UnavailableError,
     WedgelineError,
 )
-from wedgeline.gateway.buffer import ImageBatch, ImageBuffer
+from wedgeline.gateway.buffer import HeldImage, ImageBatch, ImageBuffer
 from wedgeline.gateway.runs import SeriesRuns
 from wedgeline.gateway.series import DetectorSeries
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
+from wedgeline.protocol.records import Payload
 from wedgeline.sender.core import OVERFLOW_MESSAGE
 from wedgeline.units import format_size
 
@@ -34,7 +36,8 @@ RETRY_DELAY = 1.0
 PARTITION_RETRY_DELAY = 0.25
 STATUS_TIMEOUT = 1.0
 ASSUMED_BYTES_PER_PIXEL = 0.25  # After compression. Used until the first image arrives.
-OVERFLOW_REASON = f"the gateway's buffer was full, or the image was larger than {MAX_FRAME_SIZE >> 20} MiB"
+DROP_REASON = f"the gateway's buffer was full, its reader ended, or the image was over {MAX_FRAME_SIZE >> 20} MiB"
+SKIP_REASON = "the detector skipped the image, or it was malformed, or was lost with a connection or an earlier gateway"
 
 
 class SeriesWriter:
@@ -59,25 +62,25 @@ class SeriesWriter:
         self._needs_arming = series.start is not None
         self._needs_lookup = series.start is None and not series.is_independent
         self._failures: deque[tuple[ImageBatch, WedgelineError]] = deque()
-        self._reported_drops = BitMap()
+        self._reported_drops, self._reported_skips = BitMap(), BitMap()
         self._free_bytes: int | None = None  # At arming. None once it has been compared with a real image.
-        self._error: str | None = None
+        self.error: str | None = None
         self._partition_wait_start: float | None = None
 
     def wake_if_needed(self) -> None:
         series = self.series
-        if not self._has_work.is_set() and (series.queue.has_images or series.close_reason or self._has_new_drops()):
+        if not self._has_work.is_set() and (series.queue.frame_count or series.close_reason or self._has_new_gaps()):
             self._has_work.set()
 
     def shed_frames(self, byte_count: int) -> bool:
         """As `Sender.shed_frames`. Thread-safe."""
-        if not self.series.queue.dropped_ids or self.series.queue.wedge_size == 1:
+        if not self.series.queue.missing_frames or self.series.queue.wedge_size == 1:
             return False
         for part in self._runs.parts:
             if (sender := part.sender) is None:
                 continue
             if self._has_new_drops():  # The writer's thread may not have run since the wedge broke.
-                part.report_gaps(sender, self.series.queue.dropped_ids - self._reported_drops, OVERFLOW_REASON)
+                part.report_gaps(sender, self.series.queue.missing_frames - self._reported_drops, DROP_REASON)
             if sender.shed_frames(byte_count):
                 return True
         return False
@@ -93,13 +96,13 @@ class SeriesWriter:
     def is_waiting(self) -> bool:
         """Tell whether the cluster owes this series an acknowledgment, a run or its finish. Thread-safe."""
         series = self.series
-        has_unsaved_images = len(self.saved_ids) + len(series.queue.dropped_ids) < len(series.received_ids)
+        has_unsaved_images = len(self.saved_ids) + len(series.queue.missing_frames) < len(series.received_ids)
         return has_unsaved_images or self._needs_arming or series.close_reason is not None
 
     def is_runnable(self) -> bool:
         """Tell whether `save_series` has work that it may do now. Only while it is not running."""
         self._predecessors = [writer for writer in self._predecessors if not writer.is_saved]
-        return not self._predecessors and (self.is_waiting() or self._has_new_drops())
+        return not self._predecessors and (self.is_waiting() or self._has_new_gaps())
 
     def describe_problem(self) -> str:
         """Say why frames wait. Thread-safe."""
@@ -107,7 +110,7 @@ class SeriesWriter:
             if (sender := part.sender) and (problem := sender.get_status().problem):
                 return problem
         return (
-            self._error
+            self.error
             or f"waiting for the cluster ({self._client.registry.describe_problems()}); see `wedgeline status`"
         )
 
@@ -125,7 +128,10 @@ class SeriesWriter:
             self.series.start = self.series.start_payload = None  # A reference cycle keeps this writer alive.
 
     def _has_new_drops(self) -> bool:
-        return len(self.series.queue.dropped_ids) > len(self._reported_drops)
+        return len(self.series.queue.missing_frames) > len(self._reported_drops)
+
+    def _has_new_gaps(self) -> bool:
+        return self._has_new_drops() or len(self.series.skipped_ids) > len(self._reported_skips)
 
     def _save_available_images(self, is_thread_needed: Callable[[], bool]) -> None:
         series, runs = self.series, self._runs
@@ -136,7 +142,7 @@ class SeriesWriter:
             runs.open_part(0)
             self._needs_arming = False
             self._check_space_at_arming()
-        self._error = None
+        self.error = None
         while True:
             self._has_work.clear()
             close_reason = series.close_reason  # Read first: no image is added after it is set.
@@ -151,7 +157,7 @@ class SeriesWriter:
                 runs.close_senders(only_finished_runs=True)  # An open sender keeps a finished run from draining.
         runs.close_senders()
         self._raise_failure()
-        if runs.refresh_frame_counts() and series.queue.dropped_ids:  # Gaps past its frame count were not recorded.
+        if runs.refresh_frame_counts() and series.queue.missing_frames:  # Gaps past its frame count were not recorded.
             self._reported_drops.clear()
             return
         runs.finish_runs(close_reason)
@@ -176,6 +182,7 @@ class SeriesWriter:
                 self._free_bytes = None
         self._raise_failure()
         self._report_drops()
+        self._report_skips()
 
     def _send_batch(self, batch: ImageBatch) -> None:
         image_ids, payloads = batch
@@ -183,25 +190,31 @@ class SeriesWriter:
         try:
             part, sender = self._runs.open_part(image_ids[0])
             part_ids = part.image_ids
-            if image_ids[-1] in part_ids and image_ids == list(range(image_ids[0], image_ids[0] + len(image_ids))):
-                sender.send_frames(image_ids[0] - part_ids.start, payloads, copy=False)
+            is_consecutive = image_ids == list(range(image_ids[0], image_ids[0] + len(image_ids)))
+            if is_consecutive and image_ids[-1] in part_ids and HeldImage not in map(type, payloads):
+                sender.send_frames(image_ids[0] - part_ids.start, cast(list[Payload], payloads), copy=False)
                 return
             for image_id, payload in zip(image_ids, payloads, strict=True):
                 if image_id not in part_ids:
                     part, sender = self._runs.open_part(image_id)
                     part_ids = part.image_ids
-                sender.send_frame(image_id - part_ids.start, payload, copy=False)
+                if isinstance(payload, HeldImage):
+                    sender.send_remote_frame(image_id - part_ids.start, payload)
+                else:
+                    sender.send_frame(image_id - part_ids.start, payload, copy=False)
                 sent_count += 1
         except Exception:
             self._buffer.return_batch(self.series.queue, ImageBatch(image_ids[sent_count:], payloads[sent_count:]))
             raise
 
     def _record_outcome(self, batch: ImageBatch, error: WedgelineError | None) -> None:
+        payload = batch.payloads[0]
+        is_shed = isinstance(error, FrameRefusedError) and str(error).startswith(OVERFLOW_MESSAGE)
         if error is None:
             self._partition_wait_start = None
-            self.saved_ids.update(batch.image_ids)
+            self.saved_ids.update(batch.numbers)
             self._buffer.release_messages(batch.payloads)
-        elif isinstance(error, FrameRefusedError) and str(error).startswith(OVERFLOW_MESSAGE):
+        elif is_shed or (isinstance(payload, HeldImage) and payload.holder.loss_reason):
             self._buffer.drop_batch(self.series.queue, batch)
         else:
             self._failures.append((batch, error))
@@ -213,19 +226,29 @@ class SeriesWriter:
 
     def _report_drops(self) -> None:
         if self._has_new_drops():
-            image_ids = self.series.queue.dropped_ids - self._reported_drops
-            self._runs.report_gaps(image_ids, OVERFLOW_REASON)
+            image_ids = self.series.queue.missing_frames - self._reported_drops
+            self._runs.report_gaps(image_ids, DROP_REASON)
             self._reported_drops |= image_ids
+
+    def _report_skips(self) -> None:
+        if len(self.series.skipped_ids) > len(self._reported_skips):
+            image_ids = self.series.skipped_ids - self._reported_skips
+            for part in self._runs.parts:
+                if part.frame_count is None:  # The gaps of a finished run are final, and keep their reasons.
+                    _, sender = self._runs.open_part(part.first_image_id)
+                    part.report_gaps(sender, image_ids - self.series.received_ids, SKIP_REASON)
+            self._reported_skips |= image_ids
 
     def _recover_from_error(self, error: Exception) -> None:
         """Take back the frames that failed. If the runs can no longer take them, start a new chain of runs."""
-        self._error = str(error)
-        fields = {"event": "retry", "error": self._error, **self.get_log_fields()}
+        self.error = str(error)
+        fields = {"event": "retry", "error": self.error, **self.get_log_fields()}
         logger.warning("saving failed and is retried", extra=fields, exc_info=not isinstance(error, WedgelineError))
         self._runs.close_senders()
         while self._failures:
             self._buffer.return_batch(self.series.queue, self._failures.pop()[0])
         self._reported_drops.clear()
+        self._reported_skips.clear()
         if isinstance(error, PartitionHeldError):
             # The session of a gateway whose host has failed stays open until the registry notices its silence.
             self._partition_wait_start = self._partition_wait_start or time.monotonic()

@@ -37,7 +37,10 @@ class WriterPool:
             self.running[writer] = thread = threading.Thread(
                 target=writer.save_series, args=(lambda: bool(self._queued),), name="wedgeline-series", daemon=True
             )
-            thread.start()
+            try:
+                thread.start()
+            except RuntimeError as error:  # A limit on threads. `collect_saved_writers` parks the writer for a retry.
+                writer.error = str(error)
 
     def collect_saved_writers(self) -> list[SeriesWriter]:
         """Free the threads that have ended, and remove and return the writers whose series is saved."""

@@ -61,6 +61,8 @@ def parse_frames(data: bytes | mmap.mmap, offset: int, end: int, min_large_size:
                 break
             messages.append(data[start : (offset := start + size)])
         elif flags & ~LONG_FLAG != COMMAND_FLAG or size > MAX_COMMAND_SIZE:
+            if messages:  # The next call raises.
+                break
             raise ProtocolError(f"a ZeroMQ frame with the flags {flags:#04x} and the size {size} is invalid")
         elif start + size > end:
             break

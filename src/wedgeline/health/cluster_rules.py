@@ -4,33 +4,33 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from wedgeline.health.findings import (
-    ARCHIVE_TITLE,
-    StorageStatus,
+from wedgeline.health.findings import StorageStatus, apply_rules, format_list, sort_findings
+from wedgeline.health.run_rules import UNCONFIRMED_TITLES, describe_down_receiver, select_current_run
+from wedgeline.health.space import (
     describe_storage_remedy,
+    find_space_shortage,
     find_storage_outage,
-    format_list,
     iter_archive_findings,
-    sort_findings,
 )
-from wedgeline.health.run_rules import select_current_run
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import ClusterStatus, Finding, Health
-from wedgeline.units import format_count, format_duration, format_size
-
-LOW_SPACE_SECONDS = 600.0
+from wedgeline.units import format_count, format_size
 
 
-def check_space(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
-    if outage := find_storage_outage(storage):
-        yield outage
-    elif (seconds := cluster.seconds_until_full) is not None and seconds < LOW_SPACE_SECONDS:
-        detail = f"the receivers are full in {format_duration(seconds)}; {describe_storage_remedy(storage)}"
-        yield Finding(Health.WARNING, "Disks filling", detail, needs_action=True)
+def check_space(_: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
+    if finding := find_storage_outage(storage) or find_space_shortage(storage):
+        yield finding
 
 
-def check_archive(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
-    return iter_archive_findings(storage, cluster.seconds_until_full)
+def check_archive(_: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
+    yield from iter_archive_findings(storage)
+    if storage.archive and (names := storage.archive.unadopted_runs):
+        detail = (
+            f"the restored registry has forgotten runs that version 0.2.0 archived ({format_list(names)}), and cannot "
+            f"adopt them; their directories in {storage.archive.directory} may hold the only copies. Move them "
+            "elsewhere, run `wedgeline run import` on each, and restart an archiver"
+        )
+        yield Finding(Health.WARNING, "Runs not restored", detail, needs_action=True)
 
 
 def check_registry(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:
@@ -55,8 +55,7 @@ def check_receivers(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[
     for receiver in cluster.receivers:
         name, problem = receiver.name, receiver.health and receiver.health.problem
         if name in storage.down_receivers:
-            detail = f"receiver {name} is down; restart it, or use `wedgeline drain {name} --dead` if it is gone"
-            yield Finding(Health.WARNING, "Receiver down", detail, needs_action=True)
+            yield describe_down_receiver(name)
         elif problem and receiver.is_up and receiver.state == ReceiverState.ACTIVE:
             yield Finding(Health.WARNING, "Receiver degraded", f"receiver {name}: {problem}", needs_action=True)
 
@@ -95,14 +94,16 @@ def check_recovery(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding
         yield Finding(Health.WARNING, "Recovering", detail)
 
 
-def check_runs(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
-    """The warnings of a drained run, such as its gaps, stop counting when another run becomes the current one."""
-    current_run, outage = select_current_run(cluster.runs), find_storage_outage(storage)
+def check_runs(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:
+    """The warnings of a drained run, such as its gaps, stop counting when another run becomes the current one.
+
+    `cluster.findings` holds the findings of the cluster itself, which a run may repeat.
+    """
+    current_run, known_details = select_current_run(cluster.runs), {finding.detail for finding in cluster.findings}
     for run in sorted(cluster.runs, key=lambda run: (run is not current_run, -run.creation_time)):
         for finding in run.findings:
             is_historical = run.is_drained and run is not current_run and not finding.is_problem
-            is_duplicate = finding.title == ARCHIVE_TITLE or (outage is not None and finding.detail == outage.detail)
-            if finding.health != Health.OK and not is_historical and not is_duplicate:
+            if finding.health != Health.OK and not is_historical and finding.detail not in known_details:
                 yield replace(finding, detail=f"run {run.name}: {finding.detail}", run_name=run.name)
 
 
@@ -114,14 +115,21 @@ RULES = (
     check_copies,
     check_drains,
     check_recovery,
-    check_runs,
 )
+
+
+def _describe_ok_cluster(cluster: ClusterStatus) -> Finding:
+    """The cluster is not called healthy while it is unknown whether a run keeps up."""
+    if run := select_current_run([run for run in cluster.runs if run.findings[0].title in UNCONFIRMED_TITLES]):
+        return replace(run.findings[0], detail=f"run {run.name}: {run.findings[0].detail}", run_name=run.name)
+    return Finding(Health.OK, "Healthy", "every node is up, and no run needs attention")
 
 
 def assess_cluster(cluster: ClusterStatus, storage: StorageStatus) -> None:
     """Set `findings`, `problems`, `health` and `summary`. The runs must have been assessed."""
-    cluster.findings = sort_findings(finding for rule in RULES for finding in rule(cluster, storage)) or [
-        Finding(Health.OK, "Healthy", "every node is up, and no run needs attention")
+    cluster.findings += apply_rules(RULES, cluster, storage)
+    cluster.findings = sort_findings(cluster.findings + apply_rules([check_runs], cluster, storage)) or [
+        _describe_ok_cluster(cluster)
     ]
     cluster.problems = [finding.detail for finding in cluster.findings if finding.is_problem]
     cluster.health = cluster.findings[0].health

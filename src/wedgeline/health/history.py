@@ -13,7 +13,7 @@ RECENT_SECONDS = 10.0
 MIN_TREND_SAMPLE_COUNT = 4
 MIN_TREND_MARGIN = 2  # Wedges.
 TREND_TIMEOUT = 60.0  # A queue without a new extreme for this many seconds is steady.
-MAX_MEASUREMENT_SECONDS = 50.0
+OVERLOAD_FACTOR = 1.06  # A smaller overload is within the error of the estimates, and only the queue can show it.
 
 
 class Sample(NamedTuple):
@@ -29,6 +29,17 @@ class Sample(NamedTuple):
     counters: dict[str, int]
     holder_count: int  # Workers that hold a lease of this run.
     busy_worker_count: int  # Workers that hold a lease of any run with its processor.
+    leased_wedge_count: int
+    open_lease_seconds: float  # The sum of the ages of the open leases.
+    lease_seconds: float  # This and the next are sums over the results.
+    read_seconds: float
+    mean_wedge_seconds: float | None
+    wedge_rate: float  # Of arrival.
+
+    @property
+    def trend_margin(self) -> float:
+        """The change in the queue of ready wedges that chance can explain."""
+        return max(MIN_TREND_MARGIN, math.sqrt(self.holder_count))
 
 
 class RunHistory:
@@ -39,14 +50,21 @@ class RunHistory:
         self.loss_time = -math.inf  # Of the last sample with new failed frames.
         self.trend = Trend.STEADY
         self.insufficient_worker_count = 0  # The busy workers when the queue last reached a peak.
+        self.wedge_cost: float | None = None  # Worker-seconds for one wedge.
+        self.is_cost_measured = False
+        self._is_overloaded = False
         self._trend_time = sample.sample_time
         self._low_level = self._high_level = sample.ready_wedge_count
+
+    @property
+    def latest_sample(self) -> Sample:
+        return self._samples[-1]
 
     @property
     def last_result_sample(self) -> Sample:
         return self._result_samples[-1]
 
-    def add_sample(self, sample: Sample, mean_wedge_seconds: float | None) -> None:
+    def add_sample(self, sample: Sample) -> None:
         previous = self._samples[-1]
         self._samples.append(sample)
         if sample.saved_frame_count > previous.saved_frame_count or not sample.saved_frame_count:
@@ -57,11 +75,18 @@ class RunHistory:
             self._result_samples.append(sample)
             while self._result_samples[1].sample_time <= sample.sample_time - RECENT_SECONDS:
                 self._result_samples.popleft()
-        self._update_trend(sample, mean_wedge_seconds or 0.0)
+        first = self._samples[0]
+        if result_count := sample.completed_wedge_count - first.completed_wedge_count:
+            self.wedge_cost = (sample.lease_seconds - first.lease_seconds) / result_count * self._compute_slot_share()
+        # The first results are those of the quickest wedges, so they understate the cost.
+        self.is_cost_measured |= sample.completed_wedge_count >= max(sample.leased_wedge_count, 1)
+        self._update_trend(sample, sample.mean_wedge_seconds or 0.0)
+        self._detect_overload(sample)
 
     def restart_trend(self, sample: Sample) -> None:
         """Forget the samples so far. An outage makes a step in them, which says nothing about the workers."""
         self._samples = deque([sample], maxlen=SAMPLE_COUNT)
+        self.trend, self._is_overloaded = Trend.STEADY, False
         self._low_level = self._high_level = sample.ready_wedge_count
 
     def _update_trend(self, sample: Sample, mean_wedge_seconds: float) -> None:
@@ -79,8 +104,11 @@ class RunHistory:
         if levels[-1] > max(levels[:-1]):
             recent_samples = list(self._samples)[-MIN_TREND_SAMPLE_COUNT:-1]
             self.insufficient_worker_count = max(other.busy_worker_count for other in recent_samples)
-        margin = max(MIN_TREND_MARGIN, math.sqrt(sample.holder_count))
-        growth_level = self._high_level + 1 if self.trend == Trend.GROWING else self._low_level + margin
+        margin = sample.trend_margin
+        growth_margin = margin
+        if self.wedge_cost and sample.wedge_rate * self.wedge_cost * OVERLOAD_FACTOR < sample.holder_count:
+            growth_margin = max(margin, sample.holder_count)  # Enough workers that joined together still leave a queue.
+        growth_level = self._high_level + 1 if self.trend == Trend.GROWING else self._low_level + growth_margin
         shrink_level = self._low_level - 1 if self.trend == Trend.SHRINKING else self._high_level - margin
         has_dropped = self.trend == Trend.GROWING and levels[-1] <= self._high_level - 2 * margin
         has_expired = self.trend != Trend.STEADY and sample.sample_time - self._trend_time >= TREND_TIMEOUT
@@ -97,6 +125,34 @@ class RunHistory:
         self._trend_time = sample.sample_time
         self._low_level = maximum if minimum else 0
         self._high_level = minimum
+
+    def _detect_overload(self, sample: Sample) -> None:
+        """A queue grows if wedges arrive faster than its workers can process them.
+
+        The queue itself shows that only after the duration of a wedge, and the cost is unknown until the first result.
+        A wedge in progress takes at least its present age, however, which gives a lower bound of the cost at once.
+        """
+        first = self._samples[0]
+        started_count = sample.completed_wedge_count - first.completed_wedge_count + sample.leased_wedge_count
+        lease_seconds = sample.lease_seconds - first.lease_seconds + sample.open_lease_seconds
+        min_cost = lease_seconds / max(started_count, 1) * self._compute_slot_share()
+        load = sample.wedge_rate * max(self.wedge_cost or 0.0, min_cost)
+        recent_samples = list(self._samples)[-MIN_TREND_SAMPLE_COUNT:]
+        holder_count = max(other.holder_count for other in recent_samples[-2:])
+        is_rising = sample.ready_wedge_count - recent_samples[0].ready_wedge_count >= MIN_TREND_MARGIN
+        if sample.ready_wedge_count < sample.trend_margin or not 0 < holder_count < load:
+            self._is_overloaded = False
+        elif load > holder_count * OVERLOAD_FACTOR and is_rising:
+            self._is_overloaded = True
+        if self._is_overloaded:
+            self.trend, self._trend_time = Trend.GROWING, sample.sample_time
+            self.insufficient_worker_count = self._samples[-2].busy_worker_count
+
+    def has_recent_queue(self) -> bool:
+        start_time = self.latest_sample.sample_time - RECENT_SECONDS
+        return any(
+            sample.sample_time > start_time and sample.ready_wedge_count >= MIN_TREND_MARGIN for sample in self._samples
+        )
 
     def get_overdue_extent(self, now: float) -> int:
         """Return the frame number below which every frame should have been saved by now."""
@@ -118,12 +174,22 @@ class RunHistory:
         counters = {name: value - first.counters.get(name, 0) for name, value in latest.counters.items()}
         return counters, latest.completed_frame_count - first.completed_frame_count
 
-    def measure_worker_seconds(self, mean_wedge_seconds: float, min_busy_seconds: float) -> float | None:
-        """Return the worker time for each result, by Little's law, or None if the samples are too few."""
-        samples = [sample for sample in self._samples if sample.completed_wedge_count]
-        duration = samples[-1].sample_time - samples[0].sample_time if samples else 0.0
-        if duration <= min(3 * mean_wedge_seconds, MAX_MEASUREMENT_SECONDS):
-            return None
-        busy_seconds = duration * sum(sample.holder_count for sample in samples) / len(samples)
-        result_count = samples[-1].completed_wedge_count - samples[0].completed_wedge_count
-        return busy_seconds / result_count if result_count and busy_seconds >= min_busy_seconds else None
+    def _sum_recent_seconds(self) -> tuple[float, float]:
+        """Return the lease time and the read time of the results of the last `RECENT_SECONDS` that had any."""
+        first, last = self._result_samples[0], self._result_samples[-1]
+        return last.lease_seconds - first.lease_seconds, last.read_seconds - first.read_seconds
+
+    def compute_read_share(self) -> float | None:
+        lease_seconds, read_seconds = self._sum_recent_seconds()
+        return read_seconds / lease_seconds if lease_seconds > 0 else None
+
+    def compute_processing_cost(self) -> float | None:
+        """Return the worker-seconds for one recent wedge, without the time for which it waited for frames."""
+        lease_seconds, read_seconds = self._sum_recent_seconds()
+        result_count = self.last_result_sample.completed_wedge_count - self._result_samples[0].completed_wedge_count
+        return (lease_seconds - read_seconds) / result_count * self._compute_slot_share() if result_count else None
+
+    def _compute_slot_share(self) -> float:
+        """Return the worker-seconds in a second of a lease. It is below 1 if slots hold several leases."""
+        lease_count = sum(sample.leased_wedge_count for sample in self._samples)
+        return sum(sample.holder_count for sample in self._samples) / lease_count if lease_count else 1.0

@@ -1,15 +1,15 @@
 """The figures of runs and nodes as short texts, for both the terminal and the page."""
 
 import enum
-from collections.abc import Sequence
 
 import msgspec
 
 from wedgeline.config import format_address
-from wedgeline.health.cluster_rules import LOW_SPACE_SECONDS
-from wedgeline.health.findings import shorten_reason
+from wedgeline.health import space
+from wedgeline.health.demand import is_read_bound
+from wedgeline.health.findings import SEVERITIES, shorten_reason
 from wedgeline.health.history import RECENT_SECONDS
-from wedgeline.health.run_rules import is_ingesting
+from wedgeline.health.run_rules import UNCONFIRMED_TITLES, is_ingesting
 from wedgeline.protocol.limits import MAX_COUNTER_COUNT
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import (
@@ -17,7 +17,6 @@ from wedgeline.protocol.status import (
     ClusterStatus,
     FailingWedge,
     Finding,
-    Gap,
     Health,
     ReceiverStatus,
     RunStatus,
@@ -25,7 +24,7 @@ from wedgeline.protocol.status import (
 )
 from wedgeline.units import format_count, format_duration, format_size
 
-NEUTRAL_TITLES = ("Waiting for frames", "Starting", "Recovering")  # Nothing is wrong, but no wedge is completing.
+NEUTRAL_TITLES = ("Waiting for frames", "Recovering", *UNCONFIRMED_TITLES)
 NO_VALUE = "-"
 
 
@@ -51,11 +50,14 @@ def describe_finding(label: str, finding: Finding) -> Indicator:
 
 
 def select_headline(cluster: ClusterStatus, run: RunStatus | None) -> Indicator:
-    """Return the state of `run`, unless the cluster itself has a critical finding and the run has none."""
-    critical = [finding for finding in cluster.findings if finding.health == Health.CRITICAL and not finding.run_name]
-    if run and (run.health == Health.CRITICAL or not critical):
+    """Return the worst finding of `run` and of the cluster itself. Another run's must be critical to replace "ok"."""
+    shared = [finding for finding in cluster.findings if finding.health != Health.OK and not finding.run_name]
+    if run and all(SEVERITIES[finding.health] <= SEVERITIES[run.health] for finding in shared):
+        other = next((finding for finding in cluster.findings if finding.run_name not in (None, run.name)), None)
+        if run.health == Health.OK and other and other.health == Health.CRITICAL:
+            return Indicator("", f"{other.title} in another run", other.detail, Level.CRITICAL)
         return describe_finding(run.name, run.findings[0])
-    return describe_finding("", critical[0]) if critical else Indicator("", "No runs")
+    return describe_finding("", shared[0]) if shared else Indicator("", "No runs")
 
 
 def list_notices(cluster: ClusterStatus, run: RunStatus | None) -> list[Indicator]:
@@ -107,6 +109,8 @@ def _describe_workers(run: RunStatus) -> Indicator:
         details.append(f"{run.needed_worker_count:,} needed")
     if run.mean_wedge_seconds is not None:
         details.append(f"{format_duration(run.mean_wedge_seconds)} a wedge")
+    if is_read_bound(run):
+        details.append(f"{run.read_share:.0%} of it reading")
     level = Level.WARNING if run.additional_worker_count else Level.NEUTRAL
     return Indicator("Workers", f"{run.worker_count:,}", "; ".join(details), level)
 
@@ -142,15 +146,14 @@ def _describe_counter(run: RunStatus, name: str) -> Indicator:
     if mean == NO_VALUE:
         return Indicator(label, NO_VALUE, f"no {name} counter so far")
     total = f"{run.counters[name]:,} in {format_count(run.completed_frame_count, 'frame')}"
-    if (rate := compute_recent_rate(run, name)) is None:
+    if run.is_finished or (rate := compute_recent_rate(run, name)) is None:
         return Indicator(label, mean, f"mean, {total}")
-    is_current = not run.is_drained and run.seconds_since_result < RECENT_SECONDS
-    period = f"last {RECENT_SECONDS:g} s" if is_current else "last results"
+    period = f"last {RECENT_SECONDS:g} s" if run.seconds_since_result < RECENT_SECONDS else "last results"
     return Indicator(label, _format_rate(run, name, rate), f"{period}; mean {mean}, {total}")
 
 
 def _describe_progress(run: RunStatus) -> Indicator:
-    detail = f"of {format_count(count_planned_wedges(run), 'wedge')}"
+    detail = f"of {format_count(count_planned_wedges(run) - run.skipped_wedge_count, 'wedge')}"
     if run.eta_seconds and (run.is_finished or (run.expected_frame_count and is_ingesting(run))):
         detail += f", {format_duration(run.eta_seconds)} left"
     return Indicator("Done", f"{run.completed_wedge_count:,}", detail)
@@ -180,9 +183,16 @@ def describe_space(cluster: ClusterStatus) -> Indicator:
         return Indicator("Disks full in", NO_VALUE, "too few receivers for two copies")
     if not cluster.free_frame_bytes:
         return Indicator("Disks full in", "now", "no space for two copies of a frame", Level.CRITICAL)
+    levels = [Level(finding.health) for finding in cluster.findings if finding.title in space.SHORTAGE_TITLES]
+    level, archive = levels[0] if levels else Level.NEUTRAL, cluster.archive
+    if archive and archive.is_freeing_space and any(map(is_ingesting, cluster.runs)):
+        return Indicator("Disks full in", "never", f"while releases keep up; {detail}", level if levels else Level.GOOD)
+    if cluster.fill_bytes_per_second is None:
+        return Indicator("Disks full in", NO_VALUE, f"measuring the releases; {detail}", level)
     if seconds is None:
-        return Indicator("Disks full in", NO_VALUE, detail)
-    level = Level.WARNING if seconds < LOW_SPACE_SECONDS else Level.NEUTRAL
+        return Indicator("Disks full in", NO_VALUE, detail, level)
+    if archive and space.is_releasing(archive):
+        detail = f"releases lag by {format_size(cluster.fill_bytes_per_second)}/s; {detail}"
     return Indicator("Disks full in", format_duration(seconds), detail, level)
 
 
@@ -206,6 +216,21 @@ def describe_replication(cluster: ClusterStatus) -> Indicator:
     )
 
 
+def list_copy_indicators(cluster: ClusterStatus, run: RunStatus | None) -> list[Indicator]:
+    """Return the state of the copies on the receivers and, if there is an archive, that of `run` in it."""
+    figures = [describe_replication(cluster)]
+    if run and run.saved_frame_count and run.is_archived:
+        figures.append(Indicator("Archived", "yes", "frames, master file and results", Level.GOOD))
+    elif run and run.saved_frame_count and cluster.archive:
+        kept_frames = format_count(run.saved_frame_count - run.discarded_frame_count, "frame")
+        remainder = format_count(run.backlog_wedge_count, "result") if run.backlog_wedge_count else "the master file"
+        detail = f"{run.archived_frame_count:,} of {kept_frames}, then {remainder}"
+        if run.stages:
+            detail += f" and the results of {', '.join(run.stages)}"
+        figures.append(Indicator("Archived", "not yet", detail))
+    return figures
+
+
 def _describe_receiver(receiver: ReceiverStatus) -> Indicator:
     name, health = receiver.name, receiver.health
     if receiver.state == ReceiverState.RETIRED:
@@ -222,6 +247,8 @@ def _describe_receiver(receiver: ReceiverStatus) -> Indicator:
 
 def _describe_registry_node(cluster: ClusterStatus, name: str) -> Indicator:
     detail = f"active coordinator, epoch {cluster.epoch}" if name == cluster.coordinator else "etcd member"
+    if cluster.registry_nodes[name] and name in cluster.silent_standbys:
+        return Indicator(name, "standby down", detail, Level.WARNING)
     if cluster.registry_nodes[name]:
         return Indicator(name, "up", detail, Level.GOOD)
     return Indicator(name, "etcd down", detail, Level.CRITICAL)
@@ -231,7 +258,9 @@ def _describe_archive(cluster: ClusterStatus, archive: ArchiveStatus) -> Indicat
     detail = (
         f"{format_count(archive.slot_count, 'slot')}, {format_count(archive.backlog_frame_count, 'frame')} to write"
     )
-    if any(finding.title == "Archive stopped" for finding in cluster.findings):
+    if archive.unarchived_run_count:
+        detail += f", {format_count(archive.unarchived_run_count, 'run')} not archived"
+    if any(finding.title == space.ARCHIVE_TITLE for finding in cluster.findings):
         return Indicator("archive", "stopped", detail, Level.WARNING)
     return (
         Indicator("archive", "up", detail, Level.GOOD) if archive.slot_count else Indicator("archive", "idle", detail)
@@ -257,6 +286,8 @@ def describe_run_details(run: RunStatus) -> str:
         f"{format_count(run.saved_frame_count, 'frame')} saved ({format_size(run.saved_bytes)})",
         f"watermark {run.watermark:,}",
     ]
+    if run.parent:
+        details.insert(0, f"stage of {run.parent}")
     frame_counts = {
         "excluded": run.excluded_frame_count,
         "archived": run.archived_frame_count,
@@ -264,33 +295,20 @@ def describe_run_details(run: RunStatus) -> str:
         "discarded": run.discarded_frame_count,
     }
     details += [f"{format_count(count, 'frame')} {state}" for state, count in frame_counts.items() if count]
+    if run.unverified_result_count:
+        details.append(f"{format_count(run.unverified_result_count, 'result')} not known to cover every frame")
     if run.finish_reason:
         details.append(f"finished: {run.finish_reason}")
     return ", ".join(details)
 
 
-def is_missing(run: RunStatus, gap: Gap) -> bool:
-    """Return False for frames that are probably still in transit."""
-    return not gap.is_pending or gap.first_frame < run.overdue_frame_limit
-
-
-def describe_unlisted_faults(run: RunStatus) -> str:
-    """Return what the lists in `run` omit, because their length is limited. Empty if they omit nothing."""
-    failed_gaps = [gap for gap in run.gaps if is_missing(run, gap)]
-    descriptions = [
-        format_count(count, noun)
-        for count, noun in (
-            (run.lost_frame_count - _count_frames(run.lost_frames), "unreachable frame"),
-            (run.failing_wedge_count - len(run.failing_wedges), "failing wedge"),
-            (count_failed_frames(run) + run.overdue_frame_count - _count_frames(failed_gaps), "missing frame"),
-        )
-        if count > 0
-    ]
-    return f"Not listed: {', '.join(descriptions)}" if descriptions else ""
-
-
-def _count_frames(gaps: Sequence[Gap]) -> int:
-    return sum(gap.last_frame - gap.first_frame + 1 for gap in gaps)
+def describe_fault_counts(run: RunStatus) -> str:
+    counts = {
+        "failing wedge": run.failing_wedge_count,
+        "missing frame": run.blocking_frame_count + run.overdue_frame_count,
+        "unreachable frame": run.lost_frame_count,
+    }
+    return ", ".join(format_count(count, noun) for noun, count in counts.items() if count)
 
 
 def describe_failure(wedge: FailingWedge) -> str:

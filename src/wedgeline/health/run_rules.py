@@ -3,14 +3,16 @@
 from collections.abc import Iterator, Sequence
 from functools import partial
 
-from wedgeline.health.findings import (
-    StorageStatus,
+from wedgeline.health.archive_rules import check_adoption, check_archived_objects
+from wedgeline.health.demand import is_read_bound
+from wedgeline.health.findings import StorageStatus, apply_rules, format_list, shorten_reason, sort_findings
+from wedgeline.health.retention_rules import check_archive_access, check_hits
+from wedgeline.health.space import (
     describe_storage_remedy,
+    find_space_shortage,
     find_storage_outage,
-    format_list,
+    is_releasing,
     iter_archive_findings,
-    shorten_reason,
-    sort_findings,
 )
 from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, Finding, Gap, Health, RunStatus, Trend
 from wedgeline.units import format_count, format_duration
@@ -19,12 +21,19 @@ NO_FRAMES_SECONDS = 10.0
 UNSERVED_WARNING_SECONDS = 5.0
 UNSERVED_CRITICAL_SECONDS = 30.0
 CLAIM_INTERVAL_SECONDS = 2.0  # Between two claims, a worker is not counted.
-FAILURE_BACKOFF_SECONDS = 10.0  # Nor is it for up to 5 s after a failure.
+FAILURE_BACKOFF_SECONDS = 10.0  # A slot claims nothing for up to 5 s after a failure.
 MIN_STALL_SECONDS = 10.0
-FIRST_RESULT_STALL_SECONDS = 25.0  # Applies while the duration of a wedge is unknown.
-STALL_FACTOR = 3  # This and the next are multiples of the mean duration of a wedge.
+# While the duration of a wedge is unknown, a slow processor cannot be told from one that hangs.
+FIRST_RESULT_WARNING_SECONDS = 40.0
+FIRST_RESULT_STALL_SECONDS = 120.0
+MIN_LATE_SECONDS = 5.0
+LATE_FACTOR = 1.5  # This and the next two are multiples of the mean duration of a wedge.
+STALL_FACTOR = 3
 SLOW_WEDGE_FACTOR = 10
+MANY_LEASES_COUNT = 4  # So many wedges are not all late by chance.
 PERSISTENT_FAILURE_COUNT = 3
+# Nothing is known to be wrong with a run that has work, but nothing shows that it keeps up either.
+UNCONFIRMED_TITLES = ("Starting", "Waiting for results", "At capacity", "Measuring", "Archive lagging")
 
 _create_blocker = partial(Finding, prevents_completion=True)
 
@@ -34,10 +43,18 @@ def is_ingesting(run: RunStatus) -> bool:
 
 
 def select_current_run(runs: Sequence[RunStatus]) -> RunStatus | None:
-    """Return the newest run that gets frames, or else the newest that has started, or else the newest."""
+    """Return the newest run that gets frames, or else the newest that has started, or else the newest.
+
+    A stage has the creation time of its parent, which is preferred.
+    """
     return max(
         runs,
-        key=lambda run: (is_ingesting(run), bool(run.wedge_count or run.sender_count), run.creation_time),
+        key=lambda run: (
+            is_ingesting(run),
+            bool(run.wedge_count or run.sender_count),
+            run.creation_time,
+            not run.parent,
+        ),
         default=None,
     )
 
@@ -60,15 +77,16 @@ def _format_saved_frames(run: RunStatus) -> str:
 
 def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     if not storage.is_confirmed:
-        if record_count := run.lost_frame_count + run.lost_object_count:
-            detail = f"no receiver has listed {format_count(record_count, 'record')} since the registry's outage"
+        # Until then, a count of zero lost records is no more reliable than any other.
+        if run.saved_frame_count or run.lost_object_count:
+            detail = "the registry has just become available, and knows the copies once every receiver has reported"
             yield _create_blocker(Health.WARNING, "Recovering", detail)
         return
     restart = f"restart {format_list(storage.down_receivers)}, or " if storage.down_receivers else ""
     if run.lost_frame_count:
         frames = _format_frames(run.lost_frame_count, run.lost_frames)
         is_released = any(gap.reason == ARCHIVE_LOSS_REASON for gap in run.lost_frames)
-        remedy = "restore their archive files, and check them with `wedgeline export frames` on that directory"
+        remedy = f"restore their archive files and run `wedgeline verify {run.name}`, or send the frames again"
         detail = f"no copy of {frames} is reachable; {remedy if is_released else f'{restart}send the frames again'}"
         yield _create_blocker(Health.CRITICAL, "Data unreachable", detail)
     if run.lost_result_count:
@@ -91,6 +109,18 @@ def check_storage(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     are_results_blocked = run.backlog_wedge_count and (storage.writable_domain_count < 2 or storage.is_registry_full)
     if (outage := find_storage_outage(storage)) and (run.sender_count or not run.is_finished or are_results_blocked):
         yield _create_blocker(outage.health, outage.title, outage.detail)
+    elif is_ingesting(run) and (shortage := find_space_shortage(storage)) and shortage.health == Health.CRITICAL:
+        yield shortage
+
+
+def describe_down_receiver(name: str) -> Finding:
+    detail = f"receiver {name} is down; restart it, or use `wedgeline drain {name} --dead` if it is gone"
+    return Finding(Health.WARNING, "Receiver down", detail, needs_action=True)
+
+
+def check_receivers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
+    if run.sender_count:
+        yield from map(describe_down_receiver, storage.down_receivers)
 
 
 def check_sealing(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
@@ -149,7 +179,7 @@ def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
         if not run.completed_wedge_count or run.seconds_since_result >= CLAIM_INTERVAL_SECONDS:
             detail = f"{backlog}; {remedy}, or check that those running can reach the registry"
             yield _create_blocker(health, "No workers", detail)
-    elif run.idle_seconds >= UNSERVED_WARNING_SECONDS:
+    elif run.idle_seconds >= UNSERVED_WARNING_SECONDS and not run.unreadable_wedge_count:
         if run.busy_worker_count:
             detail = f"{backlog}; the workers serve other runs, so {remedy}, or use `wedgeline run priority`"
             yield _create_blocker(Health.WARNING, "Not served", detail)
@@ -157,19 +187,28 @@ def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
             yield _create_blocker(health, "Not served", f"{backlog}; the workers have another fingerprint, so {remedy}")
 
 
+def _compute_stall_seconds(run: RunStatus) -> float:
+    """Return for how long a wedge has been in progress without a result of any wedge."""
+    return min(run.oldest_lease.age_seconds, run.seconds_since_result) if run.oldest_lease else 0.0
+
+
 def check_stall(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     lease, mean = run.oldest_lease, run.mean_wedge_seconds
     if lease is None or storage.writable_domain_count < 2:
         return
-    threshold = FIRST_RESULT_STALL_SECONDS if mean is None else max(MIN_STALL_SECONDS, STALL_FACTOR * mean)
+    factor = LATE_FACTOR if run.leased_wedge_count >= MANY_LEASES_COUNT else STALL_FACTOR
+    threshold = FIRST_RESULT_STALL_SECONDS if mean is None else max(MIN_STALL_SECONDS, factor * mean)
     detail = (
         f"worker {lease.worker_id:.200} has had wedge {lease.wedge_index} for {format_duration(lease.age_seconds)}"
         f"{'' if mean is None else f', against a mean of {format_duration(mean)}'}; "
-        f"the processor hangs or is slow{'' if storage.free_frame_bytes else ', or the disks are too full for results'}"
+        "the processor hangs or is slow, or waits for frames"
+        f"{'' if storage.free_frame_bytes else ', or the disks are too full for results'}"
     )
-    if (stall_seconds := min(lease.age_seconds, run.seconds_since_result)) >= threshold:
+    if (stall_seconds := _compute_stall_seconds(run)) >= threshold:
         health = Health.CRITICAL if stall_seconds >= 2 * threshold else Health.WARNING
         yield _create_blocker(health, "Stalled", f"no wedge is completing; {detail}", needs_action=True)
+    elif mean is None and stall_seconds >= FIRST_RESULT_WARNING_SECONDS:
+        yield _create_blocker(Health.WARNING, "No result yet", detail)
     elif mean is not None and lease.age_seconds >= max(2 * threshold, SLOW_WEDGE_FACTOR * mean):
         yield _create_blocker(Health.WARNING, "Slow wedge", detail)
 
@@ -210,31 +249,63 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         reason = f": {shorten_reason(run.blocking_frames[0].reason)}" if run.blocking_frames else ""
         detail = (
             f"{_format_frames(run.blocking_frame_count, run.blocking_frames)} not saved{reason}; "
-            f"send the frames again, or process the rest with `wedgeline run exclude {run.name} --gaps`"
+            f"send the frames again, or process the rest with `wedgeline run exclude {run.parent or run.name} --gaps`"
         )
         if run.is_losing_frames:
             yield _create_blocker(Health.CRITICAL, "Losing frames", detail)
         else:
             yield _create_blocker(Health.WARNING, "Finished with gaps" if run.is_drained else "Frames missing", detail)
+    elif run.is_losing_frames:  # An exclusion lets the wedges complete, but does not save the frames.
+        frames = format_count(run.missing_frame_count - run.pending_frame_count, "frame")
+        detail = f"{frames} not saved, and excluded; `wedgeline gaps {run.name}` lists them with their cause"
+        yield Finding(Health.CRITICAL, "Losing frames", detail)
+    if run.late_frame_count:
+        detail = (
+            f"{format_count(run.late_frame_count, 'frame')} arrived after being excluded as missing; "
+            f"`wedgeline run reprocess {run.name} NEW` processes every saved frame"
+        )
+        yield Finding(Health.WARNING, "Frames not processed", detail)
+    if run.is_frame_count_uncertain:
+        detail = (
+            f"frames after the {run.frame_count:,} of this run may exist: the gateway lost a connection to the "
+            "detector, a sender died while two failure domains restarted or lost records, or the archive's files hold "
+            "such frames after a registry restore; "
+            "if the detector took no more, confirm that with "
+            f"`wedgeline run finish {run.name} --frame-count {run.frame_count}`"
+        )
+        yield Finding(Health.WARNING, "Last frames may be lost", detail)
     if run.overdue_frame_count:
         frames = _format_frames(run.overdue_frame_count, run.overdue_frames)
         detail = f"the sender has saved later frames but not {frames}; a wedge cannot be processed while it lacks one"
         yield _create_blocker(Health.WARNING, "Frames missing", detail)
 
 
+def check_conflicts(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
+    if gaps := run.conflicting_frames:
+        detail = (
+            f"frames {format_list([format_frame_range(gap) for gap in gaps])} have two versions since the registry "
+            "was restored, and a result can be from either; reads use the saved one, and "
+            f"{' or '.join(sorted({gap.reason for gap in gaps}))}; `wedgeline run resolve {run.name} NEW` keeps both"
+        )
+        yield Finding(Health.WARNING, "Conflicting frames", detail, needs_action=True)
+
+
 def check_backlog(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.is_paused and not run.is_drained:
         detail = f"the backlog is {format_count(run.backlog_wedge_count, 'wedge')}"
         yield _create_blocker(Health.WARNING, "Paused", f"{detail}; use `wedgeline run resume {run.name}`")
-    elif run.backlog_trend == Trend.GROWING and run.additional_worker_count:
-        detail = (
-            f"the backlog is {format_count(run.backlog_wedge_count, 'wedge')} and grows; "
-            f"add {format_count(run.additional_worker_count, 'worker')} to keep up and clear it"
-        )
-        yield Finding(Health.WARNING, "Falling behind", detail)
-    elif run.backlog_trend == Trend.GROWING and run.leased_wedge_count:
-        detail = f"the backlog is {format_count(run.backlog_wedge_count, 'wedge')} and grows"
-        yield Finding(Health.WARNING, "Falling behind", detail)
+    elif run.backlog_trend == Trend.GROWING and (run.additional_worker_count or run.leased_wedge_count):
+        details = [f"the backlog is {format_count(run.backlog_wedge_count, 'wedge')} and grows"]
+        if run.additional_worker_count:
+            details.append(f"add {format_count(run.additional_worker_count, 'worker')} to keep up and clear it")
+        elif not run.completed_wedge_count:
+            details.append("the first result will show how many workers are needed")
+        if is_read_bound(run):
+            details.append(
+                f"reads limit the workers, which wait for frames {run.read_share:.0%} of their time, so check the "
+                "disks and links of the receivers, and spread the workers over more hosts if their links are full"
+            )
+        yield Finding(Health.WARNING, "Falling behind", "; ".join(details))
 
 
 def check_copies(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
@@ -243,27 +314,48 @@ def check_copies(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
 
 
 def check_archive(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
-    if not run.is_finished or run.archived_frame_count + run.discarded_frame_count < run.saved_frame_count:
-        byte_rate = run.ingest_bytes_per_second
-        yield from iter_archive_findings(storage, storage.free_frame_bytes / byte_rate if byte_rate else None)
+    if not run.is_finished or (run.saved_frame_count and not run.is_archived):
+        yield from iter_archive_findings(storage)
 
 
 RULES = (
     check_storage,
     check_sealing,
+    check_adoption,
     check_lost_data,
+    check_archived_objects,
     check_sender,
     check_gaps,
+    check_conflicts,
     check_failures,
     check_stall,
+    check_archive_access,
     check_workers,
     check_backlog,
+    check_receivers,
     check_copies,
     check_archive,
+    check_hits,
 )
 
 
-def _describe_progress(run: RunStatus) -> tuple[str, str]:
+def _describe_throughput(run: RunStatus, storage: StorageStatus, backlog: str) -> tuple[str, str]:
+    """Return "Keeping up" only on evidence, for the workers and for the releases. No finding is not evidence."""
+    if not run.is_cost_measured:
+        return "Starting", f"too few wedges are done to tell whether the workers keep up; {backlog}"
+    if run.backlog_trend == Trend.SHRINKING:
+        return "Catching up", f"{backlog} and shrinks"
+    if run.is_at_capacity:
+        return "At capacity", f"wedges wait for a worker, and it is not known whether the workers keep up; {backlog}"
+    if storage.archive and is_releasing(storage.archive) and storage.fill_bytes_per_second is None:
+        return "Measuring", f"the workers keep up, but it is not known yet whether the archive does; {backlog}"
+    if storage.archive and is_releasing(storage.archive) and storage.seconds_until_full is not None:
+        time_left = format_duration(storage.seconds_until_full)
+        return "Archive lagging", f"the workers keep up, but the receivers are full in {time_left}; {backlog}"
+    return "Keeping up", backlog
+
+
+def _describe_progress(run: RunStatus, storage: StorageStatus) -> tuple[str, str]:
     """Return the title and detail for a run that no rule objects to."""
     backlog = f"the backlog is {format_count(run.backlog_wedge_count, 'wedge')}"
     saved = f"{_format_saved_frames(run)} saved"
@@ -271,13 +363,17 @@ def _describe_progress(run: RunStatus) -> tuple[str, str]:
         return "Complete", f"{format_count(run.completed_wedge_count, 'wedge')} done" if run.processor else saved
     if run.is_recovering:
         return "Recovering", f"rates are measured again after an outage of the registry; {saved}"
+    if run.awaiting_parent_wedge_count and not run.backlog_wedge_count:
+        wedges = format_count(run.awaiting_parent_wedge_count, "wedge")
+        return "Waiting for parent", f"run {run.parent} has no result yet for {wedges}"
     if is_ingesting(run) and not run.processor:
         return "Storing", saved
     if not run.completed_wedge_count and (run.backlog_wedge_count or is_ingesting(run)):
-        return "Starting", f"no wedge is done yet; {backlog}"
+        return "Starting", f"no wedge is done yet, so it is not known whether the workers keep up; {backlog}"
+    if (seconds := _compute_stall_seconds(run)) >= max(MIN_LATE_SECONDS, LATE_FACTOR * (run.mean_wedge_seconds or 0)):
+        return "Waiting for results", f"no wedge has completed for {format_duration(seconds)}; {backlog}"
     if is_ingesting(run):
-        is_shrinking = run.backlog_trend == Trend.SHRINKING
-        return ("Catching up", f"{backlog} and shrinks") if is_shrinking else ("Keeping up", backlog)
+        return _describe_throughput(run, storage, backlog)
     if run.backlog_wedge_count:
         return "Draining", f"no frames arrive; {backlog}"
     if run.is_finish_pending:
@@ -285,14 +381,23 @@ def _describe_progress(run: RunStatus) -> tuple[str, str]:
     return "Waiting for frames", saved
 
 
+def report_progress(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
+    title, detail = _describe_progress(run, storage)
+    if run.excluded_frame_count:
+        detail += f", without {format_count(run.excluded_frame_count, 'excluded frame')}"
+    if run.unverified_result_count:
+        detail += f"; {format_count(run.unverified_result_count, 'result')} not known to cover every frame"
+    if run.is_drained and run.saved_frame_count and (storage.archive or run.is_archived):
+        detail += "; archived" if run.is_archived else "; not archived yet"
+        if run.stages:
+            detail += f", counting {', '.join(run.stages)}"
+    yield Finding(Health.OK, title, detail)
+
+
 def assess_run(run: RunStatus, storage: StorageStatus) -> None:
-    """Set `findings`, `health` and `summary`, and remove the time left of a run that cannot complete."""
-    run.findings = sort_findings(finding for rule in RULES for finding in rule(run, storage))
-    if not run.findings:
-        title, detail = _describe_progress(run)
-        if run.excluded_frame_count:
-            detail += f", without {format_count(run.excluded_frame_count, 'excluded frame')}"
-        run.findings = [Finding(Health.OK, title, detail)]
+    """Complete `findings`, set `health` and `summary`, and remove the time left of a run that cannot complete."""
+    findings = run.findings + apply_rules(RULES, run, storage)
+    run.findings = sort_findings(findings) or apply_rules([report_progress], run, storage)
     if not run.is_drained and any(finding.prevents_completion for finding in run.findings):
         run.eta_seconds = None
     run.health = run.findings[0].health

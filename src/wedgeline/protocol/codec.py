@@ -60,6 +60,10 @@ class MessageParser(Generic[_Message]):
         self._buffer = bytearray()
 
     @property
+    def buffered_size(self) -> int:
+        return len(self._buffer)
+
+    @property
     def missing_size(self) -> int:
         """The bytes that complete the next prefix or message. Reading no more leaves a payload in the stream."""
         return max(self._find_end() - len(self._buffer), 0)

@@ -11,19 +11,26 @@ Rules:
 - Leases and sender sessions belong to the `client_id` in `Hello`, which outlives a connection.
 """
 
-from typing import Annotated, Any
+import os
+from typing import Annotated, Any, Literal
 
 import msgspec
+from pyroaring import BitMap
 
+from wedgeline.protocol.groups import FrameGroup
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, MAX_TEXT_LENGTH
 from wedgeline.protocol.messages import Failure, Message, Position
 from wedgeline.protocol.placement import Membership, Partition, ReceiverInfo
 from wedgeline.protocol.records import Count, Identifier, ObjectPointer, RecordSet, RecordTable
-from wedgeline.protocol.status import ClusterStatus, Gap, ReceiverHealth, RunStatus, WedgeEvent
+from wedgeline.protocol.status import ClusterStatus, FailingWedge, Gap, ReceiverHealth, RunStatus, WedgeEvent
+
+EMPTY_BITMAP = BitMap().serialize()
 
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
 Key = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+DirectoryName = Annotated[str, msgspec.Meta(pattern=r"^[^/.\0][^/\0]*$", max_length=255)]
 WaitSeconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
+GapPolicy = Literal["wait", "exclude"]
 StripeSize = Annotated[int, msgspec.Meta(ge=1, le=1024)]  # Of a frame set. None until a report has fixed it.
 
 
@@ -35,11 +42,16 @@ class Done(Message, frozen=True):
 
 
 class Hello(Message, frozen=True):
-    """Reply: `Pong`. Closes the client's connection with a lower `route_number`, and is refused after a higher one."""
+    """Reply: `Pong`. Closes the client's connection with a lower `route_number`, and is refused after a higher one.
+
+    `epoch` is that of the `Pong` with which the client chose the route. In any other epoch the reply is `NotActive`, so
+    a call that was delayed across a takeover or a restore takes effect only if its client is alive to repeat it.
+    """
 
     client_id: Key
     route_number: Count = 0
     is_relayed: bool = False
+    epoch: int | None = None
 
 
 class OpenRelay(Message, frozen=True):
@@ -71,6 +83,8 @@ class MembershipReply(Message, frozen=True):
 
 # Runs
 
+NON_HIT_REASON = "not a hit of the source run"  # For `CreateRun.non_hit_frames`, and for a stage's non-hits.
+
 
 class RunInfo(Message, frozen=True):
     """The immutable part of a run."""
@@ -85,6 +99,36 @@ class RunInfo(Message, frozen=True):
     attachments: dict[str, ObjectPointer]
     expected_frame_count: int | None = None
     original_run: tuple[str, int] | None = None  # Name and wedge size of the run that stored the frames, if another.
+    on_gap: GapPolicy = "wait"
+    first_name: str | None = None  # Set if the run lost its name to another one in a restore of the registry.
+    group_by: str | None = None  # A key of each image's metadata. See groups.py.
+    parent_run_id: int | None = None  # Set for a stage, also after the deletion of its parent.
+    stage_names: list[str] = []  # The stages that were created with this run, without the prefix `PARENT.`.
+
+    @property
+    def archive_name(self) -> str:
+        """The name of the run's directory and its own files in the archive, which may hold last copies."""
+        return self.first_name or self.name
+
+    @property
+    def file_run_name(self) -> str:
+        """The run after which the archive files of the frame set are named."""
+        return self.original_run[0] if self.original_run else self.name
+
+    @property
+    def file_wedge_size(self) -> int:
+        """The number of frames in each archive file of the frame set."""
+        return self.original_run[1] if self.original_run else self.wedge_size
+
+
+class RunRequest(Message, frozen=True, kw_only=True):
+    """A request about an existing run. It is a `PreconditionError` if `frame_set_id` is not that run's.
+
+    A restored registry guesses the id of a forgotten run, so the id can pass to another run. A frame set id is never
+    guessed, so the pair names one run for good.
+    """
+
+    frame_set_id: Identifier | None = None
 
 
 class ReserveRun(Message, frozen=True):
@@ -92,18 +136,34 @@ class ReserveRun(Message, frozen=True):
 
     name: str
     attachment_count: Count
+    has_stages: bool = False
 
 
 class RunReservation(Message, frozen=True):
     run_id: int
     object_ids: list[int]
     primaries: list[str]
+    frame_set_id: int | None = None  # With `has_stages`, because the id of a stage must be above that of its frame set.
 
 
-class CreateRun(Message, frozen=True):
+def format_stage_run_name(parent_name: str, stage_name: str) -> str:
+    return f"{parent_name}.{stage_name}"
+
+
+class NewStage(msgspec.Struct, frozen=True):
+    """A stage in `CreateRun`. Its `run_id` is reserved after that of its parent, and has its own attachments."""
+
+    run_id: Identifier
+    name: str  # Without the prefix `PARENT.`.
+    processor: Key
+    metadata_json: bytes
+    attachments: dict[str, ObjectPointer]
+
+
+class CreateRun(RunRequest, frozen=True):
     """Reply: `RunInfo`. The attachments are already stored on two receivers, in the collection `run_id`.
 
-    With `source_run_id`, the run shares that run's frame set, primaries and frame count.
+    With `source_run_id`, the run shares that run's frame set, primaries, frame count, `on_gap` and `group_by`.
     """
 
     run_id: Identifier
@@ -114,6 +174,11 @@ class CreateRun(Message, frozen=True):
     attachments: dict[str, ObjectPointer]
     expected_frame_count: Count | None = None
     source_run_id: Identifier | None = None
+    on_gap: GapPolicy = "wait"
+    non_hit_frames: bytes | None = None  # Roaring bitmap of frames of the source run, which the new run excludes.
+    group_by: str | None = None
+    stages: list[NewStage] = []  # Created in the same transaction. Not with `source_run_id`.
+    reserved_frame_set_id: Identifier | None = None  # From the reservation of a run with `stages`.
 
 
 class GetRun(Message, frozen=True):
@@ -146,7 +211,7 @@ class RunList(Message, frozen=True):
     runs: list[RunInfo]
 
 
-class FinishRun(Message, frozen=True):
+class FinishRun(RunRequest, frozen=True):
     """Reply: `Done`, after every session has ended or been sealed and the frame count is fixed.
 
     If senders of partitions have yet to close, the reply comes at once, and the count is fixed after the last of them.
@@ -160,13 +225,14 @@ class FinishRun(Message, frozen=True):
     frame_count: Count | None
     reason: Text | None = None
     stopped_early: bool = False
+    may_lack_last_frames: bool = False  # A derived count below the expected one, or without one, is uncertain.
 
 
-class ExcludeFrames(Message, frozen=True):
+class ExcludeFrames(RunRequest, frozen=True):
     """Reply: `ExcludedFrames`, or `PreconditionError` if a frame is in a wedge that has a result."""
 
     run_id: Identifier
-    frames: bytes | None  # Roaring bitmap. None: every gap that is not pending.
+    frames: bytes | None  # Roaring bitmap. None: every gap that no sender is expected to save.
     reason: Text
 
 
@@ -174,14 +240,14 @@ class ExcludedFrames(Message, frozen=True):
     frames: bytes  # Roaring bitmap of the frames that the request named.
 
 
-class SetPaused(Message, frozen=True):
+class SetPaused(RunRequest, frozen=True):
     """Reply: `Done`. A paused run grants nothing. Its open leases stay valid."""
 
     run_id: Identifier
     is_paused: bool
 
 
-class SetPriority(Message, frozen=True):
+class SetPriority(RunRequest, frozen=True):
     """Reply: `Done`. `priority` is the run's weight in the share of grants, 1 to 1000."""
 
     run_id: Identifier
@@ -204,6 +270,9 @@ class HostPath(msgspec.Struct, frozen=True, array_like=True):
     def format_path(self) -> str:
         return self.path.decode(errors="replace")
 
+    def join_name(self, name: str) -> "HostPath":
+        return HostPath(self.host, os.path.join(self.path, os.fsencode(name)))
+
 
 class FrameLocation(msgspec.Struct, frozen=True, array_like=True):
     """A directory with the wedge files and attachments of one run over a frame set. That run may be deleted."""
@@ -211,15 +280,41 @@ class FrameLocation(msgspec.Struct, frozen=True, array_like=True):
     directory: HostPath
     run_name: str
     wedge_size: int
+    data_name: str  # The run after which the wedge files are named.
+    run_id: int
+    directory_id: int
+    marker_id: str  # Of the archive, which is the parent of `directory`. Empty for an export.
 
 
-class RecordExport(Message, frozen=True):
-    """Reply: `Done`. `directory` was found to hold `frames` and to lack `absent_frames`, both roaring bitmaps."""
+class ReportScrub(Message, frozen=True):
+    """Reply: `Done`. Whether `host` could read the released frames in a directory of an earlier archive."""
+
+    run_id: Identifier
+    directory_id: Identifier
+    host: Key
+    is_readable: bool
+
+
+class OpenExport(RunRequest, frozen=True):
+    """Reply: `ExportOpened`. Records `directory`, and makes the wedges in `partition` due there."""
 
     run_id: Identifier
     directory: HostPath
-    frames: bytes
+    partition: Partition | None = None
+
+
+class ExportOpened(Message, frozen=True):
+    directory_id: int
+
+
+class ReportFiles(Message, frozen=True):
+    """Reply: `Done`. A reader has seen the archive's marker, and has found this in one directory of the archive."""
+
+    run_id: Identifier
+    directory_id: Identifier
+    frames: bytes  # Roaring bitmap, like the next.
     absent_frames: bytes
+    lacks_objects: bool = False  # A released result or attachment is absent or damaged.
 
 
 class RecordResultExport(Message, frozen=True):
@@ -229,7 +324,7 @@ class RecordResultExport(Message, frozen=True):
     file: HostPath
 
 
-class GetExports(Message, frozen=True):
+class GetExports(RunRequest, frozen=True):
     """Reply: `ExportList`."""
 
     run_id: Identifier
@@ -242,6 +337,8 @@ class ExportList(Message, frozen=True):
     result_files: list[HostPath]
     released_frames: bytes  # Roaring bitmap.
     discarded_frames: bytes  # Roaring bitmap.
+    stub_frames: bytes  # The discarded and released frames whose metadata was archived.
+    earlier_frames: dict[int, bytes]  # The released frames that the present archive lacks, by directory id.
 
 
 class GetLostRecords(Message, frozen=True):
@@ -257,7 +354,7 @@ class LostRecordList(Message, frozen=True):
     objects: list[RecordSet]
 
 
-class PlanDeletion(Message, frozen=True):
+class PlanDeletion(RunRequest, frozen=True):
     """Reply: the `RunContents` that `DeleteRun` would remove now, or `PreconditionError` while a sender is open."""
 
     run_id: Identifier
@@ -267,9 +364,10 @@ class RunContents(Message, frozen=True):
     frames: bytes  # Roaring bitmap.
     result_wedges: bytes  # Roaring bitmap.
     attachments: list[str]
+    non_hits: bytes = EMPTY_BITMAP  # Discarded frames that the receivers still hold. A file needs only their metadata.
 
 
-class DeleteRun(Message, frozen=True):
+class DeleteRun(RunRequest, frozen=True):
     """Reply: `Done`, also when repeated.
 
     `verified` is what the caller has just read from exports. Without `force`, the deletion is refused while a sender
@@ -285,54 +383,114 @@ class DeleteRun(Message, frozen=True):
 
 
 class OpenArchive(Message, frozen=True):
-    """Reply: `ArchiveSettings`, or `PreconditionError` while archivers use another directory or `keeps_only_hits`."""
+    """Reply: `ArchiveSettings`, `MarkerRequest`, or `PreconditionError` while archivers use other settings."""
 
     directory: HostPath
+    marker_id: Text  # Empty if the directory has none on this host.
     keeps_only_hits: bool
     may_release: bool
+    marker_inode: int = 0
+    mount_point: HostPath | None = None  # Of the file system that has `directory`.
+
+
+class ArchiveRegistration(msgspec.Struct, frozen=True):
+    """The latest `OpenArchive`. Receivers store it, so that a restored registry learns where released frames are."""
+
+    position: Position
+    options: OpenArchive
+
+
+class MarkerRequest(Message, frozen=True):
+    """The registry has no id for the directory. Give it a marker, and repeat the request."""
+
+    expects_runs: bool  # Version 0.2.0 has archived runs there, so without them the directory is not that archive.
 
 
 class ArchiveSettings(Message, frozen=True):
-    archive_id: int
-    keeps_only_hits: bool
-    may_release: bool
+    options: OpenArchive  # With the id that the registry has accepted, and the mount point where it was last seen.
+    epoch: int
+    has_earlier_archives: bool = False
+
+
+class ExportSettings(Message, frozen=True):
+    run_id: Identifier
+    directory_id: Identifier
+    partition: Partition  # Of wedge indexes.
+    frame_count: Count  # Unless it `follows` the run until that is finished, later frames are not due.
+    follows: bool
+    allows_incomplete: bool  # Wedges with gaps are due too.
+    is_final: bool = False  # Only the run job is due.
 
 
 class ForgetArchive(Message, frozen=True):
-    """Reply: `Done`. The next `OpenArchive` starts a new archive, also in the same directory."""
+    """Reply: `Done`. The next `OpenArchive` may bring another marker for the same directory."""
 
     directory: HostPath
 
 
 class ClaimArchiveJob(Message, frozen=True):
-    """Reply: `WedgeJob`, `RunJob`, or `Done` if there is no work. It ends the caller's previous lease."""
+    """Reply: a job, `Done` if there is none now, or `ExportEnded`. It ends the caller's previous lease."""
 
-    settings: ArchiveSettings
+    settings: ArchiveSettings | ExportSettings
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, lt=ARCHIVE_LEASE_DURATION)]
+    marker_conflict: Text = ""  # Why the marker may be on the wrong file system. It stops every release.
+
+
+class ExportEnded(Message, frozen=True):
+    pass
 
 
 class WedgeJob(Message, frozen=True):
-    """Make the wedge's file hold the roaring bitmap `frames`, besides what it holds already, and verify it."""
+    """Add to the wedge's file in the directory of the first run, verify it, and link it into those of the others."""
 
     token: int
-    run_id: int
+    run_ids: list[int]
     wedge_index: int
-    frame_count: int  # Below the wedge size for the last wedge.
-    frames: bytes
+    first_frame: int
+    stop_frame: int
+    frames: bytes  # Roaring bitmap.
+    non_hits: bytes  # Roaring bitmap of the frames of which the file needs only the metadata.
+    sources: list[FrameLocation]  # Directories of the archive from which an absent file can be linked.
 
 
 class RunJob(Message, frozen=True):
-    """Write the run's results, attachments and master file."""
+    """Link absent wedge files. Verify the master and results files, and write them unless they have `generation`."""
 
     token: int
     run_id: int
-    other_locations: list[FrameLocation]  # The archive's directories of other runs over the same frames.
+    generation: int
+    sources: list[FrameLocation]
+
+
+class ScanJob(Message, frozen=True):
+    """Send `AdoptRun` for each run of this cluster in the archive. The commit names the runs of version 0.2.0."""
+
+    token: int
+
+
+class AdoptRun(Message, frozen=True):
+    """Reply: `Done`, also if the run is known or deleted, or `StaleTokenError`."""
+
+    token: Identifier
+    info: RunInfo
+    creation_time: float
+
+
+class ReportFileConflicts(Message, frozen=True):
+    """Reply: `Done`, or `StaleTokenError`. Precedes the replacement of a wedge file with conflicting frames.
+
+    `table` has the verified rows of the file that differ from the saved rows. The registry may save them instead.
+    """
+
+    token: Identifier
+    table: bytes
 
 
 class RenewArchiveJob(Message, frozen=True):
     """Reply to this and the next two: `Done`, or `StaleTokenError`, which the repeat of an ending gets too."""
 
     token: Identifier
+    replaces_file: bool = False  # The job is about to replace a file. Those of a run job are outdated until its commit.
 
 
 class FailArchiveJob(Message, frozen=True):
@@ -341,10 +499,16 @@ class FailArchiveJob(Message, frozen=True):
 
 
 class CommitArchiveJob(Message, frozen=True):
+    """The frames of a wedge job were read back from disk during its lease. A run job lists those of the master file."""
+
     token: Identifier
-    directory: HostPath  # Of the run.
-    frames: bytes  # Roaring bitmap: every frame that was read back from the wedge file during this lease.
-    is_complete: bool  # False if lost records were skipped.
+    marker_id: Text  # As read after the job. Empty for an export.
+    directory_names: dict[int, DirectoryName]  # In the archive, by run id.
+    frames: bytes = EMPTY_BITMAP
+    stub_frames: bytes = EMPTY_BITMAP  # The files have only their metadata.
+    unsaved_table: bytes = b""  # The rows of those frames of a wedge job that the registry did not have.
+    objects: list[RecordSet] = []  # The results and attachments that were read back from disk during this lease.
+    is_complete: bool = True  # False if lost records were skipped.
     has_written_wedge: bool = False
 
 
@@ -356,10 +520,25 @@ class ArchivedFrames(msgspec.Struct, frozen=True):
     locations: list[FrameLocation]
 
 
+class GetArchivedObjects(Message, frozen=True):
+    """Reply: `ArchivedObjects`."""
+
+    run_id: Identifier
+
+
+class ArchivedObjects(Message, frozen=True):
+    """Released results and attachments of one run, and the files that hold them, newest first."""
+
+    objects: list[RecordSet] = []
+    locations: list[FrameLocation] = []
+    result_files: list[HostPath] = []
+    creation_time: float = 0.0  # Of the run, by which a results file identifies it.
+
+
 # Sender sessions
 
 
-class OpenSession(Message, frozen=True):
+class OpenSession(RunRequest, frozen=True):
     """Reply: `SessionOpened`, or `PartitionHeldError`. Parks while an overlapping session is being sealed or is
     within its reconnect grace period.
 
@@ -412,10 +591,11 @@ class ReportReceipt(Message, frozen=True):
     failed_frames: bytes | None = None  # Roaring bitmap: recent gaps of all partitions, if there are several.
 
 
-class GetFrameTable(Message, frozen=True):
+class GetFrameTable(RunRequest, frozen=True):
     """Reply: `FrameTable`, with the saved frames among `frame_count` (at most 100,000) from `first_frame`.
 
     With `awaits_reports`, it parks until it can include each frame that was acknowledged before the request.
+    After a recovery, a reader's request also parks while an archive file may replace one of its frames.
     """
 
     run_id: Identifier
@@ -423,6 +603,21 @@ class GetFrameTable(Message, frozen=True):
     frame_count: Count
     awaits_reports: bool = True
     is_for_repeats: bool = False  # A sender takes a row of size 0 to allow any bytes, so the loss must be final.
+    is_for_archive: bool = False  # An archiver compares the rows with its file, so it gets those that are withheld.
+
+
+class GetConflictingFrames(RunRequest, frozen=True):
+    """Reply: `FrameTable`, with at most 65,536 unsaved versions from `first_frame` on, one for each frame."""
+
+    run_id: Identifier
+    first_frame: Count
+
+
+class ResolveConflicts(RunRequest, frozen=True):
+    """Reply: `Done`. Gives up each unsaved version that run `copy_run_id` has saved, and ends its warning."""
+
+    run_id: Identifier
+    copy_run_id: Identifier
 
 
 class FrameTable(Message, frozen=True):
@@ -449,12 +644,21 @@ class ClaimWedge(Message, frozen=True):
     lease_duration: float
     wait_seconds: WaitSeconds
     needs_run_info: bool = False  # Saves a new client the round trip of `GetRun`.
+    unreadable_run_ids: tuple[Identifier, ...] = ()  # The worker cannot read their released wedges from the archive.
+    writes_drafts: bool = False  # The worker expects to write the draft that an `ArchiveOffer` asks for.
 
 
 class CancelClaim(Message, frozen=True):
     """Reply: `Done`. Answers the parked claim with `NoWork`, or releases its lease without counting a failure."""
 
     request_key: Key
+
+
+class ArchiveOffer(msgspec.Struct, frozen=True):
+    """A worker that has one of `locations` can save the receivers a transfer. They have the frames in any case."""
+
+    locations: list[FrameLocation]
+    has_wedge: bool  # True: read the frames there. False: write a draft of the wedge file there.
 
 
 class Grant(Message, frozen=True):
@@ -467,6 +671,8 @@ class Grant(Message, frozen=True):
     excluded_frames: bytes | None = None  # Roaring bitmap of the numbers of the wedge that `table` omits.
     archived: ArchivedFrames | None = None
     run_info: RunInfo | None = None  # If the claim has `needs_run_info`.
+    archived_attachments: ArchivedObjects | None = None
+    archive_offer: ArchiveOffer | None = None
 
 
 class NoWork(Message, frozen=True):
@@ -502,12 +708,14 @@ class CommitResult(Message, frozen=True):
     result: ObjectPointer
     counters: dict[str, int] = {}
     hit_frames: bytes | None = None  # Roaring bitmap of frames of the grant. None if the processor marks no frames.
+    is_complete: bool = True  # The result is known to account for every frame of the grant.
+
+    # Readers
+    read_seconds: float = 0.0  # For which the processor waited for frames.
+    groups: dict[str, FrameGroup] = {}  # By name. Required if the run has `group_by`.
 
 
-# Readers
-
-
-class GetRunStatus(Message, frozen=True):
+class GetRunStatus(RunRequest, frozen=True):
     """Reply: `RunStatusReply`. With `wait_seconds`, parks until the run is drained. `gap_limit` is at most 100,000."""
 
     run_id: Identifier
@@ -519,7 +727,7 @@ class RunStatusReply(Message, frozen=True):
     status: RunStatus
 
 
-class GetGaps(Message, frozen=True):
+class GetGaps(RunRequest, frozen=True):
     """Reply: `GapList`, with at most `limit` (100,000) gaps from `first_frame` on; lost frames if `is_lost`."""
 
     run_id: Identifier
@@ -533,6 +741,20 @@ class GapList(Message, frozen=True):
     gaps: list[Gap]
 
 
+class ListFaults(Message, frozen=True):
+    """Reply: `FaultList`, from the frame `first_frame` on, with at most `limit` (1,000) entries in each list."""
+
+    run_id: Identifier
+    first_frame: Count
+    limit: Count
+
+
+class FaultList(Message, frozen=True):
+    missing_frames: list[Gap]  # Neither excluded nor in transit.
+    lost_frames: list[Gap]
+    failing_wedges: list[FailingWedge]  # Those whose first frame is `first_frame` or later.
+
+
 class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
     wedge_index: int
     cursor: int  # Commit order within the run, from 1.
@@ -542,16 +764,18 @@ class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
     hit_frames: bytes | None = None  # As committed.
     excluded_frames: bytes | None = None  # Roaring bitmap. None if the wedge has no excluded frame.
     is_lost: bool = False  # Every copy of its payload is lost for good.
+    is_complete: bool = False  # As committed.
+    groups: dict[str, bytes] | None = None  # Roaring bitmaps of frames, by group name. None without `group_by`.
 
 
-class GetResult(Message, frozen=True):
+class GetResult(RunRequest, frozen=True):
     """Reply: `ResultList` with one entry or none."""
 
     run_id: Identifier
     wedge_index: Count
 
 
-class ListResults(Message, frozen=True):
+class ListResults(RunRequest, frozen=True):
     """Reply: `ResultList`, one page in commit order. Parks until a result follows `after` or the run is drained."""
 
     run_id: Identifier
@@ -565,7 +789,7 @@ class ResultList(Message, frozen=True):
     lost_count: int = 0  # Results after the requested cursor whose records are lost for good. `results` is then empty.
 
 
-class GetWedgeHistory(Message, frozen=True):
+class GetWedgeHistory(RunRequest, frozen=True):
     """Reply: `WedgeHistory`."""
 
     run_id: Identifier
@@ -577,7 +801,7 @@ class WedgeHistory(Message, frozen=True):
     omitted_event_count: int = 0  # Only the first and the latest events of a long history are kept.
 
 
-class GetWedgeMap(Message, frozen=True):
+class GetWedgeMap(RunRequest, frozen=True):
     """Reply: `WedgeMap`."""
 
     run_id: Identifier
@@ -619,6 +843,12 @@ class DrainReceiver(Message, frozen=True):
     cancel: bool = False
 
 
+class AcceptDisks(Message, frozen=True):
+    """Reply: `Done`. The present disks of the receiver `name` have replaced its known ones."""
+
+    name: str
+
+
 class SyncReceiver(Message, frozen=True):
     """Reply: `ReceiverDirective`. A receiver has one in flight, and sends about five a second.
 
@@ -644,6 +874,10 @@ class SyncReceiver(Message, frozen=True):
     confirmed_task_ids: list[int] = []  # Each `Verify` that has found all its records valid since the last message.
     quarantined: list[RecordSet] = []  # All the copies that it holds but cannot read. They are not in the inventory.
     heard_session_ids: list[int] = []  # Sender sessions that sent a batch or a heartbeat since the previous message.
+    mount_points: dict[str, str] = {}  # By disk id.
+    boot_id: str = ""  # Of its kernel. Cloned hosts share /etc/machine-id, and containers have names of their own.
+    has_configured_domain: bool = False
+    archive: ArchiveRegistration | None = None  # The last one in a directive.
 
 
 class Copy(Message, frozen=True):
@@ -682,6 +916,8 @@ class ReceiverDirective(Message, frozen=True):
     deleted_collection_ids: list[int] = []  # Tombstones for collections in this receiver's inventory.
     describe: list[RecordSet] = []  # At most 65,536 records in all.
     tasks: list[ReplicaTask] = []  # New tasks. One that the next message does not list has ended.
+    disk_refusal: str | None = None  # Why the receiver must take no writes.
+    archive: ArchiveRegistration | None = None  # To be stored before `tasks` start.
 
 
 WorkerRequest = (
@@ -693,6 +929,7 @@ WorkerRequest = (
     | ListRuns
     | SearchRuns
     | GetFrameTable
+    | GetConflictingFrames
     | ClaimWedge
     | CancelClaim
     | RenewLease
@@ -700,6 +937,7 @@ WorkerRequest = (
     | CommitResult
     | GetRunStatus
     | GetGaps
+    | ListFaults
     | GetResult
     | ListResults
     | GetWedgeHistory
@@ -707,7 +945,9 @@ WorkerRequest = (
     | GetRequiredRecords
     | GetLostRecords
     | GetExports
+    | GetArchivedObjects
     | RecordResultExport
+    | ReportFiles
     | GetClusterStatus
 )
 AdminRequest = (
@@ -717,18 +957,23 @@ AdminRequest = (
     | ExcludeFrames
     | SetPaused
     | SetPriority
-    | RecordExport
+    | OpenExport
     | PlanDeletion
     | DeleteRun
+    | ResolveConflicts
     | OpenArchive
     | ForgetArchive
     | ClaimArchiveJob
+    | ReportFileConflicts
     | RenewArchiveJob
     | FailArchiveJob
+    | ReportScrub
     | CommitArchiveJob
+    | AdoptRun
     | OpenSession
     | ReportFrames
     | DrainReceiver
+    | AcceptDisks
     | SyncReceiver
 )
 Request = WorkerRequest | AdminRequest
@@ -750,16 +995,22 @@ Reply = (
     | NoWork
     | RunStatusReply
     | GapList
+    | FaultList
     | ResultList
     | WedgeHistory
     | WedgeMap
     | RequiredRecords
     | ExportList
+    | ArchivedObjects
     | RunContents
     | LostRecordList
     | ArchiveSettings
     | WedgeJob
     | RunJob
+    | ScanJob
+    | MarkerRequest
+    | ExportOpened
+    | ExportEnded
     | ClusterStatusReply
     | ReceiverDirective
 )

@@ -4,6 +4,7 @@ A connection carries one request at a time, until `OpenWriteStream` turns it int
 A payload follows its message directly: the records in the order of the table, with the sizes that the table gives.
 """
 
+import math
 from typing import Annotated, Any
 
 import msgspec
@@ -12,19 +13,26 @@ from wedgeline.protocol.messages import Failure, Message, Position
 from wedgeline.protocol.records import Identifier, ObjectPointer, RecordSet, Series
 from wedgeline.protocol.status import ReceiverHealth
 
+# The priority of a worker's read is its token, which is lower than these.
+ARCHIVE_READ_PRIORITY = 2**63 - 2
+BULK_READ_PRIORITY = 2**63 - 1
+
 
 class OpenWriteStream(Message, frozen=True):
     """Reply: `Credit`. `is_copy` marks a stream from another receiver, which draws on the reserved pool."""
 
     is_copy: bool = False
+    failure_domain: str | None = None  # If the receiver is in another, the membership is outdated and the stream ends.
+    shares_credit: bool = False  # Its batches count against the credit of the sender's own streams.
 
 
 class SenderLoad(msgspec.Struct, frozen=True, array_like=True):
-    """How far a sender is behind. A full link or CPU shows here, and not in the latency of a disk."""
+    """How far a sender is behind at one receiver. A full link or CPU shows here, and not in the latency of a disk."""
 
-    queue_delay: Annotated[float, msgspec.Meta(ge=0)] = 0.0  # Age in seconds of its oldest unacknowledged frame.
-    buffer_occupancy: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0  # At 1, frames are refused or the caller blocks.
-    refuses_frames: bool = False  # When its buffer is full, instead of blocking.
+    delay: Annotated[float, msgspec.Meta(ge=0)] = 0.0  # Seconds from a frame's arrival to its acknowledgment.
+    # The further delay at which frames would be refused. Infinite for a sender that blocks.
+    time_to_overflow: Annotated[float, msgspec.Meta(ge=0)] = math.inf
+    occupancy: float = 0.0  # Of the whole buffer, if it refuses frames.
 
 
 class WriteBatch(Message, frozen=True):
@@ -111,6 +119,20 @@ class VerifyProgress(Message, frozen=True):
 class GetReceiverReport(Message, frozen=True):
     """Reply: `ReceiverReport`. Answered even before the receiver has reached the registry."""
 
+    includes_usage: bool = False
+
+
+class ResourceUsage(msgspec.Struct, frozen=True, kw_only=True):
+    """One sample of a process and its host. The CPU times count from the start of the process."""
+
+    monotonic_time: float
+    cpu_seconds: float
+    cpu_wait_seconds: float  # Summed over threads that were runnable but had no CPU.
+    has_gil: bool = True
+    pending_write_bytes: int  # Received, but not yet synced.
+    addresses: list[str]  # Of the host, on its connections to other hosts.
+    queued_peers: list[str]  # Addresses to which data waits for the network.
+
 
 class ReceiverReport(Message, frozen=True):
     version: str
@@ -118,6 +140,8 @@ class ReceiverReport(Message, frozen=True):
     registry_id: str | None
     seen_position: Position
     health: ReceiverHealth
+    usage: ResourceUsage | None = None
+    is_free_threaded: bool = False
 
 
 DataRequest = OpenWriteStream | WriteObject | ReadRecords | DescribeRecords | VerifyCollection | GetReceiverReport

@@ -12,6 +12,8 @@ MAX_BATCH_RECORD_COUNT = 4096
 MAX_REPORT_ROW_COUNT = 65_536  # Frames in one report of a sender.
 MAX_METADATA_SIZE = 64 << 10  # Encoded as JSON.
 MAX_ATTACHMENT_COUNT = 64
+MAX_STAGE_COUNT = 8  # Of one run.
+MAX_FAULT_PAGE_SIZE = 1000
 MAX_COUNTER_COUNT = 32
 MAX_NAME_LENGTH = 128
 MAX_TEXT_LENGTH = 4096  # Reasons and fingerprints.
@@ -19,6 +21,7 @@ MAX_PARTITION_COUNT = 4096
 MIN_LEASE_DURATION = 0.1
 MAX_LEASE_DURATION = 3600.0
 ARCHIVE_LEASE_DURATION = 10.0
+SCRUB_PAUSE_FACTOR = 50  # The pause after a check of archive files, as a multiple of its duration.
 MAX_DATA_HEADER_SIZE = 128 << 10  # A message to a receiver, without its payload.
 MAX_CONTROL_MESSAGE_SIZE = 32 << 20
 MAX_CONNECTION_COUNT = 16_000  # Authenticated connections to one node.
@@ -33,6 +36,16 @@ def validate_name(kind: str, name: str) -> None:
             f"{kind} {name!r:.200} is invalid: use 1 to {MAX_NAME_LENGTH} bytes of letters, digits and . _ + -, "
             "starting with a letter, digit or underscore"
         )
+
+
+def validate_stage_names(names: list[str], parent_processor: str | None) -> None:
+    validate_range("the number of stages", len(names), 0, MAX_STAGE_COUNT)
+    if names and parent_processor is None:
+        raise InvalidRequestError("a run with stages needs a processor, whose results select the frames of the stages")
+    for name in names:
+        validate_name("stage name", name)
+        if names.count(name) > 1:
+            raise InvalidRequestError(f"stage name {name!r} is used more than once")
 
 
 def validate_range(parameter: str, value: float, minimum: float, maximum: float) -> None:

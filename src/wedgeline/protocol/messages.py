@@ -1,8 +1,12 @@
 """What the control and data protocols share."""
 
+from typing import TypeVar
+
 import msgspec
 
 from wedgeline import errors
+
+_Reply = TypeVar("_Reply")
 
 
 class Message(msgspec.Struct, tag=True, frozen=True, omit_defaults=True):
@@ -24,6 +28,15 @@ class Failure(Message, frozen=True):
         is_known = isinstance(error_type, type) and issubclass(error_type, errors.WedgelineError)
         error: errors.WedgelineError = (error_type if is_known and error_type else errors.WedgelineError)(self.message)
         return error
+
+
+def unwrap_reply(reply: object, reply_type: type[_Reply]) -> _Reply:
+    """Return `reply` if it is a `reply_type`. Raise the error of a `Failure`, and `ProtocolError` for anything else."""
+    if isinstance(reply, Failure):
+        raise reply.to_error()
+    if not isinstance(reply, reply_type):
+        raise errors.ProtocolError(f"the reply is {type(reply).__name__}, expected {reply_type.__name__}")
+    return reply
 
 
 class Position(msgspec.Struct, frozen=True, order=True, array_like=True):

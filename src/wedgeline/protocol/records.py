@@ -115,13 +115,14 @@ def decode_bitmap(data: bytes) -> BitMap:
         raise ProtocolError(f"invalid roaring bitmap of {len(data)} bytes: {error}") from None
 
 
-def find_overlaps(bitmaps: Iterable[BitMap]) -> tuple[BitMap, BitMap]:
-    """Return the numbers that are in at least one of `bitmaps`, and those in at least two."""
-    once, twice = BitMap(), BitMap()
-    for numbers in bitmaps:
-        twice |= once & numbers
-        once |= numbers
-    return once, twice
+def count_overlaps(groups: Iterable[BitMap], limit: int = 2) -> list[BitMap]:
+    """Return the numbers that are in at least 1, 2, ... `limit` of `groups`."""
+    levels = [BitMap() for _ in range(limit)]
+    for group_count, numbers in enumerate(groups):
+        for level in range(min(group_count, limit - 1), 0, -1):
+            levels[level] |= levels[level - 1] & numbers
+        levels[0] |= numbers
+    return levels
 
 
 def iter_ranges(numbers: AbstractBitMap) -> Iterator[range]:
@@ -149,3 +150,7 @@ def format_ranges(ranges: Iterable[range], limit: int = 10) -> str:
             return ", ".join([*parts, "..."])
         parts.append(str(numbers[0]) if len(numbers) == 1 else f"{numbers[0]}-{numbers[-1]}")
     return ", ".join(parts)
+
+
+def format_numbers(numbers: Iterable[int]) -> str:
+    return format_ranges(iter_ranges(numbers if isinstance(numbers, AbstractBitMap) else BitMap(numbers)))

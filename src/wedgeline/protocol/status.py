@@ -4,6 +4,7 @@ import enum
 
 import msgspec
 
+from wedgeline.protocol.groups import GroupStatus
 from wedgeline.protocol.placement import ReceiverState
 
 ARCHIVE_LOSS_REASON = "released, and its archive file was later found damaged or absent"
@@ -118,7 +119,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     failing_wedge_count: int
     failing_wedges: list[FailingWedge]  # At most 100.
     sender_count: int
-    worker_count: int  # Slots that hold a lease or wait for one, for this run's processor.
+    worker_count: int  # Slots that hold a lease, wait for one or back off, for this run's processor.
     counters: dict[str, int]
     ingest_frames_per_second: float
     ingest_bytes_per_second: float
@@ -127,14 +128,17 @@ class RunStatus(msgspec.Struct, kw_only=True):
     mean_wedge_seconds: float | None
     needed_worker_count: int | None = None  # Slots for the present ingest rate of all runs with this processor.
     additional_worker_count: int = 0  # While the backlog grows: slots to add, with a margin that clears it.
-    busy_worker_count: int = 0  # Those of `worker_count` that hold a lease, of any run.
+    busy_worker_count: int = 0  # Those of `worker_count` that hold a lease or back off, of any run.
+    read_share: float | None = None  # Of the time of recent wedges, in which their processor waited for frames.
     backlog_trend: Trend = Trend.STEADY
+    is_cost_measured: bool = False  # Enough wedges are done for their mean duration to be representative.
+    is_at_capacity: bool = False  # Wedges queue, and the estimates cannot tell whether the workers suffice.
     oldest_lease: LeaseStatus | None = None
     idle_seconds: float = 0.0  # For which the backlog has had no lease.
     seconds_since_frame: float = 0.0  # This and the next count from a takeover at most, and are 0 once drained.
     seconds_since_result: float = 0.0
     newly_failing_wedge_count: int = 0  # Since the last result.
-    recent_counters: dict[str, int] = {}  # Of the last 10 s that had results. A takeover resets them.
+    recent_counters: dict[str, int] = {}  # Of the last 10 s that had results. Empty after a takeover, and once drained.
     recent_frame_count: int = 0  # Frames of those results.
     blocking_frames: list[Gap] = []  # The first few ranges of `blocking_frame_count`.
     overdue_frame_limit: int = 0  # A pending frame below this number has been overtaken for 3 s or more.
@@ -147,19 +151,35 @@ class RunStatus(msgspec.Struct, kw_only=True):
     sealing_receivers: list[str] | None = None  # Set while sealing is overdue: the receivers that have not answered.
     is_recovering: bool = False  # The registry had an outage in the last 5 s, so the rates are not reliable.
     eta_seconds: float | None
-    is_exported: bool  # Every saved frame has a verified export.
+    is_exported: bool  # Every saved frame is in a verified file, which a current master file lists.
     uncounted_record_count: int = 0  # Too new to be in the counts of copies; all records, just after a takeover.
     is_paused: bool = False
     is_finish_pending: bool = False  # `finish` was called, and takes effect when the sender of each partition closes.
     excluded_frame_count: int = 0
     excluded_frames: list[Gap] = []  # The first `gap_limit` ranges. An excluded frame that is missing is also a gap.
     blocking_frame_count: int = 0  # Frames in gaps that are neither pending nor excluded. Each blocks its wedge.
+    late_frame_count: int = 0  # Excluded as gaps, and saved afterwards. Only a reprocessed run processes them.
+    is_frame_count_uncertain: bool = False  # Acknowledged frames past `frame_count` may be lost or only archived.
     skipped_wedge_count: int = 0  # Wedges whose frames are all excluded. They get no result.
     lost_result_count: int = 0
     lost_result_wedges: list[int] = []  # The first `gap_limit` wedges whose accepted result has no reachable copy.
+    is_archived: bool = False  # It and its stages are drained, and their archive files are current, results included.
+    unreadable_directory: str | None = None  # Of an earlier archive. It holds the only copy of released frames.
+    awaits_adoption: bool = False  # Since a registry restore, no archiver has compared its files with the registry.
+    conflicting_frames: list[Gap] = []  # Since a restore they have a second version. The first 100 ranges.
+    lacks_archived_objects: bool = False  # The archive has lost the only copy of a result or attachment.
     archived_frame_count: int = 0  # In a verified file of `wedgeline archive`.
     released_frame_count: int = 0  # No longer on the receivers. Each is archived or discarded.
     discarded_frame_count: int = 0  # Left out of the archive by `--keep hits`.
+    hit_frame_count: int = 0  # Marked by complete results.
+    unverified_result_count: int = 0  # Results that are not known to account for every frame of their wedge.
+    unmarked_wedge_count: int = 0  # Results that mark no frames or may be incomplete. They permit no discard.
+    unreadable_wedge_count: int = 0  # Released wedges without a result, while no worker can read the archive.
+    group_by: str | None = None
+    groups: dict[str, GroupStatus] = {}  # By name, over the accepted results. See groups.py.
+    parent: str | None = None  # The name of the run of which this is a stage, while that run exists.
+    stages: list[str] = []  # The run names of its stages that exist.
+    awaiting_parent_wedge_count: int = 0  # All frames are saved, but the parent has no result. Not in the backlog.
 
 
 class ReceiverHealth(msgspec.Struct, frozen=True, kw_only=True):
@@ -190,6 +210,7 @@ class ReceiverStatus(msgspec.Struct, kw_only=True):
     health: ReceiverHealth | None
     write_bytes_per_second: float
     remaining_record_count: int  # While draining: its records that lack two copies on receivers that stay.
+    unreadable_frame_count: int = 0  # Those that are unreported frames, and have no readable copy.
 
 
 class ArchiveStatus(msgspec.Struct, kw_only=True):
@@ -198,9 +219,14 @@ class ArchiveStatus(msgspec.Struct, kw_only=True):
     releases_frames: bool
     slot_count: int
     backlog_frame_count: int  # Frames that could be archived now.
+    unarchived_run_count: int = 0  # Runs that have frames, and whose `is_archived` is false.
+    deleted_run_job_count: int = 0  # Jobs that are still leased, and can create files, although their run is deleted.
     stalled_seconds: float  # Since a job last succeeded, or an archiver found no work.
     error: str | None  # The latest of a job that still fails.
-    is_freeing_space: bool  # Releases keep up with ingest, so the receivers do not fill.
+    unadopted_runs: list[str] = []  # Runs of version 0.2.0 in the archive that a restored registry has forgotten.
+    is_release_due: bool  # A receiver is so full that an archiver with `--release` removes frames.
+    is_freeing_space: bool = False  # Releases keep up with ingest, so the receivers do not fill.
+    release_obstacle: str | None = None  # Why there is nothing to release, although the receivers are filling.
 
 
 class ClusterStatus(msgspec.Struct, kw_only=True):
@@ -221,6 +247,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     runs: list[RunStatus]  # Runs that are not drained or that have a problem, and the newest few. At most 10 gaps each.
     free_frame_bytes: int  # Frame bytes that still fit, at two copies each.
     writable_domain_count: int = 0  # Failure domains that accept frames, or that would if they had space.
+    fill_bytes_per_second: float | None = None  # Ingest less releases. None until it is measured.
     seconds_until_full: float | None
     under_replicated_record_count: int
     lost_record_count: int

@@ -17,7 +17,7 @@ from wedgeline.cluster.local import LocalCluster
 from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.qualification import history
-from wedgeline.qualification.context import POLL_SECONDS, Context, retry_call, wait_until_solved
+from wedgeline.qualification.context import POLL_SECONDS, Context, poll_until_no_error, retry_call
 from wedgeline.qualification.copy_audit import wait_for_two_copies
 from wedgeline.qualification.double_loss import recover_lost_frames
 from wedgeline.qualification.nodes import EXIT_TIMEOUT, Node, ServerNode
@@ -101,7 +101,7 @@ class ActionExecutor:
                     self._delete_disks(servers)
                     self.sleep(fault.duration)
                 if fault.action == Action.DOUBLE_LOSS:
-                    recover_lost_frames(self._context)
+                    recover_lost_frames(self._context, [node.name for node in servers])
             case Action.OLD_DISK:
                 self._roll_back_disk(fault, servers[0])
             case Action.DRAIN | Action.RETIRE:
@@ -174,7 +174,7 @@ class ActionExecutor:
             with contextlib.suppress(InvalidRequestError):  # It is retired already.
                 retry_call(lambda: client.drain_receiver(node.name, cancel=True))
                 return
-        if problem := wait_until_solved(describe_unretired_state, timeout):
+        if problem := poll_until_no_error(describe_unretired_state, timeout):
             raise UnavailableError(f"{timeout:g} s after its drain began, {problem}")
         node.send_signal(signal.SIGKILL)
         self._delete_disks([node])

@@ -12,7 +12,7 @@ from wedgeline.formats.result_file import read_index
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.qualification import history
-from wedgeline.qualification.context import Context, retry_call, wait_until_solved
+from wedgeline.qualification.context import Context, poll_until_no_error, retry_call
 
 
 def get_removed_frames(context: Context, run: Run) -> tuple[BitMap, BitMap]:
@@ -69,12 +69,12 @@ def delete_run(context: Context, run: Run) -> None:
             return str(error)
         return None
 
-    if has_archive and (backlog := wait_until_solved(describe_backlog, timeout)):
+    if has_archive and (backlog := poll_until_no_error(describe_backlog, timeout)):
         raise UnavailableError(f"run {run.name} is not archived after {timeout:g} s: {backlog}")
     status = retry_call(lambda: run.get_status(0))
     discarded_frames = history.pack_numbers(get_removed_frames(context, run)[1])
     context.recorder.record(history.RunDeleting(run.name, time.time()))
-    refusal = wait_until_solved(try_deletion, 0 if status.lost_result_count else timeout)
+    refusal = poll_until_no_error(try_deletion, 0 if status.lost_result_count else timeout)
     if refusal is None:
         frames = _read_archived_frames(context, run, range(status.wedge_count))
         results = _read_archived_results(context, run)

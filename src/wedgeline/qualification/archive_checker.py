@@ -11,7 +11,10 @@ from wedgeline.qualification.final_state import FinalState
 
 def check_archive(run: RunEvidence, state: FinalState) -> Iterator[str]:
     # A run that reprocesses another excludes the frames that were discarded and released before it began.
-    non_hits = state.excluded_frames & state.released_frames if run.source else BitMap()
+    inherited_non_hits = state.excluded_frames & state.released_frames if run.source else BitMap()
+    if run.parent:  # The check of the parent covers the frames that its stage excludes.
+        inherited_non_hits = state.excluded_frames
+    non_hits = inherited_non_hits.copy()
     for index, result in state.results.items():
         if result.hit_frames is not None:
             non_hits |= state.get_included_frames(index) - BitMap(result.hit_frames)
@@ -24,8 +27,11 @@ def check_archive(run: RunEvidence, state: FinalState) -> Iterator[str]:
             - unpack_bitmap(release.discarded_frames)
             - state.find_matching_frames(release.numbers, release.digests),
         )
-        if not release.has_result and release.wedge_index not in state.skipped_wedges:
-            yield f"wedge {release.wedge_index} was released before it had a result"
+        if not release.has_result:  # An unprocessed wedge may be released, but only whole.
+            yield from report_numbers(
+                "frames {} were discarded before their wedge had a result",
+                unpack_bitmap(release.discarded_frames) - inherited_non_hits,
+            )
     for deletion in run.list_events(history.RunDeleted):
         listed_frames = unpack_bitmap(deletion.discarded_frames)
         discarded_frames |= listed_frames

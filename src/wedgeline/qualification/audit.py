@@ -6,20 +6,22 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
+from pyroaring import BitMap
+
 from wedgeline import Run, RunStatus, UnavailableError
 from wedgeline.client.lease import decode_frame_numbers
 from wedgeline.protocol.control import AcceptedResult, FrameTable, GetFrameTable
+from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import unpack_rows
 from wedgeline.qualification import history
 from wedgeline.qualification.archive_audit import get_removed_frames
 from wedgeline.qualification.context import (
     POLL_SECONDS,
     Context,
-    collect_frames,
     describe_result,
+    poll_until_no_error,
     read_status,
     retry_call,
-    wait_until_solved,
 )
 from wedgeline.qualification.lease_client import REVOCATION_KINDS
 
@@ -73,7 +75,7 @@ def audit_run(context: Context, run: Run) -> history.Audited:
             raise UnavailableError(f"{len(results)} results were read or are lost, expected {len(entries)}")
         return sorted(results, key=lambda result: result.cursor) if unreadable_wedges else results
 
-    wait_until_solved(lambda: None if run.get_status(0).is_drained else "the run is not drained", timeout)
+    poll_until_no_error(lambda: None if run.get_status(0).is_drained else "the run is not drained", timeout)
     wedge_indexes = range(math.ceil(load.frame_count / run.wedge_size))
     with ThreadPoolExecutor(HISTORY_THREAD_COUNT) as executor:
         tokens = [token for page in executor.map(read_revoked_tokens, wedge_indexes) for token in page]
@@ -81,10 +83,8 @@ def audit_run(context: Context, run: Run) -> history.Audited:
     page_size = max(min(PAGE_BYTES // load.frame_size, MAX_PAGE_FRAME_COUNT), 1)
     page_size = page_size if reads_payloads else MAX_PAGE_FRAME_COUNT
     pages = [range(load.frame_count)[first : first + page_size] for first in range(0, load.frame_count, page_size)]
-    with ThreadPoolExecutor(FRAME_THREAD_COUNT) as executor:
-        frames = [frame for page in executor.map(read_frames, pages) for frame in page]
+    frames, released_frames, discarded_frames = read_pages(pages, read_frames, lambda: get_removed_frames(context, run))
     results = read_with_retries("results", read_results)
-    released_frames, discarded_frames = get_removed_frames(context, run)
     final_status = _wait_for_loss_counts(run, len(unreadable_wedges), 0 if errors else timeout)
     return history.Audited(
         status_event,
@@ -98,7 +98,7 @@ def audit_run(context: Context, run: Run) -> history.Audited:
         errors,
         time.time(),
         history.pack_numbers(size for _, _, size in frames),
-        history.pack_numbers(collect_frames(status.excluded_frames)),
+        history.pack_numbers(get_gap_frames(status.excluded_frames)),
         history.pack_numbers(released_frames),
         history.pack_numbers(discarded_frames),
         unreadable_wedges,
@@ -106,6 +106,26 @@ def audit_run(context: Context, run: Run) -> history.Audited:
         final_status.is_complete,
         reads_payloads,
     )
+
+
+def read_pages(
+    pages: list[range],
+    read_frames: Callable[[range], list[tuple[int, int, int]]],
+    fetch_removed_frames: Callable[[], tuple[BitMap, BitMap]],
+) -> tuple[list[tuple[int, int, int]], BitMap, BitMap]:
+    """Return the number, digest and size of each frame, then the released frames and the discarded frames.
+
+    A read skips a frame that is released and discarded. An old disk can restore that frame before the sets are fetched,
+    so it is read again. A restored frame is never discarded again.
+    """
+    old_released_frames, old_discarded_frames = fetch_removed_frames()
+    with ThreadPoolExecutor(FRAME_THREAD_COUNT) as executor:
+        frames = [frame for page in executor.map(read_frames, pages) for frame in page]
+    released_frames, discarded_frames = fetch_removed_frames()
+    restored_frames = (old_released_frames & old_discarded_frames) - (released_frames & discarded_frames)
+    for number in restored_frames - BitMap(number for number, _, _ in frames):
+        frames += read_frames(range(number, number + 1))
+    return sorted(frames), released_frames, discarded_frames
 
 
 def _digest_payloads(_: Context, run: Run, numbers: range) -> list[tuple[int, int, int]]:

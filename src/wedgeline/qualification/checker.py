@@ -10,6 +10,7 @@ from wedgeline.qualification.copy_checker import CopyLedger
 from wedgeline.qualification.evidence import Evidence, unpack_numbers
 from wedgeline.qualification.history import Outcome
 from wedgeline.qualification.log_events import WORKER_BEHAVIOR
+from wedgeline.qualification.observation_checker import ObservationChecker
 from wedgeline.qualification.ordering import Observation, iter_regressions
 from wedgeline.qualification.run_checker import RunChecker
 from wedgeline.qualification.scenario import Behavior
@@ -22,6 +23,7 @@ class Counts(msgspec.Struct):
 
     run_count: int = 0
     reprocessed_run_count: int = 0
+    stage_result_count: int = 0
     acknowledged_send_count: int = 0
     refused_send_count: int = 0
     conflicting_send_count: int = 0
@@ -67,17 +69,22 @@ def check_history(evidence: Evidence, clock_uncertainty: float) -> Report:
     violations: list[list[str]] = [[] for _ in range(5)]
     ledger = CopyLedger(evidence)
     for run in evidence.runs:
-        if run.audit:
-            checker = RunChecker(run, run.audit, ledger, clock_uncertainty)
-            checks = (
-                checker.check_durability(),
-                checker.check_fencing(),
-                checker.check_completion(),
-                checker.check_watermark(),
-                checker.check_gaps(allow_gaps),
+        if run.audit:  # The senders of an aborted scenario were killed, which leaves gaps.
+            is_aborted = any(event.time < run.audit.end_time for event in evidence.list_events(history.Failed))
+            checker: ObservationChecker = RunChecker(
+                run, run.audit, ledger, clock_uncertainty, allow_gaps or is_aborted
             )
-            for lines, check in zip(violations, checks, strict=True):
-                lines += [f"{run.name}: {line}" for line in check]
+        else:
+            checker = ObservationChecker(run, ledger, clock_uncertainty)
+        checks = (
+            checker.check_durability(),
+            checker.check_fencing(),
+            checker.check_completion(),
+            checker.check_watermark(),
+            checker.check_gaps(),
+        )
+        for lines, check in zip(violations, checks, strict=True):
+            lines += [f"{run.name}: {line}" for line in check]
     for check_event in evidence.list_events(history.CopiesChecked):
         if check_event.problem:
             violations[0].append(f"two copies were not restored: {check_event.problem}")
@@ -145,7 +152,8 @@ def _count_events(evidence: Evidence) -> Counts:
 
     return Counts(
         run_count=len(audits),
-        reprocessed_run_count=sum(bool(run.audit and run.source) for run in evidence.runs),
+        reprocessed_run_count=sum(bool(run.audit and run.source and not run.parent) for run in evidence.runs),
+        stage_result_count=sum(len(run.audit.results) for run in evidence.runs if run.audit and run.parent),
         acknowledged_send_count=outcomes[Outcome.OK],
         refused_send_count=outcomes[Outcome.REFUSED],
         conflicting_send_count=outcomes[Outcome.CONFLICT],

@@ -5,21 +5,20 @@ The roles may run on different hosts and may be restarted, so they coordinate th
 - The empty run NAME holds the origin time. The driver creates it first and finishes it last.
 - The empty run NAME.sender-I says that sender I has started.
 - The run NAME.K holds the frames of run K, and its start time. NAME.K.again reprocesses it.
+  NAME.K.hits is its stage.
 - The empty run NAME.K.sender-I says that sender I has ended its work on run K.
 """
 
 import contextlib
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
-from pyroaring import BitMap
-
 from wedgeline import Client, Result, Run, RunExistsError, RunNotFoundError, RunStatus, UnavailableError
-from wedgeline.protocol.status import Gap, Health
+from wedgeline.protocol.status import Health
 from wedgeline.qualification import history
 from wedgeline.qualification.scenario import Scenario
 
@@ -38,7 +37,7 @@ def retry_call(function: Callable[[], _Value]) -> _Value:
             time.sleep(POLL_SECONDS)
 
 
-def wait_until_solved(describe_problem: Callable[[], str | None], timeout: float) -> str | None:
+def poll_until_no_error(describe_problem: Callable[[], str | None], timeout: float) -> str | None:
     """Poll until `describe_problem` returns None, or return the problem at `timeout`. A timed-out call is a problem."""
     deadline = time.monotonic() + timeout
     while True:
@@ -49,10 +48,6 @@ def wait_until_solved(describe_problem: Callable[[], str | None], timeout: float
         if problem is None or time.monotonic() >= deadline:
             return problem
         time.sleep(2 * POLL_SECONDS)
-
-
-def collect_frames(gaps: Iterable[Gap]) -> BitMap:
-    return BitMap.union(BitMap(), *(BitMap(range(gap.first_frame, gap.last_frame + 1)) for gap in gaps))
 
 
 def sleep_until(unix_time: float) -> None:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from wedgeline import Run, RunNotFoundError, UnavailableError
-from wedgeline.client.run import PAGE_SIZE
+from wedgeline.client.run_reader import PAGE_SIZE
 from wedgeline.client.verification import VerificationReport
 from wedgeline.cluster.local import WEDGELINE_COMMAND
 from wedgeline.config import load_config
@@ -15,7 +15,7 @@ from wedgeline.protocol.control import FrameTable, GetFrameTable
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.qualification import history
 from wedgeline.qualification.archive_audit import get_removed_frames
-from wedgeline.qualification.context import Context, retry_call, wait_until_solved
+from wedgeline.qualification.context import Context, poll_until_no_error, retry_call
 from wedgeline.qualification.evidence import unpack_numbers
 
 METADATA_COPY_COUNT = 5
@@ -41,8 +41,9 @@ def wait_for_two_copies(context: Context, is_live: bool) -> str | None:
     With `is_live`, frames are still arriving, so status always has some records that it has not counted yet.
     """
     timeout = context.scenario.checks.timeout
-    problem = wait_until_solved(lambda: _wait_for_reports(context), timeout) if is_live else None
-    return problem or wait_until_solved(lambda: _find_missing_copies(context, is_live), timeout)
+    awaits_reports = is_live and context.scenario.checks.awaits_reports
+    problem = poll_until_no_error(lambda: _wait_for_reports(context), timeout) if awaits_reports else None
+    return problem or poll_until_no_error(lambda: _find_missing_copies(context, is_live), timeout)
 
 
 def _wait_for_reports(context: Context) -> None:
@@ -81,7 +82,7 @@ def _check_space(context: Context, subject: str, measure_bytes: Callable[[], tup
         events.append(history.SpaceChecked(subject, *measure_bytes()))
         return subject if events[-1].stored_bytes > events[-1].limit_bytes else None
 
-    problem = wait_until_solved(describe_excess, context.scenario.checks.timeout)
+    problem = poll_until_no_error(describe_excess, context.scenario.checks.timeout)
     if not events:
         raise UnavailableError(f"cannot measure {subject}: {problem}")
     context.recorder.record(events[-1])

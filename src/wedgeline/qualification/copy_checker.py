@@ -9,9 +9,10 @@ from typing import NamedTuple
 import numpy as np
 from pyroaring import BitMap
 
-from wedgeline.protocol.records import Series, find_overlaps, split_object_id
+from wedgeline.protocol.records import Series, count_overlaps, split_object_id
 from wedgeline.qualification import history
 from wedgeline.qualification.evidence import Evidence, Sends, report_numbers, unpack_bitmap, unpack_numbers
+from wedgeline.qualification.release_log import ReleaseLog, ReleaseState
 
 DROP_RACE_SECONDS = 20.0  # A drop that was decided before the loss of a disk can take effect this long after it.
 
@@ -22,6 +23,9 @@ class _Copies(NamedTuple):
     numbers: bytes
     write_time: float
     sync_time: float  # Infinite if they were never synced.
+
+
+_CopyEvent = _Copies | history.CopiesDropped | history.DisksLost | history.ReleaseChanged
 
 
 class CopyLedger:
@@ -45,6 +49,7 @@ class CopyLedger:
         for receiver, drop in evidence.list_entries(history.CopiesDropped):
             if Series(drop.collection_id, drop.origin).holds_frames:
                 self._drops[drop.collection_id].append((receiver, drop))
+        self.releases = ReleaseLog(evidence)
         self._losses = sorted(evidence.list_events(history.DisksLost), key=lambda loss: loss.time)
 
     def _list_frame_copies(self, frame_set_id: int) -> list[_Copies]:
@@ -57,7 +62,7 @@ class CopyLedger:
             for copies in all_copies if len(loss.receivers) > 1 else ():
                 if copies.receiver in loss.receivers and copies.write_time < loss.time:
                     by_receiver[copies.receiver] |= unpack_bitmap(copies.numbers)
-            numbers |= find_overlaps(by_receiver.values())[1]
+            numbers |= count_overlaps(by_receiver.values())[1]
         return numbers
 
     def find_doubly_lost_frames(self, frame_set_id: int) -> BitMap:
@@ -91,9 +96,11 @@ class CopyLedger:
             BitMap(sends["number"][copy_counts < 2].tolist()),
         )
 
-    def check_drops(self, frame_set_id: int, sends: Sends, end_time: float) -> Iterator[str]:
-        """Replay the copies until `end_time`. `sends` are the acknowledged ones of frames that were not released."""
-        events: list[tuple[float, str, _Copies | history.CopiesDropped | history.DisksLost]] = [
+    def check_drops(self, frame_set_id: int, sends: Sends, end_time: float, may_be_released: bool) -> Iterator[str]:
+        """Replay the copies until `end_time`. Only a release in effect permits a drop that leaves fewer than two."""
+        release_changes = self.releases.iter_changes(frame_set_id) if may_be_released else ()
+        events: list[tuple[float, str, _CopyEvent]] = [
+            *((change.time, "", change) for change in release_changes),
             *((copies.sync_time, copies.receiver, copies) for copies in self._list_frame_copies(frame_set_id)),
             *((drop.time, receiver, drop) for receiver, drop in self._drops[frame_set_id]),
             *((loss.time, receiver, loss) for loss in self._losses for receiver in loss.receivers),
@@ -101,17 +108,21 @@ class CopyLedger:
         held: dict[str, dict[int, BitMap]] = collections.defaultdict(lambda: collections.defaultdict(BitMap))
         dropped: dict[str, list[history.CopiesDropped]] = collections.defaultdict(list)
         lost_frames: list[tuple[float, BitMap]] = []
+        release_state = ReleaseState()
         for event_time, receiver, event in sorted(events, key=lambda entry: entry[0]):
             if event_time >= end_time:
                 return
             if isinstance(event, _Copies):
                 held[receiver][event.origin] |= unpack_bitmap(event.numbers)
+            elif isinstance(event, history.ReleaseChanged):
+                release_state.apply_change(event)
             elif isinstance(event, history.CopiesDropped):
                 held[receiver][event.origin] -= unpack_bitmap(event.numbers)
                 dropped[receiver].append(event)
                 holdings = [BitMap.union(BitMap(), *by_origin.values()) for by_origin in held.values()]
                 holdings += [frames for loss_time, frames in lost_frames if loss_time > event_time - DROP_RACE_SECONDS]
-                if frames := unpack_bitmap(event.numbers) - find_overlaps(holdings)[1]:
+                required_frames = unpack_bitmap(event.numbers) - release_state.released_frames
+                if frames := required_frames - count_overlaps(holdings)[1]:
                     yield from report_numbers(
                         f"{receiver} dropped frames {{}} at {event_time:.3f}, which left fewer than two copies",
                         frames & BitMap(sends["number"][sends["completion_time"] < event_time].tolist()),

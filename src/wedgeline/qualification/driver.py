@@ -2,10 +2,11 @@
 
 import contextlib
 import functools
+import shutil
 import threading
 import time
 
-from wedgeline import ConfigurationError, Run, RunExistsError, UnavailableError
+from wedgeline import ConfigurationError, Run, RunExistsError, RunNotFoundError, Stage, UnavailableError
 from wedgeline.qualification import history
 from wedgeline.qualification.archive_audit import delete_run
 from wedgeline.qualification.audit import audit_run
@@ -16,6 +17,8 @@ from wedgeline.synthetic.images import create_image_format
 
 LEAD_SECONDS = 2.0  # From the creation of a run to its first frame, so that every sender has a session by then.
 REPROCESSED_SUFFIX = ".again"
+STAGE_NAME = "hits"
+STAGE_SUFFIX = f".{STAGE_NAME}"
 
 
 class Driver:
@@ -69,6 +72,14 @@ class Driver:
                 check_empty_disks(context)
         retry_call(control_run.finish)
 
+    def audit_aborted_runs(self) -> None:
+        """Read back the runs of a scenario that has failed. Its senders have been killed."""
+        self.phase = "reading back the runs of the failed scenario"
+        for run in self._context.list_data_runs():
+            with contextlib.suppress(RunNotFoundError):
+                retry_call(functools.partial(run.finish, self._scenario.load.frame_count))
+                self._audit_run(run)
+
     def _begin_qualification(self) -> Run:
         scenario, name = self._scenario, self._context.name
         if not self._context.find_run(name):
@@ -83,6 +94,7 @@ class Driver:
             "released_frame_count": scenario.archivers.release,
             "discarded_frame_count": scenario.archivers.keep == "hits",
             "reprocessed_run_count": scenario.load.reprocess,
+            "stage_result_count": scenario.load.stage,
             "lost_frame_count": scenario.has_double_losses,
         }
         self._record(
@@ -119,6 +131,7 @@ class Driver:
             metadata=metadata,
             expected_frame_count=load.frame_count,
             image_format=create_image_format(frames),
+            stages=[Stage(STAGE_NAME, PROCESSOR_NAME, metadata={"qualification": None})] if load.stage else [],
         )
         self._record_creation(run)
         return run
@@ -126,11 +139,12 @@ class Driver:
     def _record_creation(self, run: Run, source_name: str | None = None) -> None:
         frame_count = self._scenario.load.frame_count
         ids = run.info.run_id, run.info.frame_set_id
+        may_be_released, is_stage = self._scenario.archivers.release, run.info.parent_run_id is not None
         self._record(
-            history.RunCreated(
-                run.name, frame_count, run.wedge_size, *ids, self._scenario.archivers.release, source_name
-            )
+            history.RunCreated(run.name, frame_count, run.wedge_size, *ids, may_be_released, source_name, is_stage)
         )
+        if stage := self._context.find_run(run.name + STAGE_SUFFIX):
+            self._record_creation(stage, run.name)
 
     def _finish_run(self, run: Run) -> None:
         sleep_until(run.metadata["start_time"] + self._scenario.load.run_seconds)
@@ -173,17 +187,20 @@ class Driver:
             time.sleep(POLL_SECONDS)
 
     def _audit_run(self, run: Run) -> history.Audited:
-        """A run that reprocesses `run` is read back first, and deleted."""
-        if reprocessed_run := self._context.find_run(run.name + REPROCESSED_SUFFIX):
-            self._record(audit_run(self._context, reprocessed_run))
-            self._record(history.RunDeleting(reprocessed_run.name, time.time()))
-            retry_call(lambda: reprocessed_run.delete(force=True))
+        """The stage of `run` and a run that reprocesses it are read back first, and deleted."""
+        for suffix in (STAGE_SUFFIX, REPROCESSED_SUFFIX):
+            if derived_run := self._context.find_run(run.name + suffix):
+                self._record(audit_run(self._context, derived_run))
+                self._record(history.RunDeleting(derived_run.name, time.time()))
+                retry_call(functools.partial(derived_run.delete, force=True))
         audit = audit_run(self._context, run)
         self._record(audit)
         return audit
 
     def _delete_run(self, run: Run) -> None:
         delete_run(self._context, run)
+        for suffix in (STAGE_SUFFIX, REPROCESSED_SUFFIX):
+            shutil.rmtree(self._context.archive_directory / (run.name + suffix), ignore_errors=True)
         for index in range(self._scenario.senders.count):
             if marker := self._context.find_run(get_marker_name(run.name, index)):
                 retry_call(functools.partial(marker.delete, force=True))

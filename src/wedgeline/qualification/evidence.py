@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from wedgeline.errors import ConfigurationError
-from wedgeline.protocol.records import format_ranges, iter_ranges
+from wedgeline.protocol.records import format_numbers
 from wedgeline.qualification import history
 from wedgeline.qualification.log_events import iter_internal_errors, iter_worker_events
 
@@ -47,7 +47,7 @@ def unite_ranges(ranges: Iterable[tuple[int, int]]) -> BitMap:
 
 def report_numbers(template: str, numbers: BitMap) -> Iterator[str]:
     if numbers:
-        yield template.format(format_ranges(iter_ranges(numbers)))
+        yield template.format(format_numbers(numbers))
 
 
 @dataclass
@@ -77,6 +77,11 @@ class RunEvidence(EventIndex):
     senders: list[SenderEvidence] = field(default_factory=list)
     audit: history.Audited | None = None  # The latest.
     source: "RunEvidence | None" = None  # The run that this one reprocesses.
+
+    @property
+    def parent(self) -> "RunEvidence | None":
+        """The run of which this one is a stage."""
+        return self.source if self.list_events(history.RunCreated)[0].is_stage else None
 
     def get_sends(self) -> Sends:
         return np.concatenate([np.empty(0, SEND_FIELDS), *(sender.sends for sender in self.senders)])

@@ -6,7 +6,9 @@ its outcome is unknown. Times are Unix times on the recording host. Per-frame va
 """
 
 import enum
+import functools
 import gzip
+import operator
 import os
 import secrets
 import struct
@@ -31,7 +33,7 @@ class Outcome(enum.IntEnum):
     CONFLICT = 3
 
 
-class _Event(msgspec.Struct, array_like=True, tag=True, gc=False):
+class Event(msgspec.Struct, array_like=True, tag=True, gc=False):
     pass
 
 
@@ -44,13 +46,13 @@ class ResultRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     excluded_frames: tuple[int, ...] = ()
 
 
-class Opened(_Event):
+class Opened(Event):
     """The first event of each file."""
 
     process: str
 
 
-class Planned(_Event):
+class Planned(Event):
     """What the scenario must exercise. Recorded by the driver."""
 
     origin_time: float
@@ -61,7 +63,7 @@ class Planned(_Event):
     required_counts: list[str] = []  # Fields of the report's counts that must not be 0.
 
 
-class RunCreated(_Event):
+class RunCreated(Event):
     run: str
     frame_count: int
     wedge_size: int
@@ -69,14 +71,15 @@ class RunCreated(_Event):
     frame_set_id: int = 0
     may_be_released: bool = False
     source_run: str | None = None  # The run that this one reprocesses.
+    is_stage: bool = False  # Of `source_run`.
 
 
-class RunDeleting(_Event):
+class RunDeleting(Event):
     run: str
     time: float
 
 
-class RunDeleted(_Event):
+class RunDeleted(Event):
     """A deletion without `force` succeeded. The last three fields are what the archive's files then held."""
 
     run: str
@@ -86,14 +89,14 @@ class RunDeleted(_Event):
     result_digests: dict[int, int]  # By wedge index.
 
 
-class RunMissing(_Event):
+class RunMissing(Event):
     """A call raised `RunNotFoundError` for a run that had been seen."""
 
     run: str
     time: float
 
 
-class FramesSent(_Event):
+class FramesSent(Event):
     """The sends of a sender are numbered from 0, in the order of these events."""
 
     run: str
@@ -104,7 +107,7 @@ class FramesSent(_Event):
     byte_count: int
 
 
-class SendsCompleted(_Event):
+class SendsCompleted(Event):
     sender_id: int
     time: float  # Not before any of the completions.
     outcome: Outcome
@@ -113,14 +116,14 @@ class SendsCompleted(_Event):
     times: bytes = b""  # float64, of each completion.
 
 
-class SenderClosed(_Event):
+class SenderClosed(Event):
     sender_id: int
     time: float
     is_flushed: bool
     unsaved_ranges: list[tuple[int, int]]  # (start, stop) from UnsavedFramesError.
 
 
-class Granted(_Event):
+class Granted(Event):
     run: str
     wedge_index: int
     token: int
@@ -128,7 +131,7 @@ class Granted(_Event):
     end_time: float
 
 
-class Computed(_Event):
+class Computed(Event):
     """One attempt. Its result is random bytes, so `result_digest` identifies the attempt."""
 
     run: str
@@ -140,14 +143,14 @@ class Computed(_Event):
     excluded_frames: tuple[int, ...] = ()
 
 
-class CommitInvoked(_Event):
+class CommitInvoked(Event):
     run: str
     wedge_index: int
     token: int
     result_digest: int
 
 
-class CommitCompleted(_Event):
+class CommitCompleted(Event):
     run: str
     wedge_index: int
     token: int
@@ -156,7 +159,7 @@ class CommitCompleted(_Event):
     behavior: str = ""
 
 
-class Revoked(_Event):
+class Revoked(Event):
     """The token is stale: a release completed, a renewal was refused, or the wedge's history shows a revocation."""
 
     run: str
@@ -166,7 +169,7 @@ class Revoked(_Event):
     reason: str
 
 
-class StatusRead(_Event):
+class StatusRead(Event):
     run: str
     start_time: float
     end_time: float
@@ -180,7 +183,7 @@ class StatusRead(_Event):
     concealed_count: int = 0  # If the health is "ok": the lost frames, lost results and frames that block a wedge.
 
 
-class ResultRead(_Event):
+class ResultRead(Event):
     run: str
     start_time: float
     end_time: float
@@ -188,7 +191,7 @@ class ResultRead(_Event):
     result: ResultRecord | None
 
 
-class ResultsListed(_Event):
+class ResultsListed(Event):
     run: str
     start_time: float
     end_time: float
@@ -196,7 +199,7 @@ class ResultsListed(_Event):
     results: list[ResultRecord]
 
 
-class FrameRead(_Event):
+class FrameRead(Event):
     """A read of a frame of a wedge whose result this reader had seen."""
 
     run: str
@@ -204,7 +207,7 @@ class FrameRead(_Event):
     digest: int | None
 
 
-class FrameProbed(_Event):
+class FrameProbed(Event):
     """A read of a frame that may not be saved yet."""
 
     run: str
@@ -213,19 +216,19 @@ class FrameProbed(_Event):
     digest: int | None
 
 
-class ExclusionInvoked(_Event):
+class ExclusionInvoked(Event):
     run: str
     frames: list[int]
 
 
-class ExclusionCompleted(_Event):
+class ExclusionCompleted(Event):
     run: str
     frames: list[int]
     time: float
     outcome: Outcome
 
 
-class ReleaseObserved(_Event):
+class ReleaseObserved(Event):
     """A wedge was seen to be released. `numbers` and `digests` are what its archive file then held."""
 
     run: str
@@ -237,7 +240,7 @@ class ReleaseObserved(_Event):
     digests: bytes
 
 
-class LossObserved(_Event):
+class LossObserved(Event):
     """A read of a whole run after two disks were lost, before the lost frames were sent again."""
 
     run: str
@@ -248,7 +251,7 @@ class LossObserved(_Event):
     listed_frames: bytes  # Status lists them as lost.
 
 
-class Audited(_Event):
+class Audited(Event):
     """The read-back of a whole run, after its senders have ended."""
 
     status: StatusRead
@@ -271,11 +274,11 @@ class Audited(_Event):
     has_read_payloads: bool = True  # Otherwise `digests` and `sizes` are those of the registry.
 
 
-class ReceiverStarted(_Event):
+class ReceiverStarted(Event):
     time: float
 
 
-class CopiesWritten(_Event):
+class CopiesWritten(Event):
     """A receiver is about to write one entry to a segment."""
 
     collection_id: int
@@ -285,21 +288,36 @@ class CopiesWritten(_Event):
     write_id: int
 
 
-class CopiesSynced(_Event):
+class CopiesSynced(Event):
     """An `fdatasync` that began after these writes has returned."""
 
     write_ids: list[int]
     time: float
 
 
-class CopiesDropped(_Event):
+class CopiesDropped(Event):
     collection_id: int
     origin: int
     numbers: bytes  # uint32
     time: float
 
 
-class DisksLost(_Event):
+class ReleaseChanged(Event):
+    """A coordinator released frames, or required released ones again because a repeat or an old disk has a copy.
+
+    At a takeover, the coordinator records one event for each frame set, with all of its released frames.
+    """
+
+    frame_set_id: int
+    epoch: int
+    time: float
+    run_ids: list[int]  # The runs over the frame set at `time`.
+    released_frames: bytes = b""  # uint32, as are the next two.
+    discarded_frames: bytes = b""  # A subset of `released_frames`.
+    cancelled_frames: bytes = b""
+
+
+class DisksLost(Event):
     """The disks of these stopped receivers were emptied, or replaced by an earlier copy."""
 
     receivers: list[str]
@@ -307,13 +325,13 @@ class DisksLost(_Event):
     is_rollback: bool = False
 
 
-class SpaceChecked(_Event):
+class SpaceChecked(Event):
     subject: str
     stored_bytes: int
     limit_bytes: int
 
 
-class CopiesChecked(_Event):
+class CopiesChecked(Event):
     """Whether status and `wedgeline verify` found two copies of everything after the last fault.
 
     After an earlier loss of data, only a problem is recorded.
@@ -322,61 +340,27 @@ class CopiesChecked(_Event):
     problem: str | None
 
 
-class FaultPlanned(_Event):
+class FaultPlanned(Event):
     description: str
 
 
-class FaultInjected(_Event):
+class FaultInjected(Event):
     description: str
     start_time: float
     end_time: float
     detail: str = ""
 
 
-class Failed(_Event):
+class Failed(Event):
     """An exception or a process exit that no promise allows."""
 
     time: float
     message: str
 
 
-Event = (
-    Opened
-    | Planned
-    | RunCreated
-    | RunDeleting
-    | RunDeleted
-    | RunMissing
-    | FramesSent
-    | SendsCompleted
-    | SenderClosed
-    | Granted
-    | Computed
-    | CommitInvoked
-    | CommitCompleted
-    | Revoked
-    | StatusRead
-    | ResultRead
-    | ResultsListed
-    | FrameRead
-    | FrameProbed
-    | ExclusionInvoked
-    | ExclusionCompleted
-    | ReleaseObserved
-    | LossObserved
-    | Audited
-    | ReceiverStarted
-    | CopiesWritten
-    | CopiesSynced
-    | CopiesDropped
-    | DisksLost
-    | SpaceChecked
-    | CopiesChecked
-    | FaultPlanned
-    | FaultInjected
-    | Failed
+_DECODER: msgspec.msgpack.Decoder[Event] = msgspec.msgpack.Decoder(
+    functools.reduce(operator.or_, Event.__subclasses__())
 )
-_DECODER: msgspec.msgpack.Decoder[Event] = msgspec.msgpack.Decoder(Event)
 
 
 def pack_numbers(values: Iterable[float], code: str = "I") -> bytes:

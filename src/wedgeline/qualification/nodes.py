@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from abc import ABC, abstractmethod
+from pathlib import Path
 
 from wedgeline.cluster.local import WEDGELINE_COMMAND, LocalCluster, NodeStatus
 from wedgeline.cluster.node_process import NodeProcess
@@ -23,8 +24,9 @@ EXIT_TIMEOUT = 60.0
 class Node(ABC):
     """Whoever stops the process holds `lock` until it runs again, or clears `should_run`."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, directory: Path) -> None:
         self.name = name
+        self.process = NodeProcess(directory, name)
         self.lock = threading.Lock()
         self.should_run = False
 
@@ -34,8 +36,8 @@ class Node(ABC):
     @abstractmethod
     def send_signal(self, signal_number: int) -> None: ...
 
-    @abstractmethod
-    def is_running(self) -> bool: ...
+    def is_running(self) -> bool:
+        return self.process.get_pid() is not None
 
     def wait_for_exit(self) -> bool:
         deadline = time.monotonic() + EXIT_TIMEOUT
@@ -48,10 +50,9 @@ class Node(ABC):
 
 class ServerNode(Node):
     def __init__(self, cluster: LocalCluster, status: NodeStatus) -> None:
-        super().__init__(status.name)
+        super().__init__(status.name, cluster.directory)
         self.should_run = True
         self.data_directory = status.data_directory
-        self.process = NodeProcess(cluster.directory, status.name)
         self._cluster = cluster
 
     def start(self) -> None:
@@ -66,17 +67,13 @@ class ServerNode(Node):
     def send_signal(self, signal_number: int) -> None:
         self._cluster.signal_node(self.name, signal_number)
 
-    def is_running(self) -> bool:
-        return self.process.get_pid() is not None
-
 
 class ClientNode(Node):
     """`role` is worker, archiver, sender, reader or lease-client."""
 
     def __init__(self, role: str, index: int, context: Context) -> None:
-        super().__init__(f"{role}-{index}")
+        super().__init__(f"{role}-{index}", context.output_directory)
         self.role, self.index = role, index
-        self.process = NodeProcess(context.output_directory, self.name)
         self._context = context
         self._has_started = self.process.log_path.exists()  # True if an earlier `record` command was killed.
         clear_conditions(context.log_directory, self.name)
@@ -109,9 +106,6 @@ class ClientNode(Node):
         elif pid := self.process.get_pid():  # Its slots do the work. It leads their process group.
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(pid, signal_number)
-
-    def is_running(self) -> bool:
-        return self.process.get_pid() is not None
 
 
 def kill_nodes(nodes: list[ClientNode]) -> None:

@@ -22,24 +22,31 @@ Connect = Callable[[socket.socket, Any], None]
 class PartitionProxy:
     def __init__(self, is_blocked: Callable[[Address], bool]) -> None:
         self._is_blocked = is_blocked
+        self._connect: Connect = socket.socket.connect  # Before it is replaced.
 
     def connect_socket(self, connect: Connect, client: socket.socket, address: Any) -> None:
         """Replaces `connect`, which is `socket.socket.connect`."""
-        if client.family != socket.AF_INET:
-            return connect(client, address)
-        listener = socket.create_server(("127.0.0.1", 0))
-        proxy_address = listener.getsockname()
-        signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # The thread inherits the mask.
-        threading.Thread(target=self._serve_connection, args=(connect, listener, address), daemon=True).start()
-        signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
-        return connect(client, proxy_address)
+        connect(client, self._open_route(address) if client.family == socket.AF_INET else address)
 
-    def _serve_connection(self, connect: Connect, listener: socket.socket, address: Address) -> None:
+    def open_stream(self, open_connection: Callable[..., Any], host: str, port: int, **options: Any) -> Any:
+        """Replaces `open_connection`, which is `asyncio.open_connection`. uvloop does not use `socket.socket`."""
+        return open_connection(*self._open_route((socket.gethostbyname(host), port)), **options)
+
+    def _open_route(self, address: Address) -> Address:
+        """Return the address of a listener that forwards one connection to `address`."""
+        listener = socket.create_server(("127.0.0.1", 0))
+        proxy_address: Address = listener.getsockname()
+        signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # The thread inherits the mask.
+        threading.Thread(target=self._serve_connection, args=(listener, address), daemon=True).start()
+        signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
+        return proxy_address
+
+    def _serve_connection(self, listener: socket.socket, address: Address) -> None:
         listener.settimeout(ACCEPT_TIMEOUT)
         with contextlib.suppress(OSError), listener, listener.accept()[0] as client, socket.socket() as server:
             listener.close()
             self._wait_until_unblocked(address)
-            connect(server, address)
+            self._connect(server, address)
             reply_thread = threading.Thread(target=self._forward_bytes, args=(server, client, address), daemon=True)
             reply_thread.start()
             self._forward_bytes(client, server, address)

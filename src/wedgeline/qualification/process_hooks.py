@@ -3,6 +3,7 @@
 The runner writes the `Conditions` of a node to a file, which each process of that node polls.
 """
 
+import asyncio
 import collections
 import contextlib
 import errno
@@ -28,6 +29,7 @@ from wedgeline.qualification.partition_proxy import PartitionProxy
 DIRECTORY_VARIABLE = "WEDGELINE_QUALIFICATION_DIRECTORY"
 NODE_VARIABLE = "WEDGELINE_QUALIFICATION_NODE"
 PROXY_VARIABLE = "WEDGELINE_QUALIFICATION_PROXY"
+COORDINATOR_NAME = "coordinator"  # The node name of every coordinator.
 CACHE_SECONDS = 0.05
 
 # Magic, collection id, origin and record count, from docs/disk-format.md and not from the code under test.
@@ -146,9 +148,39 @@ class _DiskHooks:
         return dropped_numbers
 
 
+def _record_release_changes(recorder: history.Recorder) -> None:
+    from wedgeline.registry.machine import StateMachine
+    from wedgeline.registry.model.frame_set import FrameSet
+    from wedgeline.registry.state import State
+
+    def get_released_frames(state: State, frame_set: FrameSet) -> BitMap:
+        return state.copies.get_frame_copies(frame_set.frame_set_id).released.numbers
+
+    def record_change(state: State, frame_set: FrameSet, released_frames: BitMap, cancelled_frames: BitMap) -> None:
+        discarded_frames = released_frames & state.copies.get_frame_copies(frame_set.frame_set_id).discarded.numbers
+        packed_frames = map(history.pack_numbers, (released_frames, discarded_frames, cancelled_frames))
+        epoch, run_ids = state.head.position.epoch, list(frame_set.run_ids)
+        recorder.record(history.ReleaseChanged(frame_set.frame_set_id, epoch, time.time(), run_ids, *packed_frames))
+
+    def record_difference(function: Callable[..., None], state: State, frame_set: FrameSet, numbers: BitMap) -> None:
+        old_frames = numbers & get_released_frames(state, frame_set)
+        function(state, frame_set, numbers)
+        if (new_frames := numbers & get_released_frames(state, frame_set)) != old_frames:
+            record_change(state, frame_set, new_frames - old_frames, old_frames - new_frames)
+
+    def record_takeover(finish_restore: Callable[..., None], machine: StateMachine) -> None:
+        finish_restore(machine)
+        for frame_set in machine.state.frame_sets.values():
+            record_change(machine.state, frame_set, get_released_frames(machine.state, frame_set), BitMap())
+
+    _wrap_function(State, "release_frames", record_difference)
+    _wrap_function(State, "retain_frames", record_difference)
+    _wrap_function(StateMachine, "finish_restore", record_takeover)
+
+
 def _wrap_function(owner: object, name: str, hook: Callable[..., Any]) -> None:
     function = getattr(owner, name)
-    setattr(owner, name, lambda *arguments: hook(function, *arguments))
+    setattr(owner, name, lambda *arguments, **options: hook(function, *arguments, **options))
 
 
 def install_hooks() -> None:
@@ -158,6 +190,9 @@ def install_hooks() -> None:
     if int(os.environ[PROXY_VARIABLE]):
         proxy = PartitionProxy(lambda address: address in watcher.conditions.blocked_addresses)
         _wrap_function(socket.socket, "connect", proxy.connect_socket)
+        _wrap_function(asyncio, "open_connection", proxy.open_stream)
+    if node_name == COORDINATOR_NAME:
+        _record_release_changes(history.Recorder(log_directory, node_name))
     if os.environ[NODE_VARIABLE]:
         return
     from wedgeline.storage.store import Store  # Imports NumPy, which would slow the start of every worker.

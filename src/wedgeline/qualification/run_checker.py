@@ -8,7 +8,6 @@ import collections
 import itertools
 import math
 from collections.abc import Iterator
-from typing import TypeVar
 
 import numpy as np
 from pyroaring import BitMap
@@ -19,31 +18,26 @@ from wedgeline.qualification.copy_checker import CopyLedger
 from wedgeline.qualification.evidence import NO_OUTCOME, RunEvidence, Sends, report_numbers, unite_ranges, unpack_bitmap
 from wedgeline.qualification.final_state import FinalState
 from wedgeline.qualification.history import Outcome
+from wedgeline.qualification.observation_checker import ObservationChecker
 from wedgeline.qualification.ordering import Observation, iter_regressions
-
-_Answer = TypeVar("_Answer", history.Revoked, history.CommitCompleted)
+from wedgeline.qualification.stage_checker import check_stage
 
 
 def _get_numbers(sends: Sends) -> BitMap:
     return BitMap(sends["number"].tolist())
 
 
-class RunChecker:
-    def __init__(self, run: RunEvidence, audit: history.Audited, ledger: CopyLedger, clock_uncertainty: float) -> None:
-        self._run, self._audit, self._clock_uncertainty = run, audit, clock_uncertainty
-        self._ledger = ledger
-        self._created = created = run.list_events(history.RunCreated)[0]
-        self._frame_count = created.frame_count
-        self._sends = (run.source or run).get_sends()
-        self._acknowledged = self._sends[self._sends["outcome"] == Outcome.OK]
-        self._state = state = FinalState(created, audit, self._sends)
+class RunChecker(ObservationChecker):
+    def __init__(
+        self, run: RunEvidence, audit: history.Audited, ledger: CopyLedger, clock_uncertainty: float, allows_gaps: bool
+    ) -> None:
+        super().__init__(run, ledger, clock_uncertainty)
+        self._audit, self._allows_gaps = audit, allows_gaps
+        self._state = state = FinalState(self._created, audit, self._sends)
         self._saved_frames = state.saved_frames
         self._saved_wedges = state.saved_wedges
         self._digests = state.digests
         self._results = state.results
-        self._doubly_lost_frames = ledger.find_doubly_lost_frames(created.frame_set_id)
-        deletion_times = [event.time for event in run.list_events(history.RunDeleting)]
-        self._deletion_time = min(deletion_times, default=math.inf) - clock_uncertainty
         self._attempts = {entry[1].result_digest: entry for entry in run.list_entries(history.Computed)}
 
     def check_durability(self) -> Iterator[str]:
@@ -67,42 +61,15 @@ class RunChecker:
         )
         if self._audit.lost_frame_count:
             yield f"status reports {self._audit.lost_frame_count} frames without a copy"
-        for process, event in self._run.list_entries(history.RunMissing):
-            if event.time < self._deletion_time:
-                yield f"{process} was told that the run does not exist, before it was deleted"
-        yield from self._check_status_field("saved_frame_count")
-        yield from self._check_denials()
+        for process, probe in self._run.list_entries(history.FrameProbed):
+            if probe.digest not in (None, self._digests[probe.number]):
+                yield f"{process} read other bytes of frame {probe.number} than were read back"
+        yield from super().check_durability()
         yield from self._check_losses()
         yield from check_archive(self._run, self._state)
         if self._ledger.is_recorded and not self._run.source:
-            yield from self._check_copies()
-
-    def _check_copies(self) -> Iterator[str]:
-        sends, frame_set_id = self._acknowledged, self._created.frame_set_id
-        yield from self._ledger.check_acknowledgments(frame_set_id, sends)
-        is_released = np.isin(sends["number"], list(self._state.released_frames))
-        # Releases after the read-back are unknown.
-        end_time = self._audit.status.end_time if self._created.may_be_released else self._deletion_time
-        yield from self._ledger.check_drops(frame_set_id, sends[~is_released], end_time)
-
-    def _check_denials(self) -> Iterator[str]:
-        """A read may wait or fail, but must not say that a frame is missing once it is acknowledged."""
-        saved_times = np.full(self._frame_count, np.inf)
-        completion_times = self._acknowledged["completion_time"] + self._clock_uncertainty
-        np.minimum.at(saved_times, self._acknowledged["number"], completion_times)
-        if any(sender.closed is None for sender in self._run.senders):  # A killed sender may not have reported them.
-            saved_times[list(self._doubly_lost_frames)] = np.inf
-        for process, probe in self._run.list_entries(history.FrameProbed):
-            if probe.digest is None and saved_times[probe.number] < probe.start_time:
-                yield f"{process} was told at {probe.start_time:.3f} that acknowledged frame {probe.number} is unsaved"
-            elif probe.digest not in (None, self._digests[probe.number]):
-                yield f"{process} read other bytes of frame {probe.number} than were read back"
-        for process, status in self._run.list_entries(history.StatusRead):
-            for start, stop in status.final_gaps:
-                yield from report_numbers(
-                    f"{process} was told at {status.start_time:.3f} that the acknowledged frames {{}} are final gaps",
-                    BitMap((start + np.flatnonzero(saved_times[start:stop] < status.start_time)).tolist()),
-                )
+            frame_set_id, may_be_released = self._created.frame_set_id, self._created.may_be_released
+            yield from self._ledger.check_drops(frame_set_id, acknowledged, self._deletion_time, may_be_released)
 
     def _check_losses(self) -> Iterator[str]:
         """A double loss may cost only the records that were on both disks, and each of those must be listed."""
@@ -144,10 +111,8 @@ class RunChecker:
             if result != (final := self._results.get(result.wedge_index)):
                 yield f"{process} read {result}, but the final result is {final}"
         stale_tokens = dict.fromkeys(self._audit.revoked_tokens, "the wedge's history shows its revocation")
-        stale_tokens |= {event.token: event.reason for event in self._list_live_events(history.Revoked)}
-        commits = self._list_live_events(history.CommitCompleted)
-        stale_tokens |= {commit.token: "commit refused" for commit in commits if commit.outcome == Outcome.REFUSED}
-        for commit in commits:
+        stale_tokens |= self._find_stale_tokens()
+        for commit in self._list_live_events(history.CommitCompleted):
             final = self._results.get(commit.wedge_index)
             if commit.outcome == Outcome.OK and (final is None or final.token != commit.token):
                 yield f"wedge {commit.wedge_index}: token {commit.token} was accepted, but the final result is {final}"
@@ -169,10 +134,6 @@ class RunChecker:
         yield from self._check_listings()
         yield from self._check_exclusions()
 
-    def _list_live_events(self, event_type: type[_Answer]) -> list[_Answer]:
-        """Every token becomes stale when its run is deleted, so later answers say nothing."""
-        return [event for event in self._run.list_events(event_type) if event.time < self._deletion_time]
-
     def _is_attempt_of_grant(self, result_digest: int, process: str, grant: history.Granted) -> bool:
         attempt_process, attempt = self._attempts.get(result_digest, ("", None))
         return (
@@ -191,14 +152,6 @@ class RunChecker:
             if [result.cursor for result in listing.results] != cursors[start : start + len(listing.results)]:
                 yield f"{process} resumed after cursor {listing.after}, and a result was skipped or repeated"
 
-    def _iter_seen_results(self) -> Iterator[tuple[str, history.ResultRecord, float]]:
-        for process, read in self._run.list_entries(history.ResultRead):
-            if read.result:
-                yield process, read.result, read.end_time
-        for process, listing in self._run.list_entries(history.ResultsListed):
-            for result in listing.results:
-                yield process, result, listing.end_time
-
     def check_completion(self) -> Iterator[str]:
         if not self._audit.is_drained:
             yield f"the run did not drain before the timeout; its backlog is {self._audit.status.backlog_wedge_count}"
@@ -210,6 +163,8 @@ class RunChecker:
             frames -= BitMap(attempt.excluded_frames) & self._state.excluded_frames
             if attempt.frames_digest != self._state.compute_digest(frames):
                 yield f"wedge {attempt.wedge_index}: {process} was given other frames than were read back"
+        if self._run.parent:
+            yield from check_stage(self._run, self._state, self._run.parent, self._clock_uncertainty)
 
     def _check_exclusions(self) -> Iterator[str]:
         """Each result covers exactly the frames of its own wedge that are not excluded, so no frame is in two."""
@@ -231,16 +186,24 @@ class RunChecker:
                 yield from report_numbers("frames {} were excluded, but are not listed", frames)
             else:
                 request_counts.subtract(exclusion.frames)
+        if self._run.parent:  # `check_stage` compares these exclusions with the parent's results.
+            return
         if self._run.source:  # A new run excludes the frames that no longer exist.
-            request_counts.update(state.released_frames & state.discarded_frames)
+            request_counts.update(self._find_initial_discards())
         yield from report_numbers(
             "saved frames {} are excluded without an accepted request",
             (state.excluded_frames & self._saved_frames) - BitMap(+request_counts),
         )
 
+    def _find_initial_discards(self) -> BitMap:
+        """Return the frames that no longer existed when the run was created."""
+        if not self._ledger.is_recorded:  # An existing cluster records no release times.
+            return self._state.released_frames & self._state.discarded_frames
+        frame_set_id, run_id = self._created.frame_set_id, self._created.run_id
+        return self._ledger.releases.find_initial_discards(frame_set_id, run_id, self._audit.end_time)
+
     def check_watermark(self) -> Iterator[str]:
-        yield from self._check_status_field("watermark")
-        yield from self._check_status_field("completed_wedge_count")
+        yield from super().check_watermark()
         passed_wedges = BitMap(self._results) | self._state.skipped_wedges
         watermark = next(index for index in itertools.count() if index not in passed_wedges)
         if self._audit.status.watermark != watermark:
@@ -292,26 +255,12 @@ class RunChecker:
         for status, attempt in iter_regressions(watermarks, attempts, self._clock_uncertainty):
             yield f"{status.process} read watermark {status.value} before wedge {attempt.value} was computed"
 
-    def _list_observations(self, field_name: str) -> list[Observation]:
-        return [
-            Observation(process, status.start_time, status.end_time, getattr(status, field_name))
-            for process, status in self._run.list_entries(history.StatusRead)
-        ]
-
-    def _check_status_field(self, field_name: str) -> Iterator[str]:
-        observations = self._list_observations(field_name)
-        for first, second in iter_regressions(observations, observations, self._clock_uncertainty):
-            yield (
-                f"{field_name} fell from {first.value} ({first.process}, {first.end_time:.3f}) "
-                f"to {second.value} ({second.process}, {second.start_time:.3f})"
-            )
-
-    def check_gaps(self, allow_gaps: bool) -> Iterator[str]:
+    def check_gaps(self) -> Iterator[str]:
         missing_frames = BitMap(range(self._frame_count)) - self._saved_frames
         gaps = unite_ranges(self._audit.status.gaps)
         yield from report_numbers("frames {} are neither saved nor reported as gaps", missing_frames - gaps)
         yield from report_numbers("frames {} are reported as gaps, but are not missing", gaps - missing_frames)
-        if not allow_gaps:
+        if not self._allows_gaps:
             yield from report_numbers("frames {} are gaps, and the scenario allows none", gaps)
         if self._audit.status.saved_frame_count != len(self._saved_frames):
             yield f"status counts {self._audit.status.saved_frame_count} frames, expected {len(self._saved_frames)}"
@@ -320,17 +269,8 @@ class RunChecker:
             "frames {} got a conflict for the very bytes that are saved",
             _get_numbers(conflicts[self._digests[conflicts["number"]] == conflicts["digest"]]),
         )
+        yield from super().check_gaps()
         statuses = self._run.list_events(history.StatusRead)
-        send_times = np.full(self._frame_count, np.inf)
-        np.minimum.at(send_times, self._sends["number"], self._sends["send_time"])
-        send_times.sort()
-        for status in statuses:
-            if status.concealed_count:
-                yield f"status was ok at {status.end_time:.3f}, with {status.concealed_count} records lost or missing"
-            if status.saved_frame_count > np.searchsorted(
-                send_times, status.end_time + self._clock_uncertainty, "right"
-            ):
-                yield f"status counted {status.saved_frame_count} saved frames before that many were sent"
         for sender in self._run.senders:
             if sender.closed:
                 yield from self._check_closed_sender(sender.sends, sender.closed, statuses)

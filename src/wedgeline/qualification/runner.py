@@ -17,13 +17,14 @@ from wedgeline.qualification.actions import AbortedError
 from wedgeline.qualification.context import MARKER_PROCESSOR, POLL_SECONDS, Context
 from wedgeline.qualification.driver import Driver
 from wedgeline.qualification.faults import FaultInjector
-from wedgeline.qualification.nodes import SCENARIO_FILE, ClientNode, ServerNode, kill_nodes
-from wedgeline.qualification.process_hooks import get_hook_variables
+from wedgeline.qualification.nodes import SCENARIO_FILE, ClientNode, Node, kill_nodes
+from wedgeline.qualification.process_hooks import COORDINATOR_NAME, get_hook_variables
 from wedgeline.qualification.scenario import Action, Scenario, Target
 
 DEFAULT_NAME = "qualification"
 PROGRESS_TIMEOUT = 1.0
 RESULT_RESERVE = 64 << 20
+ABORTED_READ_BACK_SECONDS = 60.0  # In addition to the scenario's timeout, which the runs may need to drain.
 
 
 class Role(enum.StrEnum):
@@ -74,6 +75,7 @@ class Runner:
         self._fault_threads: list[threading.Thread] = []
         self._origin_time: float | None = None
         self._failures: list[BaseException] = []
+        self._answer_time = time.monotonic()  # Of the last status.
 
     def run(self, observer: Observer) -> str | None:
         """Return None when the driver has finished, or else the first failure, which is also in the history."""
@@ -88,16 +90,38 @@ class Runner:
                 self._advance_faults(observer)
                 self._report_progress(observer)
                 time.sleep(POLL_SECONDS if self._driver or not self._origin_time else 1)
+            if self._failures and self._driver and self._origin_time:
+                self._audit_after_failure(self._driver, observer)
         finally:
-            self._stopping.set()
-            for thread in self._fault_threads:
-                thread.join(1)
+            self._stop_faults()
             kill_nodes(self._clients)
         if self._failures and isinstance(self._failures[0], ConfigurationError):
             raise self._failures[0]
         if self._failures and self._driver:
             self._end_other_hosts(str(self._failures[0]))
         return str(self._failures[0]) if self._failures else None
+
+    def _stop_faults(self) -> None:
+        self._stopping.set()
+        for thread in self._fault_threads:
+            thread.join(1)
+
+    def _audit_after_failure(self, driver: Driver, observer: Observer) -> None:
+        """Give the history a read-back if the cluster allows one. The workers remain, so that the runs can drain."""
+        self._stop_faults()
+        kill_nodes([node for node in self._clients if node.role == Role.SENDER])
+        for node in self._list_nodes():
+            if node.should_run and not node.is_running():
+                with contextlib.suppress(WedgelineError):
+                    node.start()
+        thread = self._start_thread(driver.audit_aborted_runs)
+        deadline = time.monotonic() + self._context.scenario.checks.timeout + ABORTED_READ_BACK_SECONDS
+        while thread.is_alive() and time.monotonic() < deadline:
+            observer.show_progress(driver.phase)
+            thread.join(POLL_SECONDS)
+
+    def _list_nodes(self) -> list[Node]:
+        return [*self._clients, *self._injector.servers.values()]
 
     def _start_thread(self, task: Callable[[], None]) -> threading.Thread:
         def run_task() -> None:
@@ -138,8 +162,7 @@ class Runner:
         return False
 
     def _check_processes(self) -> None:
-        nodes: list[ClientNode | ServerNode] = [*self._clients, *self._injector.servers.values()]
-        for node in nodes:
+        for node in self._list_nodes():
             if node.should_run and node.lock.acquire(blocking=False):
                 if node.should_run and not node.is_running():
                     self._record_failure(WedgelineError(f"{node.name} exited: {node.process.read_last_log_line()}"))
@@ -163,6 +186,7 @@ class Runner:
         text = self._driver.phase
         with contextlib.suppress(UnavailableError):
             status = self._context.client.get_status(PROGRESS_TIMEOUT)
+            self._answer_time = time.monotonic()
             runs = [run for run in status.runs if run.name.startswith(f"{self._context.name}.") and run.saved_bytes]
             if runs:
                 run = max(runs, key=lambda run: run.creation_time)
@@ -172,6 +196,10 @@ class Runner:
                     f"{sum(receiver.is_up for receiver in status.receivers)} receivers"
                 )
         observer.show_progress(text)
+        scenario = self._context.scenario
+        timeout = scenario.checks.timeout + max((fault.duration for fault in scenario.faults), default=0)
+        if time.monotonic() - self._answer_time > timeout:  # The driver's calls would be repeated for ever.
+            self._record_failure(UnavailableError(f"the registry has not answered for {timeout:g} s"))
 
 
 def record_history(
@@ -221,6 +249,7 @@ def record_local_history(scenario: Scenario, output_directory: Path, observer: O
         log_directory.mkdir(exist_ok=True)
         has_proxy = scenario.has_action(Action.PARTITION, Target.RECEIVER)
         cluster.receiver_command = ["env", *get_hook_variables(log_directory, has_proxy), *cluster.receiver_command]
+        cluster.coordinator_prefix = ["env", *get_hook_variables(log_directory, False, COORDINATOR_NAME)]
         stack.enter_context(cluster)
         stack.callback(observer.show_progress, "stopping the cluster")
         record_history(scenario, cluster.config_path, output_directory, observer, cluster=cluster)

@@ -112,6 +112,7 @@ class Load(_Section, frozen=True, kw_only=True):
     run_pause: Seconds = Seconds(1)
     stored_run_count: Annotated[int, Meta(ge=2)] = 3  # Older runs are read back, then deleted.
     reprocess: bool = False  # Each run is processed again when it is finished, with another wedge size.
+    stage: bool = False  # Each run has a stage, which processes its hits.
 
     def __post_init__(self) -> None:
         self.create_frame_settings(0, 0)
@@ -228,6 +229,7 @@ class RandomFaults(_Section, frozen=True, kw_only=True):
 class Checks(_Section, frozen=True, kw_only=True):
     allow_gaps: bool = False
     read_back: Literal["payloads", "checksums"] = "payloads"  # The latter for runs that are too large for one host.
+    awaits_reports: bool = True  # Whether a data loss also waits until the registry knows each acknowledged frame.
     timeout: Seconds = Seconds(300)  # For a run to drain, and for repair to restore two copies.
 
 

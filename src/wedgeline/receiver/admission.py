@@ -28,8 +28,13 @@ class Admission:
         self._deleted_collection_ids.update(directive.deleted_collection_ids)
         self._receivers = {receiver.name: receiver for receiver in directive.membership.receivers}
         state = self._receivers[self._name].state
-        self.refusal = None if state == ReceiverState.ACTIVE else f"{self._name} is {state}"
+        self.refusal = directive.disk_refusal if state == ReceiverState.ACTIVE else f"{self._name} is {state}"
         self.membership = directive.membership
+
+    def is_in_other_domain(self, failure_domain: str | None) -> bool:
+        """Whether the registry has put this receiver in another domain than the one that a sender expects."""
+        own = self._receivers.get(self._name)
+        return own is not None and failure_domain not in (None, own.failure_domain)
 
     def find_receiver(self, name: str) -> ReceiverInfo | None:
         return self._receivers.get(name)

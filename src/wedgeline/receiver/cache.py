@@ -50,7 +50,7 @@ class RecentEntries:
     def unpin_buffers(self, pinned: set[Buffer]) -> None:
         with self._pool.lock:
             for buffer in pinned:
-                self._pinned_bytes -= len(buffer.view)
+                self._pinned_bytes -= buffer.size
                 buffer.release()
 
     def _pin_span(self, span: Span, pinned: set[Buffer]) -> memoryview | None:
@@ -60,12 +60,12 @@ class RecentEntries:
             return None
         entry_offset, buffer = entries[index - 1]
         start = span.offset - entry_offset
-        if start + span.size > len(buffer.view):
+        if start + span.size > buffer.size:
             return None
         if buffer not in pinned:
-            if self._pinned_bytes + len(buffer.view) > self._pool.size * MAX_PINNED_SHARE:
+            if self._pinned_bytes + buffer.size > self._pool.size * MAX_PINNED_SHARE:
                 return None
-            self._pinned_bytes += len(buffer.view)
+            self._pinned_bytes += buffer.size
             pinned.add(buffer.retain())
         return buffer.view[start : start + span.size]
 

@@ -2,35 +2,34 @@
 
 import itertools
 import operator
-import socket
+import threading
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future
 
 import numpy as np
+import xxhash
 
-from wedgeline.config import ClusterConfig, ReceiverConfig
+from wedgeline.config import IS_FREE_THREADED, ClusterConfig, ReceiverConfig
 from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
 from wedgeline.protocol.columns import list_checksums, list_numbers, split_payloads
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE, validate_range
-from wedgeline.protocol.records import Series, compute_checksum
+from wedgeline.protocol.records import ROW, Series, compute_checksum
 from wedgeline.protocol.tables import RecordArray, get_numbers, view_table
 from wedgeline.receiver.admission import Admission
-from wedgeline.receiver.arbiter import TrafficArbiter
 from wedgeline.receiver.cache import RecentEntries
 from wedgeline.receiver.inventory import InventoryChanges
-from wedgeline.receiver.reply_window import ReplyWindow
+from wedgeline.receiver.scheduling import SchedulerDriver
 from wedgeline.receiver.senders import SenderActivity
 from wedgeline.storage import layout
 from wedgeline.storage.store import EntryLocation, Store
 from wedgeline.transport.buffer_pool import Buffer, BufferPool
-from wedgeline.transport.connection import Connection
+from wedgeline.transport.connection import Connection, is_local_host
 from wedgeline.transport.memory import read_memory_limit
 
 MINIMUM_POOL_SIZE = 16 << 20
 INITIAL_POOL_SIZE = 2 << 30
 HOST_MEMORY_SHARE = 0.25  # For the pools of all receivers of a host.
-LOW_WATERMARK = 1 << 20  # Bytes that arrive for each wake-up. See journal/receiver-copy-path.md.
 
 
 def compute_pool_sizes(cluster: ClusterConfig, config: ReceiverConfig, memory_limit: int) -> tuple[int, int]:
@@ -38,7 +37,7 @@ def compute_pool_sizes(cluster: ClusterConfig, config: ReceiverConfig, memory_li
     if config.buffer_pool is not None:
         validate_range(f"buffer_pool of {config.name}", config.buffer_pool, MINIMUM_POOL_SIZE, 1 << 44)
         return config.buffer_pool, config.buffer_pool
-    receiver_count = sum(receiver.host == config.host for receiver in cluster.receivers)
+    receiver_count = sum(other.host == config.host or is_local_host(other.host) for other in cluster.receivers)
     size_limit = max(int(memory_limit * HOST_MEMORY_SHARE / receiver_count), MINIMUM_POOL_SIZE)
     return min(INITIAL_POOL_SIZE, size_limit), size_limit
 
@@ -52,8 +51,6 @@ class ReceiverContext:
         self.credential = cluster.load_credential()
         self.admission = Admission(config.name)
         self.senders = SenderActivity()
-        self.reply_window = ReplyWindow()
-        self.arbiter = TrafficArbiter(self.senders)
         self.inventory = InventoryChanges()
         self.store = create_store(
             config.data_directories,
@@ -61,6 +58,7 @@ class ReceiverContext:
             capacity=config.capacity,
             on_change=self.inventory.record_change,
         )
+        self.scheduler = SchedulerDriver(self.store.get_pending_write_bytes)
         # The pools are separate because their buffers are released by different events. A copy waits for the local
         # sync alone; with one pool, two primaries that forward to each other could fill it and deadlock.
         unit = min(pool_size // 16, 128 << 20)
@@ -70,6 +68,11 @@ class ReceiverContext:
         self.ingest_pool = BufferPool(pool_size - 6 * unit, pool_size_limit - 6 * unit)
         self.cache = RecentEntries(self.ingest_pool)
         self.totals: Counter[str] = Counter()
+        self._totals_lock = threading.Lock()
+
+    def add_total(self, name: str, amount: int) -> None:
+        with self._totals_lock:
+            self.totals[name] += amount
 
     def populate_pools(self) -> None:
         """Blocks until the cache has filled the initial pool, so that an idle receiver takes no more memory."""
@@ -90,14 +93,11 @@ def parse_table(table: bytes) -> tuple[RecordArray, int]:
 
 def receive_payloads(connection: Connection, table: bytes, buffer: memoryview) -> int | None:
     """Fill `buffer`, and return the number of the first record that does not match its checksum."""
-    tail = buffer
-    if len(buffer) >= 2 * LOW_WATERMARK:
-        # The tail is excluded because the thread would not wake for fewer bytes than the watermark.
-        connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, LOW_WATERMARK)
-        connection.receive_into(buffer[:-LOW_WATERMARK])
-        connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
-        tail = buffer[-LOW_WATERMARK:]
-    connection.receive_into(tail)
+    if len(table) == ROW.size and IS_FREE_THREADED:  # With a GIL, the handovers cost more than the cache saves.
+        connection.receive_into(buffer, (hasher := xxhash.xxh3_64()).update)
+        number, _, checksum = ROW.unpack(table)
+        return None if hasher.intdigest() == checksum else int(number)
+    connection.receive_into(buffer)
     mismatches = map(operator.ne, map(compute_checksum, split_payloads(table, buffer)), list_checksums(table))
     return next(itertools.compress(list_numbers(table), mismatches), None)
 
@@ -111,15 +111,17 @@ class IncomingEntry:
     def __init__(self, connection: Connection, pool: BufferPool, series: Series, table: bytes) -> None:
         self.series = series
         self.table = table
-        self.rows, size = parse_table(table)
-        self.buffer: Buffer = pool.allocate(layout.get_entry_size(len(self.rows), size))
-        start = layout.get_payload_offset(len(self.rows))
-        self.payload = self.buffer.view[start : start + size]
+        self.rows, self.size = parse_table(table)
+        self.buffer: Buffer = pool.allocate(layout.get_entry_size(len(self.rows), self.size))
         try:
-            self._corrupt_number = receive_payloads(connection, table, self.payload)
+            self._corrupt_number = receive_payloads(connection, table, self.create_payload_view())
         except BaseException:
             self.buffer.release()
             raise
+
+    def create_payload_view(self) -> memoryview:
+        start = layout.get_payload_offset(len(self.rows))
+        return self.buffer.view[start : start + self.size]
 
     def check_checksums(self) -> WedgelineError | None:
         if self._corrupt_number is None:
@@ -143,7 +145,7 @@ class IncomingEntry:
                 raise location
         finally:
             self.buffer.release()
-        context.totals["written_bytes"] += len(self.payload)
+        context.add_total("written_bytes", self.size)
         if error := context.admission.check_write(self.series, is_repair):
             raise error
         return location

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 
+from wedgeline.config import IS_FREE_THREADED
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import Failure
@@ -15,9 +16,11 @@ from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
 from wedgeline.rpc.data_channel import WriteStream
 from wedgeline.transport.connection import Connection
-from wedgeline.transport.splicer import splice_message
+from wedgeline.transport.shared_memory import send_without_copy
 
 PEER_STALL_TIMEOUT = 1.0
+# To all peers, but at least one to each. The thread that reads a stream takes about 2 GB/s, which with a GIL is all.
+TOTAL_STREAM_COUNT = 3 if IS_FREE_THREADED else 1
 STALL_BYTES_PER_SECOND = 20e6
 
 OutcomeCallback = Callable[[str | None, Failure | None], None]  # (disk_id, failure)
@@ -32,8 +35,9 @@ class _ForwardedBatch:
 
     def send_on(self, connection: Connection) -> None:
         entry = self._entry
-        self._peer.answer_deadline = time.monotonic() + PEER_STALL_TIMEOUT + len(entry.payload) / STALL_BYTES_PER_SECOND
-        splice_message(connection, data.WriteBatch(self._batch_id, entry.series, entry.table), [entry.payload])
+        self._peer.answer_deadline = time.monotonic() + PEER_STALL_TIMEOUT + entry.size / STALL_BYTES_PER_SECOND
+        message = data.WriteBatch(self._batch_id, entry.series, entry.table)
+        send_without_copy(connection, message, [entry.create_payload_view()])
 
     def on_dequeued(self, is_sent: bool) -> None:
         self._entry.buffer.release()
@@ -53,7 +57,7 @@ class _PeerStream:
         return bool(self._callbacks) and time.monotonic() > self.answer_deadline
 
     def forward_entry(self, entry: IncomingEntry, on_outcome: OutcomeCallback) -> None:
-        # The socket refers to the pages of a spliced payload, so the buffer is held until the outcome. After a lost
+        # The socket refers to the pages of the payload, so the buffer is held until the outcome. After a lost
         # connection the kernel may still send them, changed by then; the peer's checksum refuses that.
         buffer = entry.buffer.retain()
 
@@ -83,12 +87,13 @@ class _PeerStream:
 
 
 class Forwarder:
-    """One stream and one queue for each peer, so that a hung peer delays no other."""
+    """Each peer has its own streams and queues, so that a hung peer delays no other."""
 
     def __init__(self, context: ReceiverContext) -> None:
         self._context = context
         self._lock = threading.Lock()
-        self._peers: dict[str, _PeerStream] = {}
+        self._peers: dict[tuple[str, int], _PeerStream] = {}
+        self._forwarded_count = 0
 
     def forward_entry(self, name: str, entry: IncomingEntry, on_outcome: OutcomeCallback) -> None:
         """Never blocks. `on_outcome` is called once."""
@@ -97,7 +102,10 @@ class Forwarder:
             on_outcome(None, Failure.create(UnavailableError(f"{self._context.name} has no peer named {name!r}")))
             return
         with self._lock:
-            peer = self._peers.get(name) or self._peers.setdefault(name, _PeerStream(self._context, receiver))
+            self._forwarded_count += 1
+            peer_count = len(self._context.admission.membership.receivers) - 1
+            key = name, self._forwarded_count % -(-TOTAL_STREAM_COUNT // max(peer_count, 1))
+            peer = self._peers.get(key) or self._peers.setdefault(key, _PeerStream(self._context, receiver))
         peer.stream.receiver = receiver
         peer.forward_entry(entry, on_outcome)
 

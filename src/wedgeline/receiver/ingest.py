@@ -1,7 +1,5 @@
 """The write path: receive, forward, verify, store, answer."""
 
-import select
-import socket
 import threading
 import time
 from functools import partial
@@ -16,6 +14,7 @@ from wedgeline.protocol.records import pack_rows
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
 from wedgeline.receiver.disk_space import MINIMUM_FREE_BYTES, SpaceRequirement
 from wedgeline.receiver.forwarding import Forwarder
+from wedgeline.storage import layout
 from wedgeline.storage.store import EntryLocation
 from wedgeline.transport.connection import Connection
 from wedgeline.units import format_size
@@ -26,9 +25,11 @@ MAX_CREDIT = 128 << 20
 class _InboundStream:
     """Replies come from disk and forwarding threads, which must never wait for one peer."""
 
-    def __init__(self, connection: Connection, is_copy: bool) -> None:
+    def __init__(self, connection: Connection, request: data.OpenWriteStream) -> None:
         self.connection = connection
-        self.is_copy = is_copy
+        self.is_copy = request.is_copy
+        self.shares_credit = request.shares_credit
+        self.expected_domain = request.failure_domain
         self.credit: data.Credit | None = None
         self._lock = threading.Lock()
         self._is_open = True
@@ -36,13 +37,8 @@ class _InboundStream:
     def send_reply(self, reply: data.Credit | data.CopyOutcome) -> None:
         encoded = encode_message(reply)
         with self._lock:
-            if not self._is_open:
-                return
-            try:
-                sent_size = self.connection.socket.send(encoded, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
-            except OSError:
-                sent_size = 0
-            if sent_size < len(encoded):  # The peer is gone, or has not read thousands of replies.
+            # Otherwise the peer is gone, or has not read thousands of replies.
+            if self._is_open and self.connection.try_send(encoded) < len(encoded):
                 self.connection.shutdown()
 
     def send_outcome(self, batch_id: int, receiver: str, disk_id: str | None, failure: Failure | None) -> None:
@@ -86,17 +82,18 @@ class Ingest:
         self._update_credits()
         self._forwarder.reset_stalled_peers()
 
-    def serve_stream(self, connection: Connection, is_copy: bool) -> None:
+    def serve_stream(self, connection: Connection, request: data.OpenWriteStream) -> None:
         """Block until the connection ends. An idle stream holds no buffer."""
-        stream = _InboundStream(connection, is_copy)
+        stream = _InboundStream(connection, request)
         self._streams.add(stream)
-        poller = select.poll()
-        poller.register(connection.socket, select.POLLIN)
         try:
             self._update_credits()
-            while poller.poll():
+            while connection.wait_until_readable():
                 message = connection.receive_message(data.write_stream_decoder, MAX_DATA_HEADER_SIZE)
-                self._context.senders.record_message(message, time.monotonic())
+                self._context.senders.record_message(message)
+                if message.load:
+                    size = layout.get_payload_size(message.table) if isinstance(message, data.WriteBatch) else 0
+                    self._context.scheduler.record_ingest(message.load, size)
                 if isinstance(message, data.WriteBatch):
                     self._receive_batch(stream, message)
         finally:
@@ -115,15 +112,22 @@ class Ingest:
         connection.send_message(outcome)
 
     def _update_credits(self) -> None:
+        space = self._context.store.get_space()
+        self._context.scheduler.core.used_disk_share = space.used_bytes / max(space.used_bytes + space.free_bytes, 1)
+        self._context.scheduler.core.free_disk_bytes = 0 if self.is_full else space.free_bytes
         with self._credit_lock:
             streams = [stream for stream in list(self._streams) if not stream.is_copy]
             if refusal := self._get_refusal(MINIMUM_FREE_BYTES):  # Smaller frames than the refused ones may fit.
                 credit = data.Credit(0, refusal)
             else:
-                available = min(self._context.ingest_pool.size // 2, self._context.store.get_space().free_bytes)
-                credit = data.Credit(min(available // max(len(streams), 1), MAX_CREDIT))
+                # A page fault takes longer than the transfer of its page. Any credit admits one batch at a time.
+                available = min(self._context.ingest_pool.resident_size // 2, space.free_bytes)
+                share_count = sum(not stream.shares_credit for stream in streams)
+                credit = data.Credit(min(max(available // max(share_count, 1), 1), MAX_CREDIT))
             for stream in streams:
-                if stream.credit != credit:
+                if self._context.admission.is_in_other_domain(stream.expected_domain):
+                    stream.connection.shutdown()  # Its sender could count two copies in one failure domain.
+                elif stream.credit != credit:
                     stream.credit = credit
                     stream.send_reply(credit)
 
@@ -139,7 +143,6 @@ class Ingest:
         if batch.forward_to is not None:  # Before verification, which the peer repeats anyway.
             on_outcome = partial(stream.send_outcome, batch.batch_id, batch.forward_to)
             self._forwarder.forward_entry(batch.forward_to, entry, on_outcome)
-        context.arbiter.record_ingest(len(entry.payload))
         on_done = partial(self._answer_batch, stream, batch.batch_id, entry)
         if error := context.admission.check_write(batch.series) or entry.check_checksums():
             on_done(error)
@@ -156,18 +159,18 @@ class Ingest:
         """Durable, then in the inventory, then checked against the seals, and only then acknowledged."""
         context = self._context
         if isinstance(outcome, EntryLocation):
-            context.totals["written_bytes"] += len(entry.payload)
-            context.totals["written_frames"] += len(entry.rows)
-            self._space_requirement.record_write(len(entry.payload) // len(entry.rows), time.monotonic())
+            context.add_total("written_bytes", entry.size)
+            context.add_total("written_frames", len(entry.rows))
+            self._space_requirement.record_write(entry.size // len(entry.rows), time.monotonic())
             if not stream.is_copy:  # Readers ask the primary first.
                 context.cache.add_entry(outcome, entry.buffer)
             outcome = context.admission.check_write(entry.series) or outcome
         elif isinstance(outcome, DiskFullError):
             free_bytes = context.store.get_largest_free_size()
-            self._space_requirement.record_refusal(len(entry.payload), free_bytes, time.monotonic())
+            self._space_requirement.record_refusal(entry.size, free_bytes, time.monotonic())
         entry.buffer.release()
         if isinstance(outcome, EntryLocation):
             stream.send_outcome(batch_id, context.name, outcome.disk_id, None)
         else:
-            context.totals["refused_batches"] += 1
+            context.add_total("refused_batches", 1)
             stream.send_outcome(batch_id, context.name, None, Failure.create(outcome))

@@ -13,13 +13,6 @@ MAX_MESSAGE_BYTES = 8 << 20
 MAX_QUARANTINE_BYTES = 1 << 20
 
 
-def list_quarantined(quarantined: dict[Series, BitMap]) -> list[RecordSet]:
-    """Return as many series as fit in a message. The others follow when those have been dropped."""
-    record_sets = [RecordSet.create(series, numbers) for series, numbers in quarantined.items()]
-    offsets = itertools.accumulate((len(records.bitmap) for records in record_sets), initial=0)
-    return [records for records, offset in zip(record_sets, offsets, strict=False) if offset < MAX_QUARANTINE_BYTES]
-
-
 class InventoryChanges:
     """Changes that no message has carried yet. Thread-safe."""
 
@@ -55,6 +48,17 @@ class InventoryChanges:
     def is_any_withheld(self, series: Series, numbers: BitMap) -> bool:
         with self._lock:
             return self._omit_withheld(series, numbers) != numbers
+
+    def list_quarantined(self, get_quarantined: Callable[[], dict[Series, BitMap]]) -> list[RecordSet]:
+        """Omit the copies whose drop is pending. Series that do not fit in a message follow when others are dropped."""
+        with self._lock:
+            record_sets = [
+                RecordSet.create(series, kept_numbers)
+                for series, numbers in get_quarantined().items()
+                if (kept_numbers := self._omit_withheld(series, numbers))
+            ]
+        offsets = itertools.accumulate((len(records.bitmap) for records in record_sets), initial=0)
+        return [item for item, offset in zip(record_sets, offsets, strict=False) if offset < MAX_QUARANTINE_BYTES]
 
     def _omit_withheld(self, series: Series, numbers: BitMap) -> BitMap:
         for withheld_series, withheld_numbers in self._withheld:

@@ -1,32 +1,54 @@
 """The read path: from the cache of recent entries, or from the disk with verification."""
 
 import time
-from contextlib import AbstractContextManager, ExitStack, nullcontext
+from contextlib import ExitStack
 from functools import partial
 
 import numpy as np
 
+from wedgeline.flow.scheduler import Resource, TrafficClass
 from wedgeline.protocol import data
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
 from wedgeline.protocol.records import RecordSet
 from wedgeline.protocol.tables import IndexArray, RecordArray
 from wedgeline.receiver.cache import Span
-from wedgeline.receiver.congestion import TrafficClass
 from wedgeline.receiver.context import ReceiverContext, parse_table
+from wedgeline.receiver.scheduling import ScheduledOperation
 from wedgeline.storage.index import pack_table
 from wedgeline.storage.store import ReadPlan
 from wedgeline.transport.buffer_pool import Buffer
 from wedgeline.transport.connection import Connection
+from wedgeline.transport.shared_memory import send_without_copy
 
 PROGRESS_INTERVAL = 0.25
 
+_CLASSES_BY_PRIORITY = {data.ARCHIVE_READ_PRIORITY: TrafficClass.ARCHIVE, data.BULK_READ_PRIORITY: TrafficClass.BULK}
 _SINGLE_RECORD_BOUNDS = np.array([0, 1])
 
 
+def schedule_read(context: ReceiverContext, connection: Connection, request: data.ReadRecords) -> None:
+    """Try the cache first, so that a read from memory never waits for the disk."""
+    traffic_class = _CLASSES_BY_PRIORITY.get(request.priority, TrafficClass.WORKER)
+    for resources in ((Resource.OUTBOUND_LINK,), (Resource.DISK, Resource.OUTBOUND_LINK)):
+        operation = ScheduledOperation(
+            TrafficClass.REPAIR if request.is_repair else traffic_class,
+            resources,
+            parse_table(request.table)[1],
+            request.priority,
+            tcp_socket=connection.socket,
+        )
+        with context.scheduler.start_operation(operation, partial(connection.send_message, data.Queued())):
+            if serve_records(context, connection, request, operation):
+                return
+
+
 def serve_records(
-    context: ReceiverContext, connection: Connection, request: data.ReadRecords, may_read_disk: bool = True
+    context: ReceiverContext,
+    connection: Connection,
+    request: data.ReadRecords,
+    operation: ScheduledOperation | None = None,
 ) -> bool:
-    """Return False, having sent nothing, if a record is not in the cache and `may_read_disk` is false."""
+    """Return False, having sent nothing, if a record is not in the cache and `operation` may not use the disk."""
     locations = context.store.locate(request.collection_id, request.origin, parse_table(request.table)[0])
     spans, bounds = _split_into_spans(locations)
     with ExitStack() as buffers:
@@ -34,29 +56,28 @@ def serve_records(
         buffers.callback(context.cache.unpin_buffers, pinned)
         views = context.cache.pin_spans(spans, pinned)
         payloads = {first: view for first, view in zip(bounds.tolist(), views, strict=False) if view is not None}
+        # A cached entry outlives the socket's reference to it, unless the reader is about to miss the cache anyway.
+        send_reply = send_without_copy if len(payloads) == len(spans) else Connection.send_message
         if len(payloads) < len(spans):
-            if not may_read_disk:
+            if operation and Resource.DISK not in operation.resources:
                 return False
             indexes = np.flatnonzero(np.repeat([view is None for view in views], np.diff(bounds)))
             plan = ReadPlan(locations.take(indexes))
-            with _admit_read(context, connection, request, plan.buffer_size, TrafficClass.DISK_READ):
-                buffer = context.read_pool.allocate(plan.buffer_size)
-                buffers.callback(buffer.release)
-                offsets, is_valid = context.store.read(plan, buffer.view)
-            context.totals["disk_read_bytes"] += plan.buffer_size
+            buffer = context.read_pool.allocate(plan.buffer_size)
+            buffers.callback(buffer.release)
+            offsets, is_valid = context.store.read(plan, buffer.view)
+            context.add_total("disk_read_bytes", plan.buffer_size)
             spans, bounds = _split_into_spans(plan.locations.compress(is_valid), indexes[is_valid])
             firsts = np.flatnonzero(is_valid)[bounds[:-1]]
             for first, offset, span in zip(indexes[firsts].tolist(), offsets[firsts].tolist(), spans, strict=True):
                 payloads[first] = buffer.view[offset : offset + span.size]
             locations = np.delete(locations, indexes[~is_valid]) if not is_valid.all() else locations
-        elif payloads:
-            with _admit_read(context, connection, request, sum(map(len, payloads.values())), TrafficClass.CACHE_READ):
-                pass  # The send is outside the operation, so that a slow reader delays no other.
-        if payloads and request.origin is None:
-            size = sum(map(len, payloads.values()))
-            context.reply_window.admit_reply(connection.socket, size, context.arbiter.get_reply_window())
-        connection.send_message(data.Records(pack_table(locations)), [payloads[first] for first in sorted(payloads)])
-        context.totals["read_bytes"] += sum(map(len, payloads.values()))
+        size = sum(map(len, payloads.values()))
+        if operation:
+            operation.moved_bytes = size
+            context.scheduler.finish_disk_read(operation)
+        send_reply(connection, data.Records(pack_table(locations)), [payloads[first] for first in sorted(payloads)])
+        context.add_total("read_bytes", size)
     return True
 
 
@@ -80,17 +101,6 @@ def _split_into_spans(locations: RecordArray, indexes: IndexArray | None = None)
     return list(map(Span, segment_ids[firsts].tolist(), starts[firsts].tolist(), sizes.tolist())), bounds
 
 
-def _admit_read(
-    context: ReceiverContext, connection: Connection, request: data.ReadRecords, size: int, traffic_class: TrafficClass
-) -> AbstractContextManager[None]:
-    if request.origin is not None and not request.is_repair:
-        return nullcontext()  # Results and attachments come before every frame read.
-    send_keepalive = partial(connection.send_message, data.Queued())
-    return context.arbiter.admit_operation(
-        TrafficClass.REPAIR_READ if request.is_repair else traffic_class, size, send_keepalive
-    )
-
-
 def describe_records(context: ReceiverContext, connection: Connection, request: data.DescribeRecords) -> None:
     table = context.store.describe(request.records.series, request.records.decode_numbers(), MAX_BATCH_RECORD_COUNT)
     connection.send_message(data.Records(table))
@@ -99,17 +109,13 @@ def describe_records(context: ReceiverContext, connection: Connection, request: 
 def verify_collection(context: ReceiverContext, connection: Connection, request: data.VerifyCollection) -> None:
     progress = data.VerifyProgress(0, [], [], False)
     byte_count, send_time = 0, time.monotonic()
+    send_keepalive = partial(connection.send_message, data.Queued())
     scan = context.store.scan(request.collection_id)
-    step = None
-    while True:
-        with context.arbiter.admit_operation(TrafficClass.VERIFICATION, step.byte_count if step else 0):
-            step = next(scan, None)
-        if step is not None:
-            byte_count += step.byte_count
-            progress.valid.append(RecordSet.create(step.series, step.valid))
-            progress.corrupt.append(RecordSet.create(step.series, step.corrupt))
-        if step is None or time.monotonic() - send_time > PROGRESS_INTERVAL:
-            connection.send_message(data.VerifyProgress(byte_count, progress.valid, progress.corrupt, step is None))
+    for step in context.scheduler.iter_scan_steps(TrafficClass.BULK, scan, send_keepalive):
+        byte_count += step.byte_count
+        progress.valid.append(RecordSet.create(step.series, step.valid))
+        progress.corrupt.append(RecordSet.create(step.series, step.corrupt))
+        if time.monotonic() - send_time > PROGRESS_INTERVAL:
+            connection.send_message(data.VerifyProgress(byte_count, progress.valid, progress.corrupt, False))
             progress, byte_count, send_time = data.VerifyProgress(0, [], [], False), 0, time.monotonic()
-        if step is None:
-            return
+    connection.send_message(data.VerifyProgress(byte_count, progress.valid, progress.corrupt, True))

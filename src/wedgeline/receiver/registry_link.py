@@ -1,21 +1,22 @@
 """Reports the inventory to the coordinator, and applies its directives."""
 
+import contextlib
 import logging
 import secrets
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import WedgelineError
+from wedgeline.errors import StorageError, WedgelineError
+from wedgeline.observability import LoggingExecutor
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.protocol.records import RecordTable
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver.context import ReceiverContext
-from wedgeline.receiver.inventory import list_quarantined
 from wedgeline.receiver.repair import Repairer
 from wedgeline.receiver.tasks import TaskTracker
 from wedgeline.rpc.registry_client import RegistryClient
@@ -27,6 +28,7 @@ MINIMUM_SYNC_INTERVAL = 0.02
 CALL_TIMEOUT = 10.0
 RETRY_DELAY = 1.0
 POSITION_SAVE_INTERVAL = 5.0
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 class RegistryLink:
@@ -37,6 +39,7 @@ class RegistryLink:
         self._context = context
         self._get_health = get_health
         self._info = ReceiverInfo(config.name, config.host, config.port, config.domain)
+        self._boot_id = BOOT_ID_PATH.read_text().strip()
         self._registry = RegistryClient(
             cluster.registry_nodes, context.credential, store.registry_id, store.seen_position
         )
@@ -44,11 +47,10 @@ class RegistryLink:
         self._tasks = TaskTracker(context.inventory)
         self._repairer = Repairer(context, self._tasks, self._sync_requested.set)
         # A slow disk must not delay the next message, or the receiver would count as down.
-        self._disk_executor = ThreadPoolExecutor(1, "directives")
+        self._disk_executor = LoggingExecutor(1, "directives")
         self._deleting_ids: set[int] = set()
         self._applied_position = Position()
         self._save_time = 0.0
-        self._session_report_time = 0.0
 
     @property
     def seen_position(self) -> Position:
@@ -87,8 +89,12 @@ class RegistryLink:
                 descriptions,
                 running_task_ids,
                 confirmed_task_ids,
-                list_quarantined(context.store.get_quarantined()),
-                heard_session_ids=self._take_heard_session_ids(),
+                context.inventory.list_quarantined(context.store.get_quarantined),
+                heard_session_ids=context.senders.take_session_ids(),
+                mount_points=context.store.mount_points,
+                boot_id=self._boot_id,
+                has_configured_domain=context.config.failure_domain is not None,
+                archive=context.store.archive,
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving
@@ -105,17 +111,17 @@ class RegistryLink:
             if is_complete and was_serving and not descriptions:
                 self._sync_requested.wait(SYNC_INTERVAL - MINIMUM_SYNC_INTERVAL)
 
-    def _take_heard_session_ids(self) -> list[int]:
-        start_time = self._session_report_time
-        self._session_report_time = time.monotonic()
-        return list(self._context.senders.get_loads(start_time))
-
     def _apply_directive(self, directive: control.ReceiverDirective) -> None:
         context, registry_id = self._context, self._registry.registry_id
         position = self._registry.seen_position  # That of this directive: the connection carries no other call.
         assert registry_id is not None
+        is_new_archive = directive.archive not in (None, context.store.archive)
+        context.store.archive = directive.archive or context.store.archive
         if context.store.registry_id is None:  # Before the first write, so that no other registry can delete it.
             context.store.save_registry_state(registry_id, position)
+        elif is_new_archive:  # Before the first `Drop` of a frame that is released to it.
+            with contextlib.suppress(StorageError):  # A full disk needs that `Drop`. The periodic save is the retry.
+                context.store.save_registry_state(registry_id, position)
         elif position.epoch > self._applied_position.epoch or time.monotonic() > self._save_time:
             self._save_time = time.monotonic() + POSITION_SAVE_INTERVAL
             self._disk_executor.submit(context.store.save_registry_state, registry_id, position)

@@ -2,16 +2,17 @@
 
 import logging
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
 from functools import partial
 
 from pyroaring import BitMap
 
 from wedgeline.errors import StorageError
+from wedgeline.flow.scheduler import Resource, TrafficClass
+from wedgeline.observability import LoggingExecutor
 from wedgeline.protocol import data
 from wedgeline.protocol.control import Copy, Drop, ReplicaTask, Verify
 from wedgeline.protocol.records import RecordSet, Row, Series, pack_rows, unpack_rows
-from wedgeline.receiver.congestion import TrafficClass
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
 from wedgeline.receiver.tasks import TaskTracker
 from wedgeline.rpc.connection_pool import ConnectionPool, receive_reply
@@ -20,7 +21,7 @@ from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, descri
 logger = logging.getLogger(__name__)
 
 THREAD_COUNT = 4
-BATCH_BYTES = 8 << 20
+BATCH_BYTES = 2 << 20
 SOURCE_SILENCE_TIMEOUT = 5.0
 
 
@@ -31,9 +32,9 @@ class Repairer:
         self._on_task_ended = on_task_ended
         self._connections = ConnectionPool(context.credential)
         # A drop frees space for ingest, so it must not wait behind the tasks that yield to ingest.
-        self._copy_executor = ThreadPoolExecutor(THREAD_COUNT, "repair")
-        self._verify_executor = ThreadPoolExecutor(1, "confirm")
-        self._drop_executor = ThreadPoolExecutor(1, "drop")
+        self._copy_executor = LoggingExecutor(THREAD_COUNT, "repair")
+        self._verify_executor = LoggingExecutor(1, "confirm")
+        self._drop_executor = LoggingExecutor(1, "drop")
 
     def start_task(self, task: ReplicaTask) -> None:
         match task:
@@ -61,8 +62,8 @@ class Repairer:
     def _run_verification(self, task: Verify) -> None:
         series, numbers, valid_numbers = task.records.series, task.records.decode_numbers(), BitMap()
         try:
-            for rows in _split_rows(self._list_rows(series, numbers), BATCH_BYTES):
-                with self._context.arbiter.admit_operation(TrafficClass.VERIFICATION, sum(row[1] for row in rows)):
+            for rows in _split_rows(self._list_rows(series, numbers)):
+                with self._run_operation(Resource.DISK, rows):
                     valid_numbers |= self._context.store.verify_records(series, BitMap(row[0] for row in rows))
         except StorageError as error:
             logger.warning("verification failed", extra={"error": str(error)})
@@ -87,14 +88,16 @@ class Repairer:
             rows = self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, describe)
             if not rows:
                 return
-            batch_bytes = min(BATCH_BYTES, self._context.arbiter.get_operation_size(TrafficClass.REPAIR_WRITE))
-            for batch_rows in _split_rows(rows, batch_bytes):
+            for batch_rows in _split_rows(rows):
                 fetch = partial(self._fetch_entry, series, batch_rows)
-                if entry := self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, fetch):
-                    with self._context.arbiter.admit_operation(TrafficClass.REPAIR_WRITE, len(entry.payload)):
+                with self._run_operation(Resource.INBOUND_LINK, batch_rows):
+                    if entry := self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, fetch):
                         entry.store_and_wait(self._context, is_repair=True)
-                    self._context.totals["repaired_bytes"] += len(entry.payload)
+                        self._context.add_total("repaired_bytes", entry.size)
             numbers -= BitMap(row[0] for row in rows)
+
+    def _run_operation(self, resource: Resource, rows: list[Row]) -> AbstractContextManager[object]:
+        return self._context.scheduler.run_operation(TrafficClass.REPAIR, resource, sum(row[1] for row in rows))
 
     def _fetch_entry(self, series: Series, rows: list[Row], connection: Connection) -> IncomingEntry | None:
         connection.send_message(data.ReadRecords(series.collection_id, series.origin, pack_rows(rows), is_repair=True))
@@ -107,10 +110,10 @@ def _describe_records(records: RecordSet, connection: Connection) -> list[Row]:
     return unpack_rows(receive_reply(connection, data.Records).table)
 
 
-def _split_rows(rows: list[Row], batch_bytes: float) -> Iterator[list[Row]]:
+def _split_rows(rows: list[Row]) -> Iterator[list[Row]]:
     start = size = 0
     for index, row in enumerate(rows):
-        if size + row[1] > batch_bytes and index > start:
+        if size + row[1] > BATCH_BYTES and index > start:
             yield rows[start:index]
             start, size = index, 0
         size += row[1]

@@ -8,8 +8,9 @@ import logging
 import random
 import time
 
+from wedgeline.backoff import compute_backoff
 from wedgeline.errors import StorageError, WedgelineError
-from wedgeline.receiver.congestion import TrafficClass
+from wedgeline.flow.scheduler import TrafficClass
 from wedgeline.receiver.context import ReceiverContext
 
 logger = logging.getLogger(__name__)
@@ -46,7 +47,7 @@ def run_flushes(context: ReceiverContext) -> None:
 def run_retries(context: ReceiverContext) -> None:
     """Never returns. The interval grows while no further record or directory fails."""
     store = context.store
-    interval = MINIMUM_RETRY_INTERVAL
+    failure_count = 0
     retry_time = 0.0
     known_failures = None
     while True:
@@ -55,21 +56,20 @@ def run_retries(context: ReceiverContext) -> None:
         if failures == known_failures and time.monotonic() < retry_time:
             continue
         try:
-            for step in store.retry_unreadable_records():
-                with context.arbiter.admit_operation(TrafficClass.REPAIR_READ, step.byte_count):
-                    context.totals["scrubbed_bytes"] += step.byte_count
+            for step in context.scheduler.iter_scan_steps(TrafficClass.REPAIR, store.retry_unreadable_records()):
+                context.add_total("scrubbed_bytes", step.byte_count)
         except WedgelineError as error:
             logger.warning("retry of unreadable records failed", extra={"error": str(error)})
-        interval = interval * RETRY_BACKOFF_FACTOR if failures == known_failures else MINIMUM_RETRY_INTERVAL
-        interval = min(interval, MAXIMUM_RETRY_INTERVAL)
+        failure_count = failure_count + 1 if failures == known_failures else 1
+        interval = compute_backoff(failure_count, MINIMUM_RETRY_INTERVAL, MAXIMUM_RETRY_INTERVAL, RETRY_BACKOFF_FACTOR)
         retry_time = time.monotonic() + interval
         known_failures = failures
 
 
 def _scrub_collection(context: ReceiverContext, collection_id: int) -> None:
     cpu_time = time.thread_time()
-    for step in context.store.scan(collection_id):
-        context.totals["scrubbed_bytes"] += step.byte_count
+    for step in context.scheduler.iter_scan_steps(TrafficClass.SCRUB, context.store.scan(collection_id)):
+        context.add_total("scrubbed_bytes", step.byte_count)
         delay = max(step.byte_count / context.config.scrub_rate, (time.thread_time() - cpu_time) / MAX_CPU_SHARE)
-        time.sleep(delay * (INGEST_SLOWDOWN if context.arbiter.is_ingest_active() else 1))
+        time.sleep(delay * (INGEST_SLOWDOWN if context.scheduler.core.ingest.is_active(time.monotonic()) else 1))
         cpu_time = time.thread_time()

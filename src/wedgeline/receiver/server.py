@@ -1,7 +1,7 @@
 """The receiver process.
 
 An event loop holds every idle connection and reads its next request. Payloads move on blocking threads: one for each
-write stream, and a bounded number for each other kind of request.
+write stream and each busy reader, and a bounded number for each other kind of request.
 """
 
 import asyncio
@@ -16,7 +16,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NoReturn
 
-from wedgeline.config import ClusterConfig, Role
+from wedgeline.config import IS_FREE_THREADED, ClusterConfig, Role
 from wedgeline.errors import AuthenticationError, WedgelineError
 from wedgeline.observability import configure_logging, start_metrics_server
 from wedgeline.protocol import data
@@ -27,6 +27,7 @@ from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver import reads
 from wedgeline.receiver.context import ReceiverContext
 from wedgeline.receiver.ingest import Ingest
+from wedgeline.receiver.interpreter import replace_interpreter
 from wedgeline.receiver.registry_link import RegistryLink
 from wedgeline.receiver.request_queue import RequestQueue
 from wedgeline.receiver.scrub import run_flushes, run_retries, run_scrub
@@ -34,14 +35,14 @@ from wedgeline.rpc.framing import read_message
 from wedgeline.storage.store import Store
 from wedgeline.transport.connection import Connection
 from wedgeline.transport.listener import Listener
+from wedgeline.transport.usage import sample_usage
 
 logger = logging.getLogger(__name__)
 
 MESSAGE_STALL_TIMEOUT = 2.0  # A peer that stops in the middle of a message loses its connection, and so its buffer.
 MAINTENANCE_INTERVAL = 0.1
+READER_IDLE_TIMEOUT = 0.25  # How long a reader keeps its thread. A pass through the event loop takes the GIL 15 times.
 MAX_STREAM_COUNT = 1024
-READ_THREAD_COUNT = 8
-SLOW_READER_COUNT = 16  # With READ_THREAD_COUNT, as many 9 MB frames as the default read pool holds.
 OBJECT_THREAD_COUNT = 32
 
 
@@ -54,10 +55,10 @@ class Receiver:
         self._link = RegistryLink(cluster, self._context, self._get_health)
         self._sender_streams = RequestQueue("stream", MAX_STREAM_COUNT)
         self._copy_streams = RequestQueue("copy-stream", MAX_STREAM_COUNT)  # Senders must not lock other receivers out.
-        self._object_requests = RequestQueue("object", OBJECT_THREAD_COUNT)
-        self._cache_reads = RequestQueue("cache-read", READ_THREAD_COUNT, SLOW_READER_COUNT)
-        self._disk_reads = RequestQueue("read", READ_THREAD_COUNT, SLOW_READER_COUNT)
-        self._repair_reads = RequestQueue("repair-read", 4)
+        self._object_reads = RequestQueue("object-read", OBJECT_THREAD_COUNT)
+        self._short_requests = RequestQueue("request", OBJECT_THREAD_COUNT)
+        self._frame_reads = RequestQueue("read", MAX_STREAM_COUNT)  # Most of them wait for the scheduler.
+        self._repair_reads = RequestQueue("repair-read", MAX_STREAM_COUNT)
         self._verifications = RequestQueue("verify", 2)
         self._version = importlib.metadata.version("wedgeline")
         start_metrics_server(config.bind_host, config.metrics_port, self._get_metrics)
@@ -66,6 +67,7 @@ class Receiver:
         context = self._context
         tasks: list[Callable[[], None]] = [
             context.populate_pools,
+            context.scheduler.run_polling,
             self._link.run_syncs,
             partial(run_flushes, context),
             partial(run_retries, context),
@@ -79,7 +81,7 @@ class Receiver:
         while not is_stopping.is_set() and not listening.done():
             self._ingest.run_maintenance()
             await asyncio.sleep(MAINTENANCE_INTERVAL)
-        context.store.close()
+        context.store.finish_appends()  # Other threads use the directories until the exit unlocks them.
         logger.info("stopped")
         os._exit(0 if is_stopping.is_set() else 1)  # Threads that are blocked on peers hold nothing that needs saving.
 
@@ -87,52 +89,70 @@ class Receiver:
         connection = Connection(tcp_socket)
         connection.set_timeouts(MESSAGE_STALL_TIMEOUT, MESSAGE_STALL_TIMEOUT)
         read = partial(asyncio.get_running_loop().sock_recv, tcp_socket)
+        request: data.DataRequest | None = None
         try:
             while True:
-                request = await read_message(
+                request = request or await read_message(
                     read, data.data_request_decoder, MAX_DATA_HEADER_SIZE, MESSAGE_STALL_TIMEOUT
                 )
-                if isinstance(request, data.ReadRecords) and request.origin is None:
-                    # Workers that keep up are served from memory, and must not queue behind reads from disk.
-                    serve_cached = partial(reads.serve_records, self._context, connection, request, may_read_disk=False)
-                    if await self._cache_reads.run_request(tcp_socket, request.priority, serve_cached):
-                        continue
-                queue, priority, serve = self._route_request(connection, role, request)
-                await queue.run_request(tcp_socket, priority, serve)
+                queue, serve = self._route_request(connection, role, request)
+                if queue is self._frame_reads:
+                    request = await queue.run_request(tcp_socket, partial(self._serve_reader, connection, role, serve))
+                else:
+                    request = None
+                    await queue.run_request(tcp_socket, serve)
         except WedgelineError as error:
             with contextlib.suppress(OSError):
                 tcp_socket.send(encode_message(Failure.create(error)))
             raise
 
+    def _serve_reader(self, connection: Connection, role: Role, serve: Callable[[], object]) -> data.DataRequest | None:
+        """Serve frame reads for as long as they follow each other. Return a request of another kind."""
+        queue = self._frame_reads
+        while queue is self._frame_reads:
+            serve()
+            if queue.has_waiters or not connection.wait_until_readable(READER_IDLE_TIMEOUT):
+                return None
+            request: data.DataRequest = connection.receive_message(data.data_request_decoder, MAX_DATA_HEADER_SIZE)
+            queue, serve = self._route_request(connection, role, request)
+        return request
+
     def _route_request(
         self, connection: Connection, role: Role, request: data.DataRequest
-    ) -> tuple[RequestQueue, int, Callable[[], object]]:
+    ) -> tuple[RequestQueue, Callable[[], object]]:
         context = self._context
         match request:
-            case data.ReadRecords():
-                queue = self._disk_reads if request.origin is None else self._object_requests
-                serve = partial(reads.serve_records, context, connection, request)
-                return self._repair_reads if request.is_repair else queue, request.priority, serve
+            case data.ReadRecords(is_repair=True):
+                return self._repair_reads, partial(reads.schedule_read, context, connection, request)
+            case data.ReadRecords(origin=None):
+                return self._frame_reads, partial(reads.schedule_read, context, connection, request)
+            case data.ReadRecords():  # Results and attachments come before every frame read.
+                return self._object_reads, partial(reads.serve_records, context, connection, request)
             case data.WriteObject():
-                return self._object_requests, -1, partial(self._ingest.write_object, connection, request)
+                return self._short_requests, partial(self._ingest.write_object, connection, request)
             case data.OpenWriteStream():
                 if role != Role.ADMIN:
                     raise AuthenticationError("the worker credential cannot write frames; use the admin credential")
                 queue = self._copy_streams if request.is_copy else self._sender_streams
-                return queue, 0, partial(self._ingest.serve_stream, connection, request.is_copy)
+                return queue, partial(self._ingest.serve_stream, connection, request)
             case data.DescribeRecords():
-                return self._repair_reads, -1, partial(reads.describe_records, context, connection, request)
+                return self._short_requests, partial(reads.describe_records, context, connection, request)
             case data.VerifyCollection():
-                return self._verifications, 0, partial(reads.verify_collection, context, connection, request)
+                return self._verifications, partial(reads.verify_collection, context, connection, request)
             case data.GetReceiverReport():
-                report = data.ReceiverReport(
-                    self._version,
-                    context.admission.is_serving,
-                    context.store.registry_id,
-                    self._link.seen_position,
-                    self._get_health(),
-                )
-                return self._object_requests, -1, partial(connection.send_message, report)
+                return self._short_requests, lambda: connection.send_message(self._create_report(request))
+
+    def _create_report(self, request: data.GetReceiverReport) -> data.ReceiverReport:
+        context = self._context
+        return data.ReceiverReport(
+            self._version,
+            context.admission.is_serving,
+            context.store.registry_id,
+            self._link.seen_position,
+            self._get_health(),
+            sample_usage(context.store.get_pending_write_bytes()) if request.includes_usage else None,
+            IS_FREE_THREADED,
+        )
 
     def _get_health(self) -> ReceiverHealth:
         context = self._context
@@ -166,7 +186,7 @@ class Receiver:
             "receiver_used_bytes": health.used_bytes,
             "receiver_free_bytes": health.free_bytes,
             "receiver_connections": health.connection_count,
-            "receiver_queued_reads": self._disk_reads.waiter_count,
+            "receiver_queued_reads": self._context.scheduler.core.waiting_count,
             "receiver_accepts_frames": health.accepts_frames,
         }
 
@@ -181,5 +201,6 @@ def _run_or_exit(task: Callable[[], None]) -> None:
 
 
 def serve_receiver(cluster: ClusterConfig, name: str, create_store: Callable[..., Store] = Store) -> NoReturn:
+    replace_interpreter()
     configure_logging(name)
     asyncio.run(Receiver(cluster, name, create_store).serve_until_signal())

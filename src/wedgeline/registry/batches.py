@@ -36,12 +36,11 @@ class BatchQueue:
         self._operation_limit = operation_limit
         self._size_limit = size_limit
         self._closed: deque[Batch] = deque()
-        self._open = Batch(Position(last_position.epoch, last_position.batch + 1))
+        self._open_batch(last_position)
 
-    @property
-    def position(self) -> Position:
-        """The position at which the next write or reply will be confirmed."""
-        return self._open.position
+    def _open_batch(self, last_position: Position) -> None:
+        self.position = Position(last_position.epoch, last_position.batch + 1)  # Of the next write or reply.
+        self._open = Batch(self.position)
 
     @property
     def is_empty(self) -> bool:
@@ -75,4 +74,4 @@ class BatchQueue:
 
     def _close_batch(self) -> None:
         self._closed.append(self._open)
-        self._open = Batch(Position(self.position.epoch, self.position.batch + 1))
+        self._open_batch(self.position)

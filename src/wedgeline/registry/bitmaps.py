@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from wedgeline.protocol.placement import Partition
+from wedgeline.protocol.records import iter_ranges
 
 _Key = TypeVar("_Key")
 
@@ -73,10 +74,19 @@ def find_full_blocks(numbers: BitMap, block_size: int) -> BitMap:
 
 def find_overlapping_blocks(numbers: BitMap, block_size: int) -> BitMap:
     """Return `number // block_size` for each of `numbers`."""
-    block_count = numbers.max() // block_size + 1 if numbers else 0
-    return create_range(0, block_count) - find_full_blocks(
-        create_range(0, block_count * block_size) - numbers, block_size
-    )
+    if not numbers:
+        return BitMap()
+    start, stop = numbers.min() // block_size, numbers.max() // block_size + 1
+    absent_numbers = create_range(start * block_size, stop * block_size) - numbers
+    return create_range(start, stop) - find_full_blocks(absent_numbers, block_size)
+
+
+def expand_blocks(indexes: BitMap, block_size: int) -> BitMap:
+    """Return every number of the blocks `indexes`."""
+    numbers = BitMap()
+    for index_range in iter_ranges(indexes):
+        numbers.add_range(index_range.start * block_size, index_range.stop * block_size)
+    return numbers
 
 
 def _select_periodic(numbers: BitMap, period: int, offset: int, length: int) -> BitMap:
@@ -91,10 +101,13 @@ def _select_periodic(numbers: BitMap, period: int, offset: int, length: int) -> 
 
 def add_numbers(bitmaps: dict[_Key, BitMap], key: _Key, numbers: BitMap) -> None:
     """This and `remove_numbers` keep `bitmaps` free of empty entries."""
-    if key in bitmaps:
+    if key not in bitmaps:
+        if numbers:
+            bitmaps[key] = numbers.copy()
+    elif len(numbers) == 1:  # As for each result. A union would rewrite a container of up to 8 KiB.
+        bitmaps[key].add(numbers.min())
+    else:
         bitmaps[key] |= numbers
-    elif numbers:
-        bitmaps[key] = numbers.copy()
 
 
 def remove_numbers(bitmaps: dict[_Key, BitMap], key: _Key, numbers: BitMap) -> None:

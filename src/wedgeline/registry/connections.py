@@ -17,6 +17,7 @@ logger = logging.getLogger(__name__)
 
 PAUSE_SIZE = 4 << 20  # With this many unsent bytes, no further request is read.
 MAX_UNSENT_SIZE = 4 * MAX_CONTROL_MESSAGE_SIZE  # With this many, the connection is closed.
+MAX_WAITING_SIZE = 64 << 10  # With this many bytes that wait for their turn, no further one is read.
 CALLS_PER_TURN = 64  # After this many calls, other connections have their turn.
 TURN_SECONDS = 0.02  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
 
@@ -51,13 +52,14 @@ class TurnQueue:
 
 
 class ClientConnection(asyncio.Protocol):
-    def __init__(self, role: Role, receive_call: Callable[[Call], None], turns: TurnQueue) -> None:
+    def __init__(self, role: Role, receive_calls: Callable[[list[Call]], None], turns: TurnQueue) -> None:
         self.role = role
-        self.receive_call = receive_call  # A relay replaces it.
+        self.receive_calls = receive_calls  # A relay replaces it.
         self._turns = turns
         self._transport: asyncio.Transport | None = None
         self._parser = MessageParser(call_decoder)
         self._is_writing_paused = False
+        self._is_reading_paused = False
         self._is_turn_scheduled = False
         self._is_new = True
         self.is_worker = False
@@ -81,8 +83,8 @@ class ClientConnection(asyncio.Protocol):
             self._is_new = False
             self._process_calls()
             return
-        if self._is_turn_scheduled and self._transport:
-            self._transport.pause_reading()  # Bounds the bytes that wait for the turn.
+        if self._is_turn_scheduled and self._parser.buffered_size > MAX_WAITING_SIZE:
+            self._set_reading_paused(True)
         self._schedule_turn()
 
     def pause_writing(self) -> None:
@@ -114,22 +116,27 @@ class ClientConnection(asyncio.Protocol):
 
     def _process_calls(self) -> None:
         self._is_turn_scheduled = False
-        for _ in range(CALLS_PER_TURN):
-            if self._transport is None or self._transport.is_closing():
-                return
-            if self._is_writing_paused:
-                self._transport.pause_reading()
-                return
-            try:
-                call = next(self._parser, None)
-            except ProtocolError as error:
-                logger.warning("closing a connection that sent invalid bytes", extra={"error": str(error)})
-                self.abort()
-                return
-            if call is None:
-                self._transport.resume_reading()
-                return
-            self.receive_call(call)
-        if self._transport:
-            self._transport.pause_reading()
+        if self._transport is None or self._transport.is_closing():
+            return
+        if self._is_writing_paused:
+            self._set_reading_paused(True)
+            return
+        calls: list[Call] = []
+        try:
+            while self._parser.buffered_size and len(calls) < CALLS_PER_TURN and (call := next(self._parser, None)):
+                calls.append(call)
+        except ProtocolError as error:
+            logger.warning("closing a connection that sent invalid bytes", extra={"error": str(error)})
+            self.abort()
+        if calls:
+            self.receive_calls(calls)
+        if len(calls) == CALLS_PER_TURN:
+            self._set_reading_paused(True)
             self._schedule_turn()
+        elif self._is_reading_paused:
+            self._set_reading_paused(False)
+
+    def _set_reading_paused(self, is_paused: bool) -> None:
+        self._is_reading_paused = is_paused
+        if self._transport and not self._transport.is_closing():
+            (self._transport.pause_reading if is_paused else self._transport.resume_reading)()

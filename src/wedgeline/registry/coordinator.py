@@ -14,21 +14,14 @@ from functools import partial
 from wedgeline.config import ClusterConfig, Role
 from wedgeline.errors import RegistryMismatchError, UnavailableError, WedgelineError
 from wedgeline.health.findings import SEVERITIES
-from wedgeline.observability import start_metrics_server
+from wedgeline.health.metrics import compute_group_metrics, compute_status_metrics
+from wedgeline.observability import MetricValue, start_metrics_server
 from wedgeline.protocol.control import Call
 from wedgeline.protocol.placement import Membership, ReceiverInfo
 from wedgeline.registry.connections import ClientConnection, TurnQueue
-from wedgeline.registry.core import (
-    TICK_INTERVAL,
-    CloseConnection,
-    CoordinatorCore,
-    Output,
-    Phase,
-    SendAnswer,
-    StartRelay,
-)
+from wedgeline.registry.core import TICK_INTERVAL, CloseConnection, CoordinatorCore, Phase, SendAnswer, StartRelay
 from wedgeline.registry.etcd import EtcdStore, RevisionCompactedError
-from wedgeline.registry.packed_parts import ReadPart, WritePart
+from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 from wedgeline.registry.relay import MAX_RELAY_HANDSHAKE_COUNT, relay_connection
 from wedgeline.registry.state import Settings
 from wedgeline.registry.store import ReadHead, ReadPage, StoreRequest, StoreResult
@@ -66,7 +59,7 @@ class Coordinator:
         self._turns = TurnQueue()
         self._logged_state = (Phase.STANDBY, False)
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._metrics: dict[str, float] = {}
+        self._metrics: dict[str, MetricValue] = {}
 
     async def serve_forever(self) -> None:
         stop_metrics_server = start_metrics_server(self._node.bind_host, self._node.metrics_port, lambda: self._metrics)
@@ -111,43 +104,53 @@ class Coordinator:
 
     # The core
 
-    def _deliver_event(self, event: Callable[[], None] | None = None) -> None:
+    def _deliver_event(self, event: Callable[..., None] | None = None, *arguments: object) -> None:
         """Pass an event to the core. Its outputs are taken after the other events of this turn of the loop."""
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
             asyncio.get_running_loop().call_soon(self._call_core, self._flush_outputs)
-        self._call_core(event)
+        self._call_core(event, *arguments)
 
-    def _call_core(self, event: Callable[[], None] | None) -> None:
+    def _call_core(self, event: Callable[..., None] | None, *arguments: object) -> None:
         if self._failure.done():
             return
         try:
             self._core.advance_time(time.monotonic(), time.time())
             if event:
-                event()
+                event(*arguments)
         except RegistryMismatchError as error:
             self._stop_serving(error)
-        except Exception:
+        except Exception as error:
             logger.exception("the state machine failed; its state is loaded again from etcd")
-            self._core.step_down()
+            self._core.recover_from_error(error)
 
     def _flush_outputs(self) -> None:
         self._is_flush_scheduled = False
         core = self._core
         if core.phase == Phase.HALTED:
             raise RegistryMismatchError(core.halt_reason)
+        answers: dict[int, list[bytes]] = {}  # By connection id.
         for output in core.take_outputs():
-            self._execute_output(output)
+            if isinstance(output, SendAnswer):
+                answers.setdefault(output.connection_id, []).append(output.data)
+            else:
+                self._send_answers(answers)
+                self._execute_output(output)
+        self._send_answers(answers)
         if (core.phase, core.is_active) != self._logged_state:
             self._logged_state = (core.phase, core.is_active)
             epoch = core.head.position.epoch if core.head else 0
             logger.info("phase changed", extra={"phase": core.phase.value, "is_active": core.is_active, "epoch": epoch})
 
-    def _execute_output(self, output: Output) -> None:
-        if isinstance(output, SendAnswer):
-            if connection := self._connections.get(output.connection_id):
-                connection.send_answer(output.data)
-        elif isinstance(output, CloseConnection):
+    def _send_answers(self, answers: dict[int, list[bytes]]) -> None:
+        """Write once to each connection, since a system call costs as much as a request. `answers` is emptied."""
+        for connection_id, messages in answers.items():
+            if connection := self._connections.get(connection_id):
+                connection.send_answer(b"".join(messages))
+        answers.clear()
+
+    def _execute_output(self, output: CloseConnection | StartRelay | ReadPart | WritePart | StoreRequest) -> None:
+        if isinstance(output, CloseConnection):
             if connection := self._connections.get(output.connection_id):
                 connection.close()
         elif isinstance(output, StartRelay):
@@ -167,11 +170,14 @@ class Coordinator:
     async def _serve_connection(self, tcp_socket: socket.socket, role: Role) -> None:
         connection_id = next(self._connection_ids)
 
-        def receive_call(call: Call) -> None:
-            self._deliver_event(partial(self._core.receive_call, connection_id, role, call))
-            connection.is_worker = connection_id in self._core.worker_connection_ids
+        def pass_calls(calls: list[Call]) -> None:
+            for call in calls:
+                self._core.receive_call(connection_id, role, call)
+            connection.is_worker = connection.is_worker or connection_id in self._core.worker_connection_ids
 
-        connection = self._connections[connection_id] = ClientConnection(role, receive_call, self._turns)
+        connection = self._connections[connection_id] = ClientConnection(
+            role, partial(self._deliver_event, pass_calls), self._turns
+        )
         try:
             await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, tcp_socket)
             await connection.closed.wait()
@@ -180,7 +186,7 @@ class Coordinator:
             del self._connections[connection_id]
             if relay_task := self._relay_tasks.pop(connection_id, None):
                 relay_task.cancel()
-            self._deliver_event(partial(self._core.close_connection, connection_id))
+            self._deliver_event(self._core.close_connection, connection_id)
 
     def _start_relay(self, relay: StartRelay) -> None:
         connection = self._connections.get(relay.connection_id)
@@ -222,12 +228,12 @@ class Coordinator:
             else:
                 result = await self._store.commit_transaction(request)
         except RevisionCompactedError:  # Another coordinator has reclaimed space during the load.
-            self._deliver_event(partial(self._core.abandon_load, request))
+            self._deliver_event(self._core.abandon_load, request)
             return
         except UnavailableError as error:
             level = logging.DEBUG if isinstance(request, ReadHead) else logging.WARNING
             logger.log(level, "etcd request failed", extra={"request": type(request).__name__, "error": str(error)})
-        self._deliver_event(partial(self._core.finish_store_request, request, result))
+        self._deliver_event(self._core.finish_store_request, request, result)
 
     async def _watch_store(self) -> None:
         status = self._core.store_status
@@ -283,11 +289,11 @@ class Coordinator:
         except WedgelineError as error:
             logger.warning("part request failed", extra={"request": type(request).__name__, "error": str(error)})
             outcome = error
-        self._deliver_event(partial(self._core.finish_part_request, request, outcome))
+        self._deliver_event(self._core.finish_part_request, request, outcome)
 
-    def _collect_metrics(self) -> dict[str, float]:
+    def _collect_metrics(self) -> dict[str, MetricValue]:
         core = self._core
-        metrics: dict[str, float] = {
+        metrics: dict[str, MetricValue] = {
             "coordinator_active": core.is_active,
             "coordinator_epoch": core.head.position.epoch if core.head else 0,
             "coordinator_connections": len(self._connections),
@@ -314,8 +320,8 @@ class Coordinator:
             except Exception:  # A defect in a health rule must not end each coordinator in turn.
                 logger.exception("the health cannot be assessed")
                 return metrics | {"health": max(SEVERITIES.values())}
-            metrics["health"] = SEVERITIES[status.health]
-            metrics["archive_backlog_frames"] = status.archive.backlog_frame_count if status.archive else 0
+            metrics |= compute_status_metrics(status)
+            metrics |= compute_group_metrics(status)
         return metrics
 
 

@@ -21,16 +21,17 @@ from typing import get_args
 import msgspec
 
 from wedgeline.config import Role
-from wedgeline.errors import AuthenticationError, ProtocolError, RegistryMismatchError, UnavailableError, WedgelineError
+from wedgeline.errors import AuthenticationError, ProtocolError, RegistryMismatchError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import decode_message, encode_message, encode_value
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.records import ID_COUNTER_BITS
-from wedgeline.registry import election, schema
+from wedgeline.registry import election, migration, schema
 from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, Batch, BatchQueue
 from wedgeline.registry.clock import Clock
-from wedgeline.registry.machine import StateMachine
-from wedgeline.registry.packed_parts import ReadPart, WritePart
+from wedgeline.registry.damaged_records import DamagedRecords
+from wedgeline.registry.machine import HandlerError, StateMachine
+from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 from wedgeline.registry.quota import QUOTA_HINT
 from wedgeline.registry.state import Settings, State, StoreStatus
 from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage, StoreRequest, StoreResult, Transaction
@@ -46,6 +47,7 @@ RELAY_REPORT_DELAY = 1.0  # A relay that lasts this long was not caused by a mer
 ID_COUNTER_LIMIT = 1 << (ID_COUNTER_BITS - 1)  # An epoch that has used this many ids is ended.
 
 WORKER_REQUEST_TYPES = frozenset(get_args(control.WorkerRequest))
+CONNECTION_REQUEST_TYPES = frozenset((control.Hello, control.Ping, control.OpenRelay))
 LEASE_REQUEST_TYPES = frozenset((control.ClaimWedge, control.RenewLease, control.CommitResult))
 
 
@@ -57,8 +59,7 @@ class Phase(enum.StrEnum):
     HALTED = "halted"
 
 
-@dataclass(frozen=True, slots=True)
-class SendAnswer:
+class SendAnswer(msgspec.Struct, frozen=True, gc=False):
     connection_id: int
     data: bytes  # One framed `Answer`.
 
@@ -114,6 +115,8 @@ class CoordinatorCore:
         self._in_flight: InFlight | None = None
         self._read: ReadHead | ReadPage | None = None
         self._record_types: list[type[schema.Record]] = []  # Still to be loaded.
+        self._damaged_records = DamagedRecords()  # What the loads since the last complete one have met.
+        self._load_error: str | None = None  # Of the last load.
         self._part_requests: list[ReadPart | WritePart] = []
         self._is_store_reachable = False
         self._is_suspended = False  # Active, but cut off from etcd: clients are sent to look for a successor.
@@ -180,25 +183,19 @@ class CoordinatorCore:
     def receive_call(self, connection_id: int, role: Role, call: control.Call) -> None:
         try:
             request = decode_message(control.request_decoder, call.request)
-            if role != Role.ADMIN and type(request) not in WORKER_REQUEST_TYPES:
+            if type(request) not in WORKER_REQUEST_TYPES and role != Role.ADMIN:
                 raise AuthenticationError(
                     f"the worker credential does not permit {type(request).__name__}; use the admin's cluster file"
                 )
-            if isinstance(request, control.Hello):
-                self._register_client(connection_id, request)
-            elif connection_id not in self._client_ids and not isinstance(request, control.Ping | control.OpenRelay):
+            if type(request) in CONNECTION_REQUEST_TYPES:
+                self._answer_connection_request(connection_id, call, request)
+                return
+            if connection_id not in self._client_ids:
                 raise ProtocolError("a connection must start with Hello")
         except WedgelineError as error:
             self._answer_at_once(connection_id, call.call_id, Failure.create(error))
             return
-        if isinstance(request, control.OpenRelay) and (node_name := self._find_relay_target()):
-            # The target gets `Ping`, which it answers itself, so no route has two relays.
-            first_call = msgspec.structs.replace(call, request=msgspec.Raw(encode_value(control.Ping())))
-            self.close_connection(connection_id)
-            self._outputs.append(StartRelay(connection_id, node_name, first_call))
-        elif isinstance(request, control.Hello | control.Ping | control.OpenRelay):
-            self._answer_at_once(connection_id, call.call_id, self._describe_self())
-        elif self.machine is None or not self.is_active:
+        if self.machine is None or not self.is_active:
             self._answer_at_once(connection_id, call.call_id, control.NotActive())
         elif call.registry_id not in (None, registry_id := self.machine.state.head.registry_id):
             mismatch = RegistryMismatchError(
@@ -216,13 +213,29 @@ class CoordinatorCore:
         else:
             if type(request) in LEASE_REQUEST_TYPES:
                 self.worker_connection_ids.add(connection_id)
-            try:
-                self.machine.receive_request(connection_id, call.call_id, request)
-            except Exception as error:
-                # The driver discards the machine. An unanswered call would be repeated to each successor.
-                failure = UnavailableError(f"internal error in the registry: {error!r:.200}; see the coordinator's log")
-                self._answer_at_once(connection_id, call.call_id, Failure.create(failure))
-                raise
+            self.machine.receive_request(connection_id, call.call_id, request)
+
+    def _answer_connection_request(self, connection_id: int, call: control.Call, request: control.Request) -> None:
+        if isinstance(request, control.Hello):
+            if request.epoch not in (None, self._describe_self().epoch):
+                self._answer_at_once(connection_id, call.call_id, control.NotActive())
+                return
+            self._register_client(connection_id, request)
+        if isinstance(request, control.OpenRelay) and (node_name := self._find_relay_target()):
+            # The target gets `Ping`, which it answers itself, so no route has two relays.
+            first_call = msgspec.structs.replace(call, request=msgspec.Raw(encode_value(control.Ping())))
+            self.close_connection(connection_id)
+            self._outputs.append(StartRelay(connection_id, node_name, first_call))
+        else:
+            self._answer_at_once(connection_id, call.call_id, self._describe_self())
+
+    def recover_from_error(self, error: Exception) -> None:
+        """Call after any other method has raised `error`. An unanswered call would be repeated to each successor."""
+        if isinstance(error, HandlerError):
+            self._answer_at_once(error.call.connection_id, error.call.call_id, error.failure)
+        if self.phase == Phase.LOADING:
+            self._load_error = f"its load of the registry failed: {error!r:.400}"
+        self.step_down()
 
     def _register_client(self, connection_id: int, hello: control.Hello) -> None:
         if connection_id in self._client_ids:
@@ -281,6 +294,7 @@ class CoordinatorCore:
             detail = "it cannot reach a quorum of etcd"
         else:
             detail = self.halt_reason or (self.head.halt_reason if self.head else None) or self.phase.value
+            detail += f"; {self._load_error}" if self._load_error else ""
         return control.Pong(False, epoch, detail, self._find_relay_target())
 
     # The store
@@ -369,9 +383,8 @@ class CoordinatorCore:
             return
         self._seen_position = batch.position
         for connection_id, data in batch.answers:
-            machine.held_answer_sizes[connection_id] -= len(data)
-            if not machine.held_answer_sizes[connection_id]:
-                del machine.held_answer_sizes[connection_id]
+            if held_size := machine.held_answer_sizes.pop(connection_id) - len(data):
+                machine.held_answer_sizes[connection_id] = held_size
             if connection_id in self._client_ids:
                 self._outputs.append(SendAnswer(connection_id, data))
         if latency >= OUTAGE_SECONDS:
@@ -398,8 +411,10 @@ class CoordinatorCore:
         """Heartbeats continue meanwhile, so that a long load is not taken for a failure."""
         self.phase = Phase.LOADING
         batches = BatchQueue(head.position, self._operation_limit)
-        self.machine = StateMachine(State(head, self._settings, self.clock, batches), self.store_status)
-        self._record_types = list(schema.LOAD_ORDER)
+        state = State(head, self._settings, self.clock, batches)
+        state.damaged_records = self._damaged_records
+        self.machine = StateMachine(state, self.store_status)
+        self._record_types = list(migration.LOAD_ORDER)
         self._read_first_page(self.revision)
 
     def _read_first_page(self, revision: int) -> None:
@@ -409,8 +424,7 @@ class CoordinatorCore:
     def _load_page(self, request: ReadPage, page: Page) -> None:
         machine, self._read = self.machine, None
         assert machine is not None
-        for value in page.values:
-            machine.restore_record(schema.decode_stored(value, self._record_types[0]))
+        machine.restore_page(self._record_types[0], page.values, is_retry=self._load_error is not None)
         if page.next_key is not None:
             self._start_read(ReadPage(request.prefix, page.next_key, request.limit, request.revision))
             return
@@ -419,6 +433,7 @@ class CoordinatorCore:
             self._read_first_page(request.revision)
             return
         machine.finish_restore()
+        self._damaged_records, self._load_error = DamagedRecords(), None
         self.phase = Phase.ACTIVE
         for connection_id, client_id in self._client_ids.items():
             machine.open_connection(connection_id, client_id)

@@ -6,6 +6,7 @@ A restore is a chain of conditional transactions, like a coordinator's. The firs
 marks the head, so that none takes over from a partial registry. The last removes the mark, and starts a recovery epoch.
 """
 
+import contextlib
 import secrets
 
 import msgspec
@@ -14,8 +15,9 @@ import xxhash
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError
 from wedgeline.protocol.messages import Position
-from wedgeline.registry import schema
+from wedgeline.registry import migration, schema
 from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, BATCH_SIZE_LIMIT
+from wedgeline.registry.damaged_records import DamagedRecords, LoadError
 from wedgeline.registry.election import RESTORE_HALT_REASON, create_first_head, decode_head
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.recovery import EPOCH_MARGIN, retry_until_available
@@ -45,6 +47,39 @@ def decode_dump(content: bytes, file_name: str) -> Dump:
 def count_runs(dump: Dump) -> int:
     prefix = schema.RunRecord.format_key()
     return sum(key.startswith(prefix) for key in dump)
+
+
+def omit_damaged_records(dump: Dump) -> Dump:
+    """Return `dump` without the records that cannot be decoded, and without those that a load skips with them."""
+    damaged_records, records = DamagedRecords(), {}
+    record_types = {
+        key: record_type
+        for record_type in migration.LOAD_ORDER
+        for prefix in [record_type.format_key()]
+        for key in dump
+        if key.startswith(prefix)
+    }
+    for key, record_type in record_types.items():
+        try:
+            records[key] = record = schema.decode_stored(dump[key], record_type)
+        except Exception as error:
+            try:
+                damaged_records.add_error(key, record_type, error)
+            except LoadError as load_error:
+                raise PreconditionError(f"cannot omit {load_error}; restore an earlier dump") from error
+        else:
+            if isinstance(record, schema.RunRecord):
+                damaged_records.add_run(record)
+    frame_set_ids = [record.frame_set_id for record in records.values() if isinstance(record, schema.FrameSetRecord)]
+    with contextlib.suppress(LoadError):
+        damaged_records.validate_load(frame_set_ids)
+    omitted_keys = {key for key, record_type in record_types.items() if damaged_records.is_skipped(key, record_type)}
+    remainder = {key: value for key, value in dump.items() if key not in omitted_keys}
+    for key, record in records.items() if damaged_records.collection_ids else ():
+        if isinstance(record, schema.ArchiveRecord):  # An archiver must not take the omitted runs for deleted ones.
+            record.deleted_id_bound = min(record.deleted_id_bound, min(damaged_records.collection_ids) - 1)
+            remainder[key] = schema.encode_stored(record)
+    return remainder
 
 
 async def read_dump(config: ClusterConfig) -> Dump:
@@ -78,7 +113,7 @@ async def _mark_head(store: EtcdStore, dumped_head: schema.Head, seen_epoch: int
                 f"the registry is not empty (its run count is {len(runs)}), and a restore discards everything since "
                 "the dump; save it with `wedgeline registry dump`, then pass --force"
             )
-    prefixes = [record_type.format_key() for record_type in schema.LOAD_ORDER]
+    prefixes = [record_type.format_key() for record_type in migration.LOAD_ORDER]
     while True:  # A transaction that is refused returns the present head.
         previous = decode_head(value)
         epoch = max(seen_epoch, previous.position.epoch if previous else 0) + EPOCH_MARGIN

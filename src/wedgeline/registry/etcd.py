@@ -162,7 +162,8 @@ class EtcdStore:
             serializable=True,
         )
         response = await self._call_members("Range", request, PAGE_HEDGE_DELAY, REQUEST_TIMEOUT)
-        return Page([entry.value for entry in response.kvs], response.kvs[-1].key + b"\0" if response.more else None)
+        values = {entry.key: entry.value for entry in response.kvs}
+        return Page(values, response.kvs[-1].key + b"\0" if response.more else None)
 
     async def read_prefix(self, prefix: bytes) -> dict[bytes, bytes]:
         """Return the present keys and values under `prefix`. gRPC limits them to 2 GiB in all."""

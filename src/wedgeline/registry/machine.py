@@ -9,10 +9,10 @@ the whole machine is discarded when a transaction is refused.
 """
 
 import hashlib
+import itertools
+import logging
 import math
-from collections import Counter
 from collections.abc import Callable
-from functools import partial
 from typing import Any
 
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
@@ -20,38 +20,67 @@ from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_message
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.messages import Failure, Position
-from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, decode_bitmap
-from wedgeline.registry import schema
-from wedgeline.registry.exports.archiving import ArchiveScheduler
-from wedgeline.registry.exports.deletion import Deleter
-from wedgeline.registry.exports.recording import ExportRecorder
-from wedgeline.registry.frame_sets.finishing import Finisher
-from wedgeline.registry.frame_sets.report_barrier import confirm_cluster_gaps
+from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, Series, decode_bitmap
+from wedgeline.registry import migration, schema
+from wedgeline.registry.archive.destinations import Destinations
+from wedgeline.registry.archive.scheduler import ArchiveScheduler
+from wedgeline.registry.frame_sets.conflicts import resolve_conflicts
+from wedgeline.registry.frame_sets.forgotten import validate_run_id
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
-from wedgeline.registry.observer import Observer
-from wedgeline.registry.overview import Overview
-from wedgeline.registry.packed_parts import PartMissError
+from wedgeline.registry.model.replica_policy import group_objects
+from wedgeline.registry.model.run import Run
 from wedgeline.registry.packing import Packer
-from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.quota import handle_call_when_full
-from wedgeline.registry.replicas.inventory import Receiver
 from wedgeline.registry.replicas.orphans import OrphanCollector
 from wedgeline.registry.replicas.receivers import Receivers
 from wedgeline.registry.replicas.reconciler import Reconciler
-from wedgeline.registry.run_status import RunReporter
-from wedgeline.registry.runs.catalog import Catalog
+from wedgeline.registry.retention.deletion import Deleter
+from wedgeline.registry.retention.discards import DiscardPolicy
+from wedgeline.registry.retention.last_copy import LastCopyGuard
+from wedgeline.registry.retention.policy import Retention
 from wedgeline.registry.runs.exclusion import Excluder
-from wedgeline.registry.runs.queries import RunQueries
+from wedgeline.registry.runs.finishing import Finisher
+from wedgeline.registry.runs.requests import RunRequests
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State, StoreStatus
+from wedgeline.registry.status.observer import Observer
+from wedgeline.registry.status.overview import Overview
+from wedgeline.registry.status.queries import RunQueries
+from wedgeline.registry.status.run_status import RunReporter
+
+logger = logging.getLogger(__name__)
 
 RECONNECT_GRACE = 0.5
 OUTAGE_RECONNECT_GRACE = 5.0  # After an outage, clients are still looking for the active coordinator.
+MAX_EPOCH_COUNT = 1000  # Epoch records that are kept. A position in an older epoch is accepted without a check.
 MAX_PARKED_CALL_COUNT = 4096  # For one client.
 MAX_HELD_ANSWER_SIZE = 64 << 20  # Bytes of unconfirmed answers for one connection.
 
 Handler = Callable[[PendingCall, Any], control.Reply | Topic]
+# These change no durable state, so an exception in one fails only that call. Clients poll them.
+QueryRequest = (
+    control.GetClusterStatus
+    | control.GetRunStatus
+    | control.SearchRuns
+    | control.GetGaps
+    | control.GetWedgeMap
+    | control.GetWedgeHistory
+    | control.GetResult
+    | control.ListResults
+    | control.GetFrameTable
+    | control.GetConflictingFrames
+)
+
+
+class HandlerError(Exception):
+    """A handler may have made half of a change. The call gets `failure` at once, and the machine is discarded."""
+
+    def __init__(self, call: PendingCall, failure: Failure) -> None:
+        super().__init__(f"the handler of {type(call.request).__name__} failed")
+        self.call = call
+        self.failure = failure
 
 
 class StateMachine:
@@ -63,91 +92,138 @@ class StateMachine:
         self._sealer = Sealer(state, sessions)
         self._packer = Packer(state)
         self.reconciler = Reconciler(state, sessions, self._sealer, OrphanCollector(state, scheduler, self._packer))
-        self._receivers = Receivers(state, sessions, self._sealer, self.reconciler)
-        self._finisher = Finisher(state, sessions)
-        self.excluder = Excluder(state, scheduler)
+        self._receivers = Receivers(state, sessions, self._sealer, self.reconciler, store_status.timer_failures)
+        self.excluder = Excluder(state, scheduler, sessions)
+        self._finisher = Finisher(state, sessions, self.excluder)
         self._epochs: dict[int, schema.EpochRecord] = {}
+        self._old_records: list[schema.Record] = []
         self._client_ids: dict[int, str] = {}  # By connection id.
         self._grace_deadlines: dict[str, float] = {}  # Of disconnected clients.
         self._proof_cache = (Position(), b"")
         self._shared_position = Position()
         self._shared_outcomes: dict[control.Request, control.Reply] = {}
-        self.held_answer_sizes: Counter[int] = Counter()  # By connection id.
-        self._observer = Observer(state, store_status, scheduler, sessions, self._sealer)
-        catalog = Catalog(state)
-        recorder = ExportRecorder(state)
-        self._archive = archive = ArchiveScheduler(state, recorder, catalog, self.excluder)
-        reporter = RunReporter(state, self._observer, archive)
+        self.held_answer_sizes: dict[int, int] = {}  # By connection id.
+        run_requests = RunRequests(state, self.excluder)
+        destinations = Destinations(state)
+        discards = DiscardPolicy(state)
+        guard = LastCopyGuard(state, self._sealer, discards)
+        retention = Retention(state, guard, discards, run_requests, self.excluder, scheduler)
+        self._archive = archive = ArchiveScheduler(state, destinations, retention)
+        self._observer = Observer(state, store_status, scheduler, sessions, self._sealer, archive)
+        reporter = RunReporter(state, self._observer, scheduler)
         queries = RunQueries(state, reporter)
-        deleter = Deleter(state, sessions, scheduler)
-        self.overview = overview = Overview(
-            state, store_status, reporter, sessions, self._observer, self.reconciler, archive
-        )
+        deleter = Deleter(state, sessions, scheduler, guard, discards)
+        self.overview = overview = Overview(state, store_status, reporter, self._observer, self.reconciler)
+        self._timer_failures = store_status.timer_failures
+        self._timer_tasks: dict[str, Callable[[], None]] = {
+            "the expiry of clients": self._expire_clients,
+            "the expiry of leases": scheduler.expire_leases,
+            "the expiry of archivers": archive.expire_slots,
+            "the sealing of silent senders": sessions.seal_silent_sessions,
+            "the expiry of receivers": self._receivers.expire_receivers,
+            "the reconciliation of copies": self.reconciler.advance_reconciliation,
+            "the retirement of receivers": self._receivers.retire_drained_receivers,
+            "the finishing of runs": self._finisher.apply_pending_finishes,
+            "packing": self._packer.start_jobs,
+            "the search for lost results": state.lost_results.advance_searches,
+            "the sampling of status": self._observer.sample_state,
+        }
         self._handlers: dict[type, Handler] = {
             control.GetMembership: lambda _call, _request: control.MembershipReply(state.membership),
-            control.ReserveRun: catalog.reserve_run,
-            control.CreateRun: archive.create_run,
-            control.GetRun: catalog.get_run,
-            control.ListRuns: catalog.list_runs,
+            control.ReserveRun: run_requests.reserve_run,
+            control.CreateRun: retention.create_run,
+            control.GetRun: run_requests.get_run,
+            control.ListRuns: run_requests.list_runs,
             control.ExcludeFrames: self.excluder.exclude_frames,
-            control.SetPaused: catalog.set_paused,
-            control.SetPriority: catalog.set_priority,
-            control.RecordExport: recorder.record_export,
-            control.RecordResultExport: recorder.record_result_export,
-            control.GetExports: recorder.get_exports,
-            control.GetLostRecords: recorder.get_lost_records,
+            control.SetPaused: run_requests.set_paused,
+            control.SetPriority: run_requests.set_priority,
+            control.OpenExport: archive.open_export,
+            control.ReportFiles: destinations.report_files,
+            control.ReportScrub: destinations.report_scrub,
+            control.RecordResultExport: destinations.record_result_export,
+            control.GetExports: destinations.get_exports,
+            control.GetLostRecords: destinations.get_lost_records,
             control.OpenArchive: archive.open_archive,
             control.ForgetArchive: archive.forget_archive,
             control.ClaimArchiveJob: archive.claim_job,
+            control.ReportFileConflicts: archive.report_conflicts,
             control.RenewArchiveJob: archive.renew_job,
             control.FailArchiveJob: archive.fail_job,
             control.CommitArchiveJob: archive.commit_job,
+            control.AdoptRun: archive.adopt_run,
             control.PlanDeletion: deleter.plan_deletion,
             control.DeleteRun: deleter.delete_run,
+            control.ResolveConflicts: lambda _call, request: resolve_conflicts(state, request),
             control.FinishRun: self._finisher.finish_run,
             control.OpenSession: sessions.open_session,
-            control.ReportFrames: sessions.report_frames,
+            control.ReportFrames: self._report_frames,
             control.ClaimWedge: scheduler.claim_wedge,
             control.CancelClaim: scheduler.cancel_claim,
             control.RenewLease: scheduler.renew_lease,
             control.ReleaseLease: scheduler.release_lease,
             control.CommitResult: scheduler.commit_result,
             control.GetFrameTable: queries.get_frame_table,
+            control.GetConflictingFrames: queries.get_conflicting_frames,
             control.GetRunStatus: queries.get_run_status,
             control.GetGaps: queries.get_gaps,
+            control.ListFaults: queries.list_faults,
             control.GetResult: queries.get_result,
             control.ListResults: queries.list_results,
+            control.GetArchivedObjects: queries.get_archived_objects,
             control.GetWedgeHistory: queries.get_wedge_history,
             control.GetWedgeMap: queries.get_wedge_map,
             control.GetRequiredRecords: queries.get_required_records,
             control.SearchRuns: overview.search_runs,
-            control.GetClusterStatus: partial(confirm_cluster_gaps, state, overview.get_cluster_status),
+            control.GetClusterStatus: overview.get_cluster_status,
             control.DrainReceiver: self._receivers.drain_receiver,
-            control.SyncReceiver: self._receivers.sync_receiver,
+            control.AcceptDisks: self._receivers.accept_disks,
+            control.SyncReceiver: self._sync_receiver,
         }
 
     # Loading
 
-    def restore_record(self, record: schema.Record) -> None:
-        """Records arrive in `schema.LOAD_ORDER`, and in key order within a type. `finish_restore` follows them."""
+    def restore_page(self, record_type: type[schema.Record], values: dict[bytes, bytes], is_retry: bool) -> None:
+        """Pages arrive in `migration.LOAD_ORDER`, and in key order within a type. `finish_restore` follows them.
+
+        With `is_retry`, each record is completed by itself. That is slower, but shows which one an exception is due to.
+        """
+        damaged_records = self.state.damaged_records
+        for key, value in values.items():
+            if damaged_records.errors and damaged_records.is_skipped(key, record_type):
+                continue
+            try:
+                self._restore_record(schema.decode_stored(value, record_type))
+                if is_retry:
+                    self._packer.finish_page()
+            except Exception as error:
+                damaged_records.add_error(key, record_type, error)
+        self._packer.finish_page()
+
+    def _restore_record(self, record: schema.Record) -> None:
         state = self.state
         match record:
             case schema.WedgeRecord():
                 self.scheduler.restore_wedge(record)
+            case schema.RunSummaryRecord():
+                self._packer.restore_run(record)
+            case schema.FrameSummaryRecord():
+                self._packer.restore_frame_set(record, migration.decode_summary_frames(record))
             case schema.EpochRecord():
                 self._epochs[record.epoch] = record
             case schema.MembershipRecord():
                 self._receivers.restore_membership(record)
             case schema.OrphanRecord():
                 self.reconciler.orphans.restore_record(record)
+            case schema.ReleasedObjectsRecord():
+                state.locations.release_objects(Series(record.run_id, record.origin), decode_bitmap(record.numbers))
             case schema.TombstoneRecord():
                 state.tombstones.add(record.collection_id)
             case schema.FrameSetRecord():
                 self._finisher.restore_frame_set(state.add_frame_set(record))
             case _ if isinstance(record, schema.COPY_RECORD_TYPES):
                 state.copies.restore_record(record)
-            case schema.FrameSummaryRecord():
-                self._packer.restore_frame_set(record)
+            case _ if isinstance(record, migration.OLD_RECORD_TYPES):
+                self._old_records.append(record)
             case schema.LostPartRecord():
                 self._packer.forget_part(record)
             case schema.FrameLogRecord():
@@ -155,32 +231,49 @@ class StateMachine:
             case schema.SessionRecord():
                 self.sessions.add_session(record)
             case schema.RunRecord():
+                state.damaged_records.add_run(record)
                 state.add_run(record)
             case schema.ExclusionRecord():
-                state.runs[record.run_id].add_exclusion(decode_bitmap(record.frames), record.reason)
-            case schema.RunSummaryRecord():
-                self._packer.restore_run(record)
+                self.excluder.restore_exclusion(record)
 
     def finish_restore(self) -> None:
-        state = self.state
+        state, damaged_records = self.state, self.state.damaged_records
+        damaged_records.validate_load(state.frame_sets)
+        migration.migrate_records(state, self._old_records)
         for frame_set_id in state.frame_sets:
             if released_frames := state.copies.get_frame_copies(frame_set_id).released.numbers:
-                state.locations.discard_frames(frame_set_id, released_frames)
+                state.locations.release_frames(frame_set_id, released_frames)
         for run in state.runs.values():
-            run.committed.sort(key=lambda wedge: wedge.result.cursor if wedge.result else 0)
-            pointers = [wedge.result.pointer for wedge in run.committed if wedge.result]
-            sizes = {pointer.object_id: pointer.size for pointer in pointers}
-            state.locations.require_new_objects(run.run_id, sizes, state.batches.position)
-            run.advance_watermark()
-            self.scheduler.clear_pin_without_result(run)
-        if not state.membership.version:
-            state.locations.receivers.update({info.name: Receiver(info) for info in state.settings.receivers})
-            state.save_membership()
+            with damaged_records.record_errors(run.record):
+                self._finish_run_restore(run)
+        self._receivers.finish_restore()
+        for frame_set in state.frame_sets.values():
+            with damaged_records.record_errors(frame_set.record):
+                self.excluder.attach_stages(frame_set)
+                self.excluder.exclude_reported_gaps(frame_set)
+        damaged_records.validate_load(state.frame_sets)
+        for epoch in sorted(self._epochs)[:-MAX_EPOCH_COUNT]:
+            state.batches.delete_key(self._epochs.pop(epoch).key)
+            state.batches.end_group()
         self.sessions.finish_restore()
         for token, lease in list(self.scheduler.leases.items()):
             if token >> ID_COUNTER_BITS < state.head.recovery_epoch:  # Its revocation may be among the lost writes.
                 self.scheduler.revoke_client_leases(lease.terms.client_id)
         self.restart_timers()
+
+    def _finish_run_restore(self, run: Run) -> None:
+        state = self.state
+        if state.runs_by_name[run.info.name] is not run:  # A later run took the name while this record was damaged.
+            run.info = run.record.info = state.find_unused_name(run.info)
+            state.runs_by_name[run.info.name] = run
+            state.batches.put_record(run.record)
+            state.batches.end_group()
+        run.committed.sort(key=lambda wedge: wedge.result.cursor if wedge.result else 0)
+        pointers = [wedge.result.pointer for wedge in run.committed if wedge.result]
+        for group in group_objects(itertools.filterfalse(state.locations.is_object_released, pointers)):
+            state.locations.require_records(*group, state.batches.position)
+        run.advance_watermark()
+        self.scheduler.clear_pin_without_result(run)
 
     def has_position(self, position: Position) -> bool:
         """Whether `position` is in this registry's history, or in an epoch that a recovery has written off."""
@@ -189,8 +282,9 @@ class StateMachine:
             return True
         if position.epoch == head.position.epoch:
             return head.first_batch <= position.batch < self.state.batches.position.batch
-        epoch = self._epochs.get(position.epoch)
-        return epoch is not None and epoch.first_batch <= position.batch <= epoch.last_batch
+        if epoch := self._epochs.get(position.epoch):
+            return epoch.first_batch <= position.batch <= epoch.last_batch
+        return len(self._epochs) >= MAX_EPOCH_COUNT and position.epoch < min(self._epochs)
 
     def compute_position_proof(self, position: Position) -> bytes:
         """Return a message authentication code that shows that a coordinator has issued `position`."""
@@ -218,12 +312,11 @@ class StateMachine:
             self._grace_deadlines[client_id] = state.clock.service + RECONNECT_GRACE
 
     def receive_request(self, connection_id: int, call_id: int, request: control.Request) -> None:
-        deadline = self.state.clock.monotonic + getattr(request, "wait_seconds", math.inf)
-        client_id = self._client_ids[connection_id]
-        call = PendingCall(connection_id, call_id, client_id, request, deadline, self.state.batches.position)
-        if isinstance(request, control.ClaimWedge | control.CancelClaim):
-            self._withdraw_claim(call.client_id, request.request_key)
-        self._run_handler(call)
+        state, client_id = self.state, self._client_ids[connection_id]
+        deadline = state.clock.monotonic + getattr(request, "wait_seconds", math.inf)
+        if client_id in state.parked.by_client and isinstance(request, control.ClaimWedge | control.CancelClaim):
+            self._withdraw_claim(client_id, request.request_key)
+        self._run_handler(PendingCall(connection_id, call_id, client_id, request, deadline, state.batches.position))
         self._run_notified_calls()
 
     def refuse_call(self, connection_id: int, call_id: int, error: WedgelineError) -> None:
@@ -252,21 +345,8 @@ class StateMachine:
 
     def run_timers(self) -> None:
         state = self.state
-        for client_id, deadline in list(self._grace_deadlines.items()):
-            if deadline <= state.clock.service:
-                del self._grace_deadlines[client_id]
-                self.scheduler.revoke_client_leases(client_id)
-                self.sessions.record_disconnect(client_id)
-        self.scheduler.expire_leases()
-        self._archive.expire_archivers()
-        self.sessions.seal_silent_sessions()
-        self._receivers.expire_receivers()
-        self.reconciler.advance_reconciliation()
-        self._receivers.retire_drained_receivers()
-        self._finisher.apply_pending_finishes()
-        self._packer.start_jobs()
-        state.lost_results.advance_searches()
-        self._observer.sample_state()
+        for name, task in self._timer_tasks.items():
+            self._timer_failures.run_task(name, task, state.clock.monotonic)
         if not self._quota.is_full:
             state.parked.notify_kinds(TopicKind.STORE_SPACE)
         # Backoffs end, partition holders reconnect, senders fall silent and rows are recovered without a notification.
@@ -277,7 +357,31 @@ class StateMachine:
         for call in state.parked.list_expired_calls(state.clock.monotonic):
             self._run_handler(call)
 
+    def _expire_clients(self) -> None:
+        for client_id, deadline in list(self._grace_deadlines.items()):
+            if deadline <= self.state.clock.service:
+                del self._grace_deadlines[client_id]
+                self.scheduler.revoke_client_leases(client_id)
+                self.sessions.record_disconnect(client_id)
+
     # Calls
+
+    def _report_frames(self, call: PendingCall, request: control.ReportFrames) -> control.Reply | Topic:
+        reply = self.sessions.report_frames(call, request)
+        if request.failures:
+            frame_set_id = self.sessions.records[request.session_id].frame_set_id
+            self.excluder.exclude_reported_gaps(self.state.frame_sets[frame_set_id])
+        return reply
+
+    def _sync_receiver(self, call: PendingCall, request: control.SyncReceiver) -> control.Reply:
+        if registration := request.archive:
+            self._timer_failures.run_task(
+                f"the archive registration of {request.receiver.name:.200}",
+                lambda: self._archive.restore_registration(registration),
+                self.state.clock.monotonic,
+                (WedgelineError, NotReadyError),
+            )
+        return self._receivers.sync_receiver(call, request)
 
     def _withdraw_claim(self, client_id: str, request_key: str) -> None:
         for call in list(self.state.parked.by_client.get(client_id, ())):
@@ -306,13 +410,19 @@ class StateMachine:
     def _run_handler(self, call: PendingCall) -> None:
         parked = self.state.parked
         try:
-            if self.held_answer_sizes[call.connection_id] > MAX_HELD_ANSWER_SIZE:
+            if self.held_answer_sizes.get(call.connection_id, 0) > MAX_HELD_ANSWER_SIZE:
                 raise UnavailableError(f"this connection has over {MAX_HELD_ANSWER_SIZE} bytes of pending answers")
             outcome = self._compute_outcome(call)
-        except PartMissError:
-            outcome = Topic(TopicKind.PACKED_PART)
+        except NotReadyError as error:
+            outcome = error.topic
         except WedgelineError as error:
             outcome = Failure.create(error)
+        except Exception as error:
+            message = f"internal error in the registry: {error!r:.200}; see the coordinator's log"
+            outcome = Failure.create(UnavailableError(message))
+            if not isinstance(call.request, QueryRequest):
+                raise HandlerError(call, outcome) from error
+            logger.exception("a query failed", extra={"request": type(call.request).__name__})
         if isinstance(outcome, Topic):
             if call.topic or len(parked.by_client.get(call.client_id, ())) < MAX_PARKED_CALL_COUNT:
                 parked.park_call(call, outcome)
@@ -327,10 +437,12 @@ class StateMachine:
         That is linearizable: a change that the reply misses is in the same batch, so nobody has been told of it yet.
         """
         request, handler = call.request, self._handlers[type(call.request)]
+        if isinstance(request, control.RunRequest):
+            validate_run_id(self.state, request)
         if self._quota.is_full:
             return handle_call_when_full(handler, call, self.state.clock.monotonic)
-        is_run_status = isinstance(request, control.GetRunStatus) and not request.wait_seconds
-        is_status = is_run_status or isinstance(request, control.GetClusterStatus)
+        is_run_status = type(request) is control.GetRunStatus and not request.wait_seconds
+        is_status = is_run_status or type(request) is control.GetClusterStatus
         if not is_status or call.position != self.state.batches.position:
             return handler(call, request)
         if self._shared_position != self.state.batches.position:
@@ -363,6 +475,6 @@ class StateMachine:
             )
             self.refuse_call(connection_id, call_id, error)
             return
-        self.held_answer_sizes[connection_id] += len(data)
+        self.held_answer_sizes[connection_id] = self.held_answer_sizes.get(connection_id, 0) + len(data)
         state.batches.add_answer(connection_id, data)
         state.batches.end_group()

@@ -1,14 +1,15 @@
-"""Checkpoints: moves frame rows and the records of completed wedges out of etcd, so that a takeover loads only a tail.
+"""Moves frame rows and the records of completed wedges out of etcd, so that a takeover loads only a tail.
 
 A job stores the oldest rows of a frame set, or the oldest results of a run, as one immutable part on the receivers.
 One atomic group appends a summary of them and deletes their keys. A collection is packed whenever it has a full part,
-and entirely once it has had no new frame or result for `pack_delay`, whether or not it is finished.
+and entirely once it has had no new frame or result for `pack_delay`, whether or not it is finished. That delay doubles
+with each further small part of a run that is not drained, so a slow trickle does not add a summary at every pause.
 
 Nothing that a job packs can change meanwhile: a saved row and a completed wedge are immutable. Nothing is unpacked,
 and no summary is rewritten. The state is the sum of the summaries, in order, and of the keys that remain.
 """
 
-from collections import defaultdict
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -16,17 +17,21 @@ from functools import partial
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.backoff import compute_backoff
 from wedgeline.protocol.control import FailedFrames
+from wedgeline.protocol.groups import GroupStatus, add_group_counts
 from wedgeline.protocol.records import ROW, ObjectPointer, RecordSet, Series, decode_bitmap
 from wedgeline.registry import bitmaps, schema
-from wedgeline.registry.frame_sets.frame_log import LogSection
-from wedgeline.registry.frame_sets.frame_set import FrameSet
-from wedgeline.registry.packed_parts import IndexedPart, WritePart
-from wedgeline.registry.runs.run import PackedWedges, Run, add_counters
+from wedgeline.registry.model.frame_log import LogSection
+from wedgeline.registry.model.frame_set import FrameSet
+from wedgeline.registry.model.packed_parts import IndexedPart, PartIndex, WritePart
+from wedgeline.registry.model.replica_policy import group_objects
+from wedgeline.registry.model.run import PackedWedges, Run, add_counters
 from wedgeline.registry.state import State
 
 MAX_JOB_COUNT = 4
 MAX_LOG_KEY_COUNT = 1000  # Deleted by one job.
+FREE_SMALL_PART_COUNT = 4  # Parts under half their full size that a collection gets after the plain `pack_delay`.
 RETRY_DELAY = 10.0
 LOSS_SCAN_INTERVAL = 1.0
 
@@ -42,6 +47,8 @@ class Packer:
     def __init__(self, state: State) -> None:
         self._state = state
         self._jobs: dict[int, Job] = {}  # By collection id.
+        self._loaded_parts: list[schema.PackedPart] = []  # This and the next are kept until `finish_page`.
+        self._loaded_results: list[tuple[RecordSet, int]] = []
         self._retry_time = 0.0
         self._loss_scan_time = 0.0
 
@@ -56,11 +63,22 @@ class Packer:
                 return
             if collection_id in self._jobs:
                 continue
-            is_idle = state.clock.service - change_time >= state.settings.pack_delay
+            idle_seconds = state.clock.service - change_time
             if run := state.runs.get(collection_id):
+                is_idle = self._is_idle(idle_seconds, run.is_drained, run.parts, state.settings.part_wedge_count)
                 self._pack_wedges(run, is_idle)
             else:
-                self._pack_frames(state.frame_sets[collection_id], is_idle)
+                frame_set, full_count = state.frame_sets[collection_id], state.settings.part_frame_count
+                self._pack_frames(
+                    frame_set, self._is_idle(idle_seconds, frame_set.is_closed, frame_set.parts, full_count)
+                )
+
+    def _is_idle(self, idle_seconds: float, is_final: bool, parts: PartIndex, full_entry_count: int) -> bool:
+        delay = self._state.settings.pack_delay
+        if idle_seconds < delay or is_final:
+            return idle_seconds >= delay
+        small_count = sum(2 * entry.part.entry_count < full_entry_count for entry in parts.entries)
+        return idle_seconds >= compute_backoff(small_count - FREE_SMALL_PART_COUNT + 2, delay, math.inf)
 
     def finish_write(self, pointer: ObjectPointer, is_stored: bool) -> None:
         state = self._state
@@ -98,8 +116,19 @@ class Packer:
         locations, position = self._state.locations, self._state.batches.position
         for records, byte_count in required:
             locations.require_records(records.series, records.decode_numbers(), byte_count, position)
-        for part in parts:
-            locations.require_metadata(part.pointer, position)
+        locations.require_metadata((part.pointer for part in parts), position)
+
+    def finish_page(self) -> None:
+        """Require the objects of the summaries just loaded. One step for each series keeps a takeover short."""
+        objects: dict[Series, list[tuple[bytes, int]]] = {}
+        parts, results, self._loaded_parts, self._loaded_results = self._loaded_parts, self._loaded_results, [], []
+        for records, byte_count in results:
+            objects.setdefault(records.series, []).append((records.bitmap, byte_count))
+        for series, entries in objects.items():
+            data, byte_counts = zip(*entries, strict=True)
+            numbers = bitmaps.compute_union(map(decode_bitmap, data))
+            self._state.locations.require_records(series, numbers, sum(byte_counts), self._state.batches.position)
+        self._require_records(parts, [])
 
     def _compress_required(self, collection_id: int) -> None:
         """Bitmaps that grew number by number take a bit for each, until they are converted to ranges."""
@@ -120,24 +149,23 @@ class Packer:
             self._start_job(run.run_id, run.info.primaries, content, BitMap(indexes), save_summary)
 
     def _summarize_wedges(self, run: Run, wedges: list[schema.WedgeRecord], parts: list[schema.PackedPart]) -> None:
-        pointers: defaultdict[Series, list[ObjectPointer]] = defaultdict(list)
         counters: dict[str, int] = {}
+        groups: dict[str, GroupStatus] = {}
         for wedge in wedges:
             assert wedge.result is not None
-            pointers[wedge.result.pointer.series].append(wedge.result.pointer)
             add_counters(
                 counters, {name: value for name, value in wedge.result.counters.items() if name in run.counters}
             )
+            if wedge.result.groups:
+                add_group_counts(groups, wedge.result.groups.counts)
             del run.wedges[wedge.wedge_index]
         del run.committed[: len(wedges)]
-        required = [
-            (
-                RecordSet.create(series, BitMap(pointer.row[0] for pointer in group)),
-                sum(pointer.size for pointer in group),
-            )
-            for series, group in pointers.items()
-        ]
+        pointers = [wedge.result.pointer for wedge in wedges if wedge.result]
+        required = [(RecordSet.create(series, numbers), size) for series, numbers, size in group_objects(pointers)]
         indexes = BitMap(wedge.wedge_index for wedge in wedges)
+        marks = [
+            frames for wedge in wedges if wedge.result and (frames := wedge.result.decode_hit_frames()) is not None
+        ]
         summary = schema.RunSummaryRecord(
             run.run_id,
             parts,
@@ -146,6 +174,10 @@ class Packer:
             counters,
             run.mean_wedge_seconds,
             self._state.allocate_id(),
+            sum(map(len, marks)),
+            len(marks),
+            sum(wedge.result.is_complete for wedge in wedges if wedge.result),
+            groups,
         )
         run.parts.add_parts(parts, indexes)
         self._require_records(parts, [])
@@ -154,11 +186,17 @@ class Packer:
 
     def restore_run(self, summary: schema.RunSummaryRecord) -> None:
         run, indexes = self._state.runs[summary.run_id], decode_bitmap(summary.completed_wedges)
-        self._require_records(summary.parts, summary.required)
+        self._loaded_parts += summary.parts
+        self._loaded_results += summary.required
         run.parts.add_parts(summary.parts, indexes)
         run.completed |= indexes
         run.ready -= indexes
         add_counters(run.counters, summary.counters)
+        add_group_counts(run.groups, summary.groups)
+        run.hit_frame_count += summary.hit_frame_count
+        run.marked_wedge_count += summary.marked_wedge_count
+        run.complete_result_count += summary.complete_result_count
+        run.result_bytes += sum(size for _, size in summary.required)
         run.mean_wedge_seconds = summary.mean_wedge_seconds
 
     # Frame sets
@@ -221,17 +259,12 @@ class Packer:
             summary, [schema.FrameLogRecord.format_key(frame_set_id, sequence) for sequence in sequences]
         )
 
-    def restore_frame_set(self, summary: schema.FrameSummaryRecord) -> None:
+    def restore_frame_set(self, summary: schema.FrameSummaryRecord, frames: BitMap) -> None:
         frame_set = self._state.frame_sets[summary.frame_set_id]
-        if summary.frames is None:
-            frames = bitmaps.compute_union(
-                records.decode_numbers() for records, _ in summary.required if records.series.holds_frames
-            )
-        else:
-            frames = decode_bitmap(summary.frames)
         if frames.intersect(frame_set.saved):
             self._state.locations.stop_requiring_frames(summary.frame_set_id, frames)
-        self._require_records(summary.parts, summary.required)
+        self._loaded_parts += summary.parts
+        self._require_records([], summary.required)
         frame_set.parts.add_parts(summary.parts, frames)
         frame_set.saved |= frames
         frame_set.saved_bytes += summary.saved_bytes

@@ -1,7 +1,7 @@
 """Calls that wait for a condition.
 
-A handler that cannot answer yet returns a `Topic`. It runs again when that topic is notified, and at the call's
-deadline. A handler therefore holds no state between its runs.
+A handler that cannot answer yet returns a `Topic`, or raises `NotReadyError`. It runs again when that topic is
+notified, and at the call's deadline. A handler therefore holds no state between its runs.
 """
 
 import enum
@@ -22,7 +22,7 @@ class TopicKind(enum.IntEnum):
     REPORT = 5  # `key` is a frame set id.
     STORE_SPACE = 6
     CLAIM = 7  # `key` is a processor. The calls of one topic are served first in, first out.
-    ARCHIVE = 8  # `key` is whether the archiver may release frames. Served like claims.
+    ARCHIVE = 8  # `key` is equal for slots that may take the same jobs. Served like claims.
 
 
 class Topic(NamedTuple):
@@ -30,6 +30,17 @@ class Topic(NamedTuple):
     key: int | str = 0
     is_suspect: bool = False
     fingerprint: str = ""
+    unreadable_run_ids: tuple[int, ...] = ()
+
+
+INVENTORY_TOPIC = Topic(TopicKind.SESSION)  # For a call that waits for the receivers. Each tick notifies it.
+
+
+class NotReadyError(Exception):
+    """Parks the call from below its handler, which must not have changed anything yet."""
+
+    def __init__(self, topic: Topic) -> None:
+        self.topic = topic
 
 
 @dataclass(eq=False, slots=True)
@@ -72,6 +83,8 @@ class ParkedCalls:
         return [call for calls in self.by_topic.values() for call in calls if call.deadline <= now]
 
     def notify_topic(self, kind: TopicKind, key: int | str) -> None:
+        if not self.by_topic:
+            return
         if kind == TopicKind.CLAIM:
             self.notified_topics.update(topic for topic in self.by_topic if topic.key == key)
         elif (topic := Topic(kind, key)) in self.by_topic:

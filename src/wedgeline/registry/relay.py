@@ -10,7 +10,7 @@ from wedgeline.config import Credential, RegistryNodeConfig
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.control import Call
 from wedgeline.registry.connections import MAX_UNSENT_SIZE, ClientConnection
-from wedgeline.rpc.framing import READ_SIZE, open_stream, write_bytes
+from wedgeline.rpc.framing import READ_SIZE, abort_stream, open_stream, write_bytes
 from wedgeline.transport.connection import CONNECT_TIMEOUT, CONNECTION_ERRORS
 
 # Clients also ask for relays when the active coordinator is merely busy. Unlimited, those would triple its handshakes.
@@ -27,18 +27,18 @@ async def relay_connection(
     """Run until `target` closes its connection. The caller cancels this when `connection` closes."""
     writer: asyncio.StreamWriter | None = None
 
-    def forward_call(call: Call) -> None:
+    def forward_calls(calls: list[Call]) -> None:
         # A client must wait for the answer to `OpenRelay`, and one that outruns the coordinator is disconnected.
         if writer is None or writer.transport.get_write_buffer_size() > MAX_UNSENT_SIZE:
             connection.abort()
         else:
-            write_bytes(writer, encode_message(call))
+            write_bytes(writer, b"".join(map(encode_message, calls)))
 
-    connection.receive_call = forward_call
+    connection.receive_calls = forward_calls
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT), handshake_slots:
             reader, writer = await open_stream(target, admin_credential.derive(connection.role))
-        forward_call(first_call)
+        forward_calls([first_call])
         while data := await reader.read(READ_SIZE):
             connection.send_answer(data)
         connection.close()
@@ -46,4 +46,4 @@ async def relay_connection(
         connection.abort()
     finally:
         if writer:
-            writer.transport.abort()
+            await abort_stream(reader, writer)

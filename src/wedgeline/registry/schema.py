@@ -7,14 +7,16 @@ import enum
 from typing import Any, ClassVar, TypeVar
 
 import msgspec
+from pyroaring import BitMap
 
 from wedgeline.errors import RegistryMismatchError
-from wedgeline.protocol.control import FailedFrames, FrameLocation, HostPath, RunInfo
+from wedgeline.protocol.control import FailedFrames, HostPath, RunInfo
+from wedgeline.protocol.groups import GroupStatus
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
-from wedgeline.protocol.records import ObjectPointer, RecordSet
+from wedgeline.protocol.records import ObjectPointer, RecordSet, decode_bitmap
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 OLDEST_FORMAT_VERSION = 1
 HEAD_KEY = b"wedgeline/head"
 
@@ -76,6 +78,7 @@ class MembershipRecord(Record):
     KEY_FIELD_COUNT = 0
     version: int
     receivers: list[tuple[ReceiverInfo, list[str] | None]]  # With its disk ids, or None if it has never synced.
+    identities: dict[str, tuple[str, dict[str, str]]] = {}  # The boot id and the known disks, by receiver name.
 
 
 class TombstoneRecord(Record):
@@ -90,6 +93,8 @@ class PendingFinish(msgspec.Struct, frozen=True, array_like=True):
     frame_count: int | None = None
     stopped_early: bool = False
     client_ids: tuple[str, ...] = ()  # The clients that have requested it after a session of theirs was sealed.
+    recovery_epoch: int = 0  # That of the registry at the request.
+    may_lack_last_frames: bool = False
 
 
 class OrphanRecord(Record):
@@ -98,6 +103,17 @@ class OrphanRecord(Record):
     KIND = "orphan"
     KEY_FIELD_COUNT = 2
     collection_id: int
+    origin: int
+    numbers: bytes
+
+
+class ReleasedObjectsRecord(Record):
+    """Results and attachments of one series that only the archive holds."""
+
+    KIND = "released-objects"
+    KEY_FIELD_COUNT = 2
+    PAGE_SIZE = 64
+    run_id: int
     origin: int
     numbers: bytes
 
@@ -111,39 +127,67 @@ class FrameSetRecord(Record):
     pending_finish: PendingFinish | None = None
     sender_extent: int = 0  # One more than the highest frame in the buffer of a sender that a finish has sealed.
     stripe_size: int | None = None  # None: each frame is placed by its own size.
+    expects_partitions: bool = False  # The sender of one partition gave the frame count before the others had closed.
+    is_frame_count_uncertain: bool = False  # Acknowledged frames past it may have been lost before their report.
 
 
-class ExportRecord(Record):
-    """Frames that version 0.1.0 exported, which recorded no location. Only read."""
+class ArchiveRecord(Record):
+    KIND = "destination"
+    archive_id: int
+    marker_id: str = ""  # Empty until an archiver has given an archive of format 2 an id.
+    paths: list[HostPath] = []  # At which archivers have had it, newest first.
+    keeps_only_hits: bool = False
+    releases_frames: bool = False
+    is_present: bool = False  # Archivers write to it. True for at most one.
+    is_forgotten: bool = False  # Another archive may take its path.
+    scanned_epoch: int = 0  # The recovery epoch after which its runs were last adopted.
+    deleted_id_bound: int = 0  # An unknown run with an id up to this was deleted, and not forgotten.
+    mount_point: HostPath | None = None  # Of the file system on which an archiver last started with the marker.
+    unadopted_runs: list[str] = []  # Forgotten runs of version 0.2.0, whose descriptions lack their settings.
+    scrubbed_run_id: int = 0  # This and the next are the scrub's cursors.
+    scrubbed_wedge: tuple[int, int] = (0, 0)  # The frame set id and the wedge index.
+    marker_conflict: str = ""  # Why an archiver doubts that the marker is on the right file system.
+    position: Position = Position()  # Of the last request that opened or forgot it.
 
-    KIND = "export"
-    frame_set_id: int
-    frames: bytes
+    def has_path(self, path: HostPath) -> bool:
+        return any(known.path == path.path for known in self.paths)
 
 
-class ExportDirectoryRecord(Record):
-    KIND = "export-directory"
+class FileVersion(msgspec.Struct, frozen=True, array_like=True):
+    """The state that a master file and a results file show."""
+
+    recovery_epoch: int
+    is_closed: bool
+    extent: int
+    saved_count: int
+    excluded_count: int
+    discarded_count: int
+    frames_checksum: int
+    result_count: int
+
+
+class DirectoryRecord(Record):
+    """The files of one run, which may be deleted, in an archive or in an export."""
+
+    KIND = "directory"
     KEY_FIELD_COUNT = 2
     frame_set_id: int
     directory_id: int
     run_id: int
-    location: FrameLocation
-    archive_id: int | None = None  # None for a directory of `wedgeline export`.
+    run_name: str
+    data_name: str  # This and the next give the names of the wedge files.
+    wedge_size: int
+    archive_id: int | None = None
+    name: str = ""  # In that archive.
+    export_path: HostPath | None = None
+    generation: int = 0  # Of the master and results files: the token of the job that wrote them.
+    version: FileVersion | None = None
+    lacks_objects: bool = False  # A read has not found a released result or attachment.
+    is_unreadable: bool = False  # The scrub of an earlier archive cannot tell its loss from a missing mount.
+    adopted_epoch: int = 0  # The recovery epoch in which a run job last found only saved frames in its files.
 
-
-class ArchiveRecord(Record):
-    KIND = "archive"
-    KEY_FIELD_COUNT = 0
-    archive_id: int
-    directory: HostPath
-    keeps_only_hits: bool
-    releases_frames: bool = False
-
-
-class ArchivedRunRecord(Record):
-    KIND = "archived-run"
-    run_id: int
-    version: list[int]  # Of the run when its results and master file were written.
+    def has_names_of(self, run: RunInfo) -> bool:
+        return (self.data_name, self.wedge_size) == (run.file_run_name, run.file_wedge_size)
 
 
 class BitmapBlockRecord(Record):
@@ -181,7 +225,7 @@ class FrameSummaryRecord(Record):
     saved_bytes: int
     failures: list[FailedFrames]
     sequence: int | None = None
-    frames: bytes | None = None  # Roaring bitmap. None in format 1, where every saved frame was in `required`.
+    frames: bytes | None = None  # Roaring bitmap. None in format 1.
 
     @property
     def key(self) -> bytes:
@@ -226,6 +270,8 @@ class SessionRecord(Record):
     state: SessionState = SessionState.OPEN
     disk_loss_domains: list[str] = []  # Failure domains that may have lost frames which it has not reported.
     has_final_report: bool = False  # It is sealed only to adopt frames that had no acknowledgment.
+    uncertain_extent: int | None = None  # Frames from this number on may have lost both copies before their report.
+    has_unconfirmed_repeats: bool = False  # It reported released frames whose copies may be repeats or stale.
 
 
 class RunRecord(Record):
@@ -243,9 +289,10 @@ class ExclusionRecord(Record):
     KEY_FIELD_COUNT = 2
     PAGE_SIZE = 64
     run_id: int
-    reason_index: int
+    index: int  # Of the reason and a block of frame numbers. Formats 1 and 2 had one record for each reason.
     reason: str
     frames: bytes  # Roaring bitmap.
+    gaps: bytes | None = None  # Roaring bitmap of the `frames` that were excluded because they were missing.
 
 
 class RunSummaryRecord(Record):
@@ -259,6 +306,10 @@ class RunSummaryRecord(Record):
     counters: dict[str, int]
     mean_wedge_seconds: float | None
     sequence: int | None = None
+    hit_frame_count: int = 0  # This and the next two are as in `Run`, for the wedges of this summary.
+    marked_wedge_count: int = 0
+    complete_result_count: int = 0
+    groups: dict[str, GroupStatus] = {}
 
     @property
     def key(self) -> bytes:
@@ -274,12 +325,23 @@ class StoredLease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     fingerprint: str | None = None  # Stored only if the run was not pinned at the grant.
 
 
+class StoredGroups(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    frames: dict[str, bytes]  # Roaring bitmaps, by group name.
+    counts: dict[str, GroupStatus]  # What the result adds to the status of its run.
+
+
 class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cursor: int
     worker_id: str
     pointer: ObjectPointer
     counters: dict[str, int]
     hit_frames: bytes | None = None  # Roaring bitmap.
+    is_complete: bool = False  # The result is known to account for every frame of its wedge. Absent before format 3.
+    groups: StoredGroups | None = None  # None unless the run has `group_by`.
+
+    def decode_hit_frames(self) -> BitMap | None:
+        """Return None unless the result shows that every other frame of its wedge is no hit."""
+        return decode_bitmap(self.hit_frames) if self.is_complete and self.hit_frames is not None else None
 
 
 class WedgeRecord(Record):
@@ -299,15 +361,13 @@ class WedgeRecord(Record):
     events: tuple[tuple[str, float, int, str, str], ...] = ()
     omitted_event_count: int = 0
 
+    @property
+    def key(self) -> bytes:
+        """Equal to that of `Record`, at a fifth of the cost. Each commit needs it three times."""
+        return b"wedgeline/wedge/%016x/%016x/" % (self.run_id, self.wedge_index)
 
-COPY_RECORD_TYPES = (
-    ExportRecord,
-    ExportDirectoryRecord,
-    BitmapBlockRecord,
-    ResultFilesRecord,
-    ArchiveRecord,
-    ArchivedRunRecord,
-)
+
+COPY_RECORD_TYPES = (ArchiveRecord, DirectoryRecord, BitmapBlockRecord, ResultFilesRecord)
 
 # A record depends only on records of earlier types.
 LOAD_ORDER: tuple[type[Record], ...] = (
@@ -325,4 +385,5 @@ LOAD_ORDER: tuple[type[Record], ...] = (
     ExclusionRecord,
     RunSummaryRecord,
     WedgeRecord,
+    ReleasedObjectsRecord,
 )

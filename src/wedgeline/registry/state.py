@@ -3,25 +3,35 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.errors import RunNotFoundError
-from wedgeline.protocol.control import FailedFrames
+from wedgeline.protocol.control import FailedFrames, RunInfo
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordTable, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import Clock
-from wedgeline.registry.exports.copies import Copies
-from wedgeline.registry.frame_sets.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
-from wedgeline.registry.frame_sets.row_recovery import RowRecovery
-from wedgeline.registry.packed_parts import PartCache
+from wedgeline.registry.damaged_records import DamagedRecords
+from wedgeline.registry.model.copies import FileCopies
+from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.model.inventory import Locations
+from wedgeline.registry.model.lost_results import LostResults
+from wedgeline.registry.model.packed_parts import PartCache
+from wedgeline.registry.model.row_recovery import RowRecovery
+from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import ParkedCalls, TopicKind
 from wedgeline.registry.quota import QuotaUsage
-from wedgeline.registry.replicas.inventory import Locations
-from wedgeline.registry.runs.lost_results import LostResults
-from wedgeline.registry.runs.run import Run
-from wedgeline.registry.schema import FrameLogRecord, FrameSetRecord, Head, MembershipRecord, RunRecord
+from wedgeline.registry.schema import (
+    FrameLogRecord,
+    FrameSetRecord,
+    Head,
+    MembershipRecord,
+    ReleasedObjectsRecord,
+    RunRecord,
+)
+from wedgeline.registry.timer_failures import TimerFailures
 
 
 @dataclass(frozen=True)
@@ -33,17 +43,20 @@ class Settings:
     reservation_timeout: float = 60.0  # From the last new attachment of a run that is not created yet.
     part_frame_count: int = 1 << 17
     part_wedge_count: int = 1000
+    scrub_interval: float = 5.0  # The least time between two checks of archive files.
+    object_threshold: float = 0.05  # Below this share of a receiver's space, results and attachments are not released.
 
 
 @dataclass
 class StoreStatus:
-    """What the coordinator last saw of etcd and of the standbys. All but `quota` is only displayed."""
+    """What the coordinator last saw of etcd, the standbys and its own timers. It outlives a takeover."""
 
     members: dict[str, bool] = field(default_factory=dict)
     size_bytes: int = 0
     silent_standbys: list[str] = field(default_factory=list)
     relayed_client_count: int = 0  # Clients that reach this coordinator only through a standby.
     quota: QuotaUsage = field(default_factory=QuotaUsage)
+    timer_failures: TimerFailures = field(default_factory=TimerFailures)
 
 
 class State:
@@ -59,9 +72,10 @@ class State:
         self._undrained_runs: dict[str | None, dict[int, Run]] = {}  # By processor. May still hold drained ones.
         self.frame_sets: dict[int, FrameSet] = {}
         self.tombstones: set[int] = set()
+        self.damaged_records = DamagedRecords()
         self.membership = Membership(0, [])
-        self.locations = Locations()
-        self.copies = Copies()
+        self.locations = Locations(head.recovery_epoch)
+        self.copies = FileCopies()
         self.changed_run_ids: set[int] = set()  # Since the archive last planned its work.
         self.part_cache = PartCache(clock, self.locations)
         self.row_recovery = RowRecovery(self.locations)
@@ -78,6 +92,8 @@ class State:
         run = self.runs_by_name.get(key) if isinstance(key, str) else self.runs.get(key)
         if run is not None:
             return run
+        if key in self.damaged_records.collection_ids or key in self.damaged_records.run_names:
+            raise RunNotFoundError(f"run {key} is unavailable: the registry's {self.damaged_records.describe_errors()}")
         if isinstance(key, str):
             raise RunNotFoundError(f"no run is named {key!r:.200}; `wedgeline run list` shows the names")
         raise RunNotFoundError(f"run {key} was deleted, or was never created")
@@ -91,19 +107,64 @@ class State:
         run = self.runs[record.run_id] = self.runs_by_name[record.info.name] = Run(record, frame_set, self.part_cache)
         frame_set.run_ids.append(run.run_id)
         run.idle_start_time = self.clock.service
-        for pointer in run.info.attachments.values():
-            self.locations.require_metadata(pointer, self.batches.position)
+        self.locations.require_metadata(run.info.attachments.values(), self.batches.position)
         if frame_set.saved:
             run.discover_wedges(0, frame_set.saved.max())
         self.notify_run_waiters(run)
         return run
 
+    def find_unused_name(self, info: RunInfo) -> RunInfo:
+        """Return `info` with a name that no run has. The names of its files stay."""
+        while info.name in self.runs_by_name or info.name in self.damaged_records.run_names:
+            original_run = info.file_run_name, info.file_wedge_size
+            info = replace(info, name=f"{info.name}+", original_run=original_run, first_name=info.archive_name)
+        return info
+
+    def attach_stages(self, frame_set: FrameSet) -> None:
+        """Link each stage over `frame_set` with its parent. Call when the wedge records of both are loaded."""
+        for run in self.list_runs(frame_set):
+            if run.parent is None and (parent_run_id := run.info.parent_run_id) and parent_run_id in frame_set.run_ids:
+                run.attach_parent(self.runs[parent_run_id])
+
     def remove_run(self, run: Run) -> None:
+        run.detach_parent()
+        for stage in list(run.stages):
+            stage.detach_parent()
+            stage.idle_start_time = self.clock.service
+            self.notify_run_waiters(stage)
         del self.runs[run.run_id], self.runs_by_name[run.info.name]
         self._undrained_runs.get(run.info.processor, {}).pop(run.run_id, None)
         run.frame_set.run_ids.remove(run.run_id)
         self.changed_run_ids.discard(run.run_id)
         self.changed_run_ids.update(run.frame_set.run_ids)
+
+    def awaits_adoption(self, frame_set: FrameSet) -> bool:
+        """Whether the archive may hold frames of `frame_set` that the registry has forgotten through a recovery.
+
+        Each run from before the recovery needs an adopted directory, because any one directory may lack wedge files.
+        """
+        archive, copies = self.copies.archive, self.copies.get_frame_copies(frame_set.frame_set_id)
+        if archive is None or frame_set.frame_set_id >> ID_COUNTER_BITS >= self.head.recovery_epoch:
+            return False
+        directories = copies.list_archive_directories(archive.archive_id)
+        adopted_run_ids = {record.run_id for record in directories if record.adopted_epoch == self.head.recovery_epoch}
+        earlier_run_ids = {key for key in frame_set.run_ids if key >> ID_COUNTER_BITS < self.head.recovery_epoch}
+        return not adopted_run_ids or not earlier_run_ids <= adopted_run_ids
+
+    def find_withheld_frames(self, frame_set: FrameSet) -> BitMap:
+        """Return the saved frames that readers and workers must not get yet, because an archive file may replace them.
+
+        An archiver ends that for each frame that it verifies, and for all others when its adoption is complete,
+        except for those in `FrameCopies.uncompared`, which wait for their wedge job.
+        """
+        copies, awaits_adoption = self.copies.get_frame_copies(frame_set.frame_set_id), self.awaits_adoption(frame_set)
+        if self.copies.archive is None or not (awaits_adoption or copies.uncompared.numbers):
+            return BitMap()
+        frames = self.locations.find_unreported_frames(frame_set.frame_set_id) - copies.find_archived_frames()
+        return frames if awaits_adoption else frames & copies.uncompared.numbers
+
+    def list_runs(self, frame_set: FrameSet) -> list[Run]:
+        return [self.runs[run_id] for run_id in frame_set.run_ids]
 
     def list_undrained_runs(self, processor: str | None) -> list[Run]:
         runs = {run_id: run for run_id, run in self._undrained_runs.pop(processor, {}).items() if not run.is_drained}
@@ -166,10 +227,6 @@ class State:
     def save_frames(self, frame_set: FrameSet, session_id: int, rows: Rows, failures: list[FailedFrames]) -> None:
         """Make sorted, unique rows durable, and release the wedges that they fill."""
         frame_set.add_failures(failures)
-        series, resent_frames = Series(frame_set.frame_set_id, session_id), BitMap()
-        if series in self.locations.resendable:
-            resent_frames = bitmaps.convert_to_bitmap(rows["number"]) & self.locations.resendable[series]
-            self.locations.retain_frames(frame_set.frame_set_id, resent_frames)
         numbers, new_bytes = self._apply_rows(frame_set, session_id, rows)
         frame_set.log.append_report(self.batches, {session_id: rows.tobytes()}, failures, numbers, new_bytes)
         self.change_times[frame_set.frame_set_id] = self.clock.service
@@ -178,11 +235,29 @@ class State:
             frame_set.frame_rate.add_amount(self.clock.monotonic, len(rows))
             frame_set.byte_rate.add_amount(self.clock.monotonic, int(rows["size"].sum(dtype=int)))
             self.discover_full_wedges(frame_set, int(rows["number"][0]), int(rows["number"][-1]))
-        if resent_frames:  # After the report, so that the stored state requires them as soon as they are not released.
-            bitmaps.remove_numbers(self.locations.resendable, series, resent_frames)
-            copies = self.copies.get_frame_copies(frame_set.frame_set_id)
-            for bitmap in (copies.released, copies.get_bitmap(session_id)):
-                bitmap.update_numbers(self.batches, removed=resent_frames)
+        self.retain_frames(frame_set, numbers)  # Last, so that the stored state requires what is not released.
+
+    def retain_frames(self, frame_set: FrameSet, numbers: BitMap) -> None:
+        """Cancel the release and the discard of frames that were stored again. Those are never discarded again."""
+        copies = self.copies.get_frame_copies(frame_set.frame_set_id)
+        if repeats := (numbers & copies.released.numbers) | (numbers & copies.discarded.numbers):
+            self.locations.retain_frames(frame_set.frame_set_id, repeats)
+            copies.protected.update_numbers(self.batches, repeats)
+            copies.released.update_numbers(self.batches, removed=repeats)
+            copies.discarded.update_numbers(self.batches, removed=repeats)
+            self.changed_run_ids.update(frame_set.run_ids)
+
+    def release_frames(self, frame_set: FrameSet, numbers: BitMap) -> None:
+        self.copies.get_frame_copies(frame_set.frame_set_id).released.update_numbers(self.batches, numbers)
+        self.locations.release_frames(frame_set.frame_set_id, numbers)
+        self.changed_run_ids.update(frame_set.run_ids)
+
+    def release_objects(self, series: Series, numbers: BitMap) -> None:
+        if numbers:
+            self.locations.release_objects(series, numbers)
+            released = self.locations.get_released_objects(series.collection_id)[series]
+            self.batches.put_record(ReleasedObjectsRecord(*series, bitmaps.serialize_bitmap(released)))
+            self.batches.end_group()
 
     def discover_full_wedges(self, frame_set: FrameSet, first_frame: int, last_frame: int) -> None:
         for run_id in frame_set.run_ids:
@@ -200,4 +275,5 @@ class State:
         receivers = self.locations.receivers.values()
         self.membership = Membership(self.membership.version + 1, [receiver.info for receiver in receivers])
         entries = [(receiver.info, receiver.disk_ids) for receiver in receivers]
-        self.batches.put_record(MembershipRecord(self.membership.version, entries))
+        identities = {receiver.info.name: (receiver.boot_id, receiver.known_disks) for receiver in receivers}
+        self.batches.put_record(MembershipRecord(self.membership.version, entries, identities))

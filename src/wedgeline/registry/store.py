@@ -40,7 +40,7 @@ class HeadValue:
 
 @dataclass(frozen=True, slots=True)
 class Page:
-    values: list[bytes]  # In key order.
+    values: dict[bytes, bytes]  # By key, in key order.
     next_key: bytes | None  # None after the last page.
 
 

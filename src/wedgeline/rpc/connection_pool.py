@@ -7,9 +7,9 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from wedgeline.config import Credential
-from wedgeline.errors import ProtocolError, UnavailableError
+from wedgeline.errors import UnavailableError
 from wedgeline.protocol import data
-from wedgeline.protocol.messages import Failure
+from wedgeline.protocol.messages import unwrap_reply
 from wedgeline.transport.connection import Connection, Endpoint
 
 MAX_IDLE_CONNECTION_COUNT = 4  # For each receiver.
@@ -28,11 +28,7 @@ def receive_reply(connection: Connection, reply_type: type[_Value], queue_timeou
     while isinstance(reply := connection.receive_message(data.data_reply_decoder), data.Queued):
         if time.monotonic() > deadline:
             raise QueueTimeoutError(f"the request was queued for more than {queue_timeout:g} s")
-    if isinstance(reply, Failure):
-        raise reply.to_error()
-    if not isinstance(reply, reply_type):
-        raise ProtocolError(f"the reply is {type(reply).__name__}, expected {reply_type.__name__}")
-    return reply
+    return unwrap_reply(reply, reply_type)
 
 
 class ConnectionPool:

@@ -36,6 +36,7 @@ PONG_TIMEOUT = 0.5
 MAX_PONG_TIMEOUT = 8.0
 LARGE_REQUEST_SIZE = 16 << 10
 CONFIRMATION_TIMEOUT = 0.5  # A call that is this late starts a search for a higher epoch.
+FIRST_DIRECT_PROBE_DELAY = 0.3  # A relay that a mere takeover has caused must end before status reports it.
 DIRECT_PROBE_INTERVAL = 3.0  # While the route is a relay.
 UNSCALED_CLIENT_COUNT = 2000  # With more clients, the timers of workers are longer.
 UNTRACKED_CALL_ID = 0
@@ -251,8 +252,8 @@ class ControlChannel:
             self._search.problems[route.node_name] = (
                 f"relays to {route.active_name}, which has not confirmed the request"
             )
-            route.direct_probe_time = now + DIRECT_PROBE_INTERVAL
-        hello = control.Hello(self._client_id, next(self._route_numbers), route.is_relay)
+            route.direct_probe_time = now + FIRST_DIRECT_PROBE_DELAY * self._search.time_scale
+        hello = control.Hello(self._client_id, next(self._route_numbers), route.is_relay, route.epoch)
         self._send_untracked_call(route.connection_id, hello)
         for call in self._calls.values():
             if hasattr(call.request, "wait_seconds"):

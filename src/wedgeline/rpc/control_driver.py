@@ -14,7 +14,7 @@ from wedgeline.protocol.codec import MessageParser, encode_message
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.rpc.control_channel import Action, ControlChannel, DeliverReply, OutgoingCall, SendCall
 from wedgeline.rpc.coordinator_search import OpenConnection
-from wedgeline.rpc.framing import READ_SIZE, open_stream, write_bytes
+from wedgeline.rpc.framing import READ_SIZE, abort_stream, open_stream, write_bytes
 from wedgeline.transport.connection import Endpoint
 
 CLOSED_MESSAGE = "the client is closed"
@@ -123,4 +123,4 @@ class ControlDriver:
             self._execute_actions()
         finally:
             if connection.writer:
-                connection.writer.transport.abort()
+                await abort_stream(reader, connection.writer)

@@ -7,13 +7,14 @@ from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
+from wedgeline.backoff import compute_backoff
 from wedgeline.config import Credential
 from wedgeline.errors import ProtocolError, UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import MessageParser
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import ReceiverInfo
-from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
+from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, block_sigpipe, describe_error
 from wedgeline.transport.poller import RECEIVE_SIZE, Poller
 
 logger = logging.getLogger(__name__)
@@ -40,10 +41,12 @@ class WriteStream:
         is_copy: bool,
         on_replies: Callable[[list[data.Credit | data.CopyOutcome]], None],
         on_disconnect: Callable[[str], None],
+        shares_credit: bool = False,
     ) -> None:
         self.receiver = receiver  # May be replaced: the next connection uses the new address.
         self._credential = credential
         self._is_copy = is_copy
+        self._shares_credit = shares_credit
         self._on_replies = on_replies
         self._on_disconnect = on_disconnect
         self._queue: queue.SimpleQueue[OutgoingBatch | None] = queue.SimpleQueue()
@@ -64,20 +67,21 @@ class WriteStream:
         self.reset()
 
     def _maintain_connection(self) -> None:
-        delay = MINIMUM_RECONNECT_DELAY
+        block_sigpipe()
+        failure_count = 0
         while True:
             try:
                 connection = Connection.open(self.receiver, self._credential)
-                delay = MINIMUM_RECONNECT_DELAY
+                failure_count = 0
                 self._use_connection(connection)
             except CONNECTION_ERRORS as error:
                 self._on_disconnect(describe_error(error))
             while not self._queue.empty():
                 if batch := self._queue.get():
                     batch.on_dequeued(False)
-            if self._closed.wait(delay):
+            failure_count += 1
+            if self._closed.wait(compute_backoff(failure_count, MINIMUM_RECONNECT_DELAY, MAXIMUM_RECONNECT_DELAY)):
                 return
-            delay = min(delay * 2, MAXIMUM_RECONNECT_DELAY)
 
     def _use_connection(self, connection: Connection) -> None:
         self._connection = connection
@@ -111,7 +115,9 @@ class WriteStream:
 
     def _send_batches(self, connection: Connection) -> None:
         try:
-            connection.send_message(data.OpenWriteStream(self._is_copy))
+            connection.send_message(
+                data.OpenWriteStream(self._is_copy, self.receiver.failure_domain, self._shares_credit)
+            )
             while batch := self._queue.get():
                 is_sent = False
                 try:
@@ -138,7 +144,7 @@ class PolledWriteStream(WriteStream):
         on_disconnect: Callable[[str], None],
     ) -> None:
         self._poller = poller
-        self._polled_connection: Connection | None = None
+        self.polled_connection: Connection | None = None
         self._errors: queue.SimpleQueue[Exception] = queue.SimpleQueue()  # One ends each connection.
         super().__init__(receiver, credential, False, on_replies, on_disconnect)
 
@@ -153,7 +159,7 @@ class PolledWriteStream(WriteStream):
     def _start_polling(self, connection: Connection, parser: MessageParser[data.DataReply]) -> None:
         if not self._closed.is_set():
             self._poller.add_reader(connection.socket, partial(self._handle_read, parser))
-            self._polled_connection = connection
+            self.polled_connection = connection
 
     def _handle_read(self, parser: MessageParser[data.DataReply], chunk: bytes | OSError) -> None:
         try:
@@ -164,7 +170,7 @@ class PolledWriteStream(WriteStream):
             self._stop_polling(error)
 
     def _stop_polling(self, error: Exception) -> None:
-        if self._polled_connection:
-            self._poller.remove_reader(self._polled_connection.socket)
-            self._polled_connection = None
+        if self.polled_connection:
+            self._poller.remove_reader(self.polled_connection.socket)
+            self.polled_connection = None
         self._errors.put(error)

@@ -1,6 +1,7 @@
 """Authenticated streams and framed messages on an event loop. `transport.connection` is the blocking counterpart."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -30,9 +31,17 @@ async def open_stream(endpoint: Endpoint, credential: Credential) -> tuple[async
             raise ConnectionResetError("connection closed by the peer") from None
         write_bytes(writer, handshake.answer_challenge(challenge))
     except BaseException:
-        writer.transport.abort()
+        await abort_stream(reader, writer)
         raise
     return reader, writer
+
+
+async def abort_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    """Never suspends. A failed stream holds its error in a future too, which asyncio logs unless it is awaited."""
+    writer.transport.abort()
+    if reader.exception():
+        with contextlib.suppress(OSError):
+            await writer.wait_closed()
 
 
 def write_bytes(writer: asyncio.StreamWriter, data: bytes) -> None:

@@ -10,8 +10,8 @@ from functools import partial
 from typing import TypeVar
 
 from msgspec.structs import replace
-from pyroaring import BitMap
 
+from wedgeline.backoff import compute_backoff
 from wedgeline.config import Credential
 from wedgeline.errors import AuthenticationError, InvalidRequestError, ProtocolError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import data
@@ -30,8 +30,7 @@ from wedgeline.protocol.records import (
     Payload,
     Row,
     compute_checksum,
-    format_ranges,
-    iter_ranges,
+    format_numbers,
     pack_rows,
     unpack_rows,
 )
@@ -97,18 +96,9 @@ class RecordClient:
         finally:
             executor.shutdown(wait=False, cancel_futures=True)
 
-    def iter_objects(
-        self, pointers: Iterable[ObjectPointer], primaries: Sequence[str], timeout: float = DEFAULT_TIMEOUT
-    ) -> Iterator[bytes]:
-        for series, group in itertools.groupby(pointers, lambda pointer: pointer.series):
-            table = pack_rows(pointer.row for pointer in group)
-            for _, payload in self.iter_records(
-                series.collection_id, series.origin, table, OBJECT_STRIPE_SIZE, primaries, timeout=timeout
-            ):
-                yield payload
-
     def read_object(self, pointer: ObjectPointer, primaries: Sequence[str], timeout: float = DEFAULT_TIMEOUT) -> bytes:
-        (payload,) = self.iter_objects([pointer], primaries, timeout)
+        table = pack_rows([pointer.row])
+        ((_, payload),) = self.iter_records(*pointer.series, table, OBJECT_STRIPE_SIZE, primaries, timeout=timeout)
         return payload
 
     def write_object(
@@ -125,15 +115,16 @@ class RecordClient:
         deadline = time.monotonic() + timeout
         problems: dict[str, str] = {}
         confirmed_domains: set[str] = set()
-        delay = RETRY_DELAY
+        failure_count = 0
         while not self._write_two_copies(pointer, payload, primaries, deadline, problems, confirmed_domains):
             if time.monotonic() + RETRY_DELAY > deadline or self.connections.is_closed:
                 raise UnavailableError(
                     f"could not store {pointer.size} bytes in two failure domains within {timeout:g} s "
                     f"({_format_problems(problems)})"
                 )
+            failure_count += 1
+            delay = compute_backoff(failure_count, RETRY_DELAY, MAX_WRITE_RETRY_DELAY)
             time.sleep(max(min(delay, deadline - time.monotonic() - RETRY_DELAY), RETRY_DELAY))
-            delay = min(delay * 2, MAX_WRITE_RETRY_DELAY)
         return pointer
 
     def close(self) -> None:
@@ -184,8 +175,10 @@ class RecordClient:
         payloads: dict[int, bytes] = {}
         problems: dict[str, str] = {}
         attempts = self._plan_attempts(block, placement)
-        scale = 1
+        round_count = 0
         while True:
+            round_count += 1
+            scale = compute_backoff(round_count, initial=1, maximum=8)
             failed_names = set()
             for receiver, table in attempts:
                 if receiver.name in failed_names:
@@ -200,10 +193,11 @@ class RecordClient:
                     problems.pop(receiver.name, None)
                 except CONNECTION_ERRORS as error:
                     failed_names.add(receiver.name)
-                    self._failure_times[receiver.name] = time.monotonic()
                     problems[receiver.name] = describe_error(error)
-                    if isinstance(error, QueueTimeoutError):
+                    if isinstance(error, QueueTimeoutError):  # It stays first, because no other has the frames cached.
                         deadline = min(time.monotonic() + timeout, latest_deadline)
+                    else:
+                        self._failure_times[receiver.name] = time.monotonic()
                 if all(map(payloads.__contains__, numbers)):
                     return zip(numbers, map(payloads.__getitem__, numbers), strict=True)
                 missing_table = pack_rows(row for row in unpack_rows(missing_table) if row[0] not in payloads)
@@ -212,7 +206,7 @@ class RecordClient:
             if check_missing:
                 check_missing(unpack_rows(missing_table))
             if time.monotonic() + RETRY_DELAY * scale > deadline or self.connections.is_closed:
-                ranges = format_ranges(iter_ranges(BitMap(list_numbers(missing_table))))
+                ranges = format_numbers(list_numbers(missing_table))
                 failure = UnavailableError(
                     f"no receiver returned a valid copy of {'frame' if request.origin is None else 'object'} {ranges} "
                     f"within {timeout:g} s ({_format_problems(problems)})"
@@ -220,7 +214,6 @@ class RecordClient:
                 available = itertools.takewhile(payloads.__contains__, numbers)
                 return _yield_then_raise([(number, payloads[number]) for number in available], failure)
             time.sleep(RETRY_DELAY * scale)
-            scale = min(scale * 2, 8)
             # Since the read began, a receiver may have changed its address, or joined and received a repaired copy.
             current = Placement(request.collection_id, (), self._get_membership()).get_preference_list(0)
             receivers = {receiver.name: receiver for receiver in (*(attempt[0] for attempt in attempts), *current)}

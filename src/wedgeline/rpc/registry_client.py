@@ -12,13 +12,13 @@ from typing import TypeVar
 import uvloop
 
 from wedgeline.config import Credential
-from wedgeline.errors import ProtocolError, UnavailableError
+from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
-from wedgeline.protocol.messages import Failure, Position
+from wedgeline.protocol.messages import Failure, Position, unwrap_reply
 from wedgeline.protocol.placement import Membership
 from wedgeline.rpc.control_channel import OutgoingCall
 from wedgeline.rpc.control_driver import CLOSED_MESSAGE, ControlDriver
-from wedgeline.transport.connection import Endpoint
+from wedgeline.transport.connection import Endpoint, block_sigpipe
 
 DEFAULT_TIMEOUT = 30.0
 MAX_WAIT_SECONDS = 60.0  # A longer wait is a sequence of parked requests.
@@ -60,10 +60,7 @@ class RegistryClient:
         self, request: control.Request, reply_type: type[_Reply], timeout: float | None = DEFAULT_TIMEOUT
     ) -> _Reply:
         """Return the reply, or raise the error that it carries. `timeout` is in addition to any `wait_seconds`."""
-        reply = self.call_any(request, timeout)
-        if not isinstance(reply, reply_type):
-            raise ProtocolError(f"the reply is {type(reply).__name__}, expected {reply_type.__name__}")
-        return reply
+        return unwrap_reply(self.call_any(request, timeout), reply_type)
 
     def call_any(self, request: control.Request, timeout: float | None = DEFAULT_TIMEOUT) -> control.Reply:
         future = self.start_call(request)
@@ -102,10 +99,6 @@ class RegistryClient:
             set_result(Failure.create(UnavailableError(CLOSED_MESSAGE)))
         return future
 
-    def send_without_waiting(self, request: control.Request) -> None:
-        """Deliver `request` in the background, and discard the reply."""
-        self.start_call(request)
-
     def get_membership(self, timeout: float | None = DEFAULT_TIMEOUT) -> Membership:
         """Return the receivers. Once known, they stay available while the registry is down."""
         # The version falls if the registry is restored from a dump.
@@ -137,5 +130,6 @@ class RegistryClient:
             return not self.is_closed
 
     def _run_loop(self) -> None:
+        block_sigpipe()
         with contextlib.closing(self._loop), contextlib.suppress(asyncio.CancelledError):
             self._loop.run_until_complete(self._task)

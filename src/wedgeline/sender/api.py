@@ -23,6 +23,7 @@ from wedgeline.sender import events
 from wedgeline.sender.driver import OutcomeCallback, SenderDriver
 from wedgeline.sender.futures import FutureList
 from wedgeline.sender.pool import is_pooled
+from wedgeline.sender.remote import RemotePayload
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -153,6 +154,10 @@ class Sender:
         array = pipeline.encoder.validate_array(array)
         return pipeline.submit_image(number, pipeline.encoder.encode_header(number, metadata), array, copy)
 
+    def send_remote_frame(self, frame_number: int, payload: RemotePayload) -> Future[None]:
+        """For a caller with a buffer of its own: queue a frame whose bytes another process holds and sends."""
+        return self._intake.add_remote_frame(self._validate_frame(frame_number, payload.size), payload)
+
     def report_gaps(self, frame_numbers: Iterable[int], reason: str) -> None:
         """Tell the registry why frames will not be sent, so that status shows `reason` for their gaps."""
         if not isinstance(reason, str):
@@ -235,7 +240,9 @@ class Sender:
     def _open_session(self) -> control.SessionOpened:
         # An unanswered request may have opened a session. Under another key, a repeat would find the partition held.
         keys, target = self._registry.unanswered_request_keys, (self._run.run_id, self._partition)
-        request = control.OpenSession(keys.pop(target, "") or secrets.token_hex(16), *target)
+        request = control.OpenSession(
+            keys.pop(target, "") or secrets.token_hex(16), *target, frame_set_id=self._run.frame_set_id
+        )
         try:
             return self._registry.call(request, control.SessionOpened, self._call_timeout)
         except (UnavailableError, KeyboardInterrupt):

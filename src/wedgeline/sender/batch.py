@@ -10,6 +10,7 @@ from pyroaring import FrozenBitMap
 
 from wedgeline.protocol.records import ROW, Payload, compute_checksum
 from wedgeline.sender.futures import BatchOutcome
+from wedgeline.sender.remote import RemotePayload
 
 MAX_BUFFERED_FRAME_COUNT = 1 << 21  # The default buffer, in frames of 2 KiB.
 MIN_PIECEWISE_SIZE = 512 << 10  # Of frames this large, only compressed images share a batch.
@@ -49,6 +50,7 @@ class FrameBatch:
         self.outcome = outcome
         self.numbers: list[int] = []
         self.payloads: list[Payload] = []
+        self.remote_payload: RemotePayload | None = None  # In place of `payloads`, for a batch of one frame.
         self.size = 0
         self.outcome_indexes: list[int] | None = None  # None unless this is a part of a split batch.
         self.sequence = 0  # The order of arrival at the core. The parts of a batch share it, and `arrival_time`.
@@ -62,6 +64,8 @@ class FrameBatch:
 
     def get_table(self) -> bytes:
         """Compute each checksum once, so that every copy names the same one even if a zero-copy payload changes."""
+        if payload := self.remote_payload:
+            return ROW.pack(self.numbers[0], payload.size, payload.checksum)
         with self._table_lock:
             if self._table is None:
                 fields = [0] * (3 * len(self.numbers))
@@ -71,6 +75,10 @@ class FrameBatch:
                 fields[2::3] = map(_compute_piecewise_checksum if is_image_stripe else compute_checksum, self.payloads)
                 self._table = struct.pack(ROW.format + ROW.format[1:] * (len(self.numbers) - 1), *fields)
             return self._table
+
+    def set_table(self, table: bytes) -> None:
+        """`table` was computed elsewhere, from payloads that cannot change."""
+        self._table = table
 
     def select_frames(self, indexes: list[int]) -> "FrameBatch":
         part = FrameBatch(self.usage, self.outcome)

@@ -9,10 +9,11 @@ Rules:
   been adopted, or written by another sender, in between.
 - New frames never wait for the registry while the session is open.
 
-A batch is in exactly one of `_suspended`, `_unchecked` (until the registry returns its pinned rows), `queue` and
-`_in_flight`.
+A batch is in exactly one of `_suspended`, `_unchecked` (until the registry returns its pinned rows), `queue`,
+`_in_flight` and `_parked` (while the holder of its remote payload is unavailable).
 """
 
+import contextlib
 import enum
 import itertools
 from collections import OrderedDict, defaultdict, deque
@@ -23,6 +24,7 @@ from typing import TypeVar
 from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline import errors
+from wedgeline.flow.sender_load import DelayTracker
 from wedgeline.protocol import control, data
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import Membership, Partition, Placement, ReceiverState, choose_stripe_size
@@ -31,6 +33,7 @@ from wedgeline.sender import events
 from wedgeline.sender.batch import FrameBatch
 from wedgeline.sender.failover import FailoverPolicy, FailoverSettings
 from wedgeline.sender.ledger import PAGE_FRAME_COUNT, FrameLedger
+from wedgeline.sender.remote import PayloadHolder
 from wedgeline.sender.send_queue import SendQueue
 
 KEEPALIVE_INTERVAL = 0.5  # Between reports of an idle session, and between heartbeats.
@@ -101,6 +104,7 @@ class SenderCore:
         self.ledger = FrameLedger(opened)
         self.failover = FailoverPolicy(settings.failover)
         self.queue = SendQueue(self._run.wedge_size, self._split_batch)
+        self.delays = DelayTracker()
         self._now = now
         self._actions: list[events.Action] = []
         self._next_batch_id = settings.first_batch_id
@@ -109,7 +113,9 @@ class SenderCore:
         self._suspended: list[FrameBatch] = []
         self._unchecked: dict[int, list[FrameBatch]] = {}  # By page index.
         self._in_flight: dict[int, _SentBatch] = {}  # By batch id.
-        self._pending_numbers = BitMap()  # Queued or in flight.
+        self._parked: dict[PayloadHolder, list[FrameBatch]] = {}
+        self._active_holders: set[PayloadHolder] = set()  # Those that may owe an answer.
+        self._pending_numbers = BitMap()  # Queued, in flight or parked.
         self._frame_waiters: deque[tuple[int, events.FlushRequested]] = deque()  # With the last awaited sequence.
         self._report_waiters: deque[tuple[int, events.FlushRequested]] = deque()  # With the awaited change count.
         self._request: control.Request | None = None  # Unanswered.
@@ -123,6 +129,7 @@ class SenderCore:
         self._report_time = self._acknowledgment_time = self._registry_progress_time = now
         self._next_heartbeat_time = self._next_warning_time = self._next_expiry_time = now
         self._overload_deadline = now
+        self._overflow_frame_count = 0  # How many frames were pending at the last overflow.
         self._apply_membership(membership)
 
     def handle_event(self, event: events.Event, now: float) -> list[events.Action]:
@@ -189,6 +196,9 @@ class SenderCore:
     def is_report_backlog_full(self) -> bool:
         return self.ledger.unreported_frame_count >= MAX_UNREPORTED_FRAME_COUNT and self.state is not State.CLOSED
 
+    def list_parked_holders(self) -> list[PayloadHolder]:
+        return list(self._parked)
+
     def describe_delay(self) -> str:
         """Say what frames wait for, if any do."""
         if self.is_report_backlog_full:
@@ -197,6 +207,8 @@ class SenderCore:
             return "the sender session was sealed, and the registry has not opened a new one yet"
         if self._unchecked and not self._pending_numbers:
             return "saved frames were sent again, and the registry has not returned their checksums yet"
+        if self._parked and not self._in_flight and self.failover.has_enough_domains(self._now):
+            return "the process that holds the frames does not answer, or cannot reach two receivers"
         return self.failover.describe_problems(self._now)
 
     def find_problem(self) -> str | None:
@@ -272,7 +284,7 @@ class SenderCore:
                 self._unchecked.setdefault(key, []).append(part)
 
     def _enqueue_batch(self, batch: FrameBatch) -> None:
-        self.stripe_size = self.stripe_size or choose_stripe_size(len(batch.payloads[0]))
+        self.stripe_size = self.stripe_size or choose_stripe_size(len(batch.remote_payload or batch.payloads[0]))
         self._pending_numbers |= batch.number_set
         self.queue.add_batch(batch)
 
@@ -280,22 +292,30 @@ class SenderCore:
         if self._settings.is_shedding:
             if self.queue_delay > MIN_OVERLOAD_DELAY:
                 self._overload_deadline = self._now + OVERLOAD_SECONDS
+                self._overflow_frame_count = len(self._pending_numbers)
             self.queue.record_missing_frames(numbers - self._pending_numbers - self.ledger.saved_frames)
 
-    def _is_holding_back(self) -> bool:
-        """Only unsent frames can be shed, so in overload half of the frames, up to two wedges, stay unsent."""
+    def _is_throttled(self) -> bool:
+        """Only unsent frames can be shed, so in overload half of a full buffer, up to two wedges, stays unsent.
+
+        The limit does not fall as the buffer drains, because frames that wait without a reason cause the next overflow.
+        """
         if self._now >= self._overload_deadline or not self._in_flight:
             return False
-        unsent_count = self.queue.frame_count
-        sent_count = len(self._pending_numbers) - unsent_count
-        if unsent_count == self.queue.sheddable_frame_count:
-            return 3 * sent_count > unsent_count
-        return unsent_count < min(sent_count, 2 * self._run.wedge_size)
+        pending_count = len(self._pending_numbers)
+        capacity = max(self._overflow_frame_count, pending_count)
+        return pending_count - self.queue.frame_count > capacity - min(capacity / 2, 2 * self._run.wedge_size)
 
     def _dispatch_batches(self) -> None:
         failover, now = self.failover, self._now
         failover.retry_batches(now)
-        while (batch := self.queue.get_next_batch()) and not self._is_holding_back():
+        while (batch := self.queue.get_next_batch()) and not self._is_throttled():
+            if payload := batch.remote_payload:
+                if not payload.holder.is_available:
+                    self.queue.remove_next_batch()
+                    self._park_batch(batch, payload.holder)
+                    continue
+                self._active_holders.add(payload.holder)
             receivers = self._placement.get_preference_list(batch.numbers[0] // (self.stripe_size or 1))
             if not failover.start_batch(self._next_batch_id, batch.size, receivers, now):
                 break
@@ -306,6 +326,27 @@ class SenderCore:
             series = Series(self._run.frame_set_id, self.session_id)
             batch = self._in_flight[batch_id].batch
             self._actions.append(events.SendBatch(batch_id, batch, series, receiver, forward_to))
+
+    def _park_batch(self, batch: FrameBatch, holder: PayloadHolder) -> None:
+        self.ledger.pin_rows(unpack_rows(batch.get_table()))  # A receiver may hold it.
+        self._parked.setdefault(holder, []).append(batch)
+
+    def _check_holders(self) -> None:
+        """The silence of a holder must not count against the receivers, or it would stop the frames of the others."""
+        if absent_holders := {holder for holder in self._active_holders if not holder.is_available}:
+            self._active_holders -= absent_holders
+            for batch_id, sent in list(self._in_flight.items()):
+                if (payload := sent.batch.remote_payload) and payload.holder in absent_holders:
+                    self.failover.cancel_batch(batch_id)
+                    self._park_batch(self._in_flight.pop(batch_id).batch, payload.holder)
+            self.failover.forget_unneeded_attempts()
+        for holder in list(self._parked):
+            if reason := holder.loss_reason:
+                for batch in self._parked.pop(holder):
+                    self._resolve_batch(batch, errors.UnavailableError(reason))
+            elif holder.is_available:
+                for batch in self._parked.pop(holder):
+                    self.queue.add_batch(batch)
 
     def _handle_replies(self, via: str, replies: Sequence[data.Credit | data.CopyOutcome]) -> None:
         for reply in replies:
@@ -321,6 +362,7 @@ class SenderCore:
                 continue
             sent.checksum_failure_count += isinstance(error, errors.InvalidRequestError)
             if is_acknowledged:
+                self.delays.record_acknowledgment((via, reply.receiver), self._now - sent.batch.arrival_time)
                 self._acknowledge_batch(self._in_flight.pop(reply.batch_id).batch)
             elif isinstance(error, errors.SessionSealedError):
                 self._suspend_batches()
@@ -361,10 +403,12 @@ class SenderCore:
             self.failover.cancel_batch(batch_id)
             # A stream may still send it after it has failed and the caller has reused a `copy=False` payload.
             # With the checksums of the present bytes, receivers then refuse it, so no seal adopts the changed ones.
-            sent.batch.get_table()
+            with contextlib.suppress(Exception):  # Then no stream can send it either, and an abort must not fail.
+                sent.batch.get_table()
         self.queue.remove_batches(lambda _: True)
         self._in_flight = {}
         self._unchecked = {}
+        self._parked = {}
         self._suspended = []
         self._pending_numbers.clear()
         return list(itertools.chain.from_iterable(self._unresolved.values()))
@@ -385,6 +429,7 @@ class SenderCore:
 
     def _handle_tick(self) -> None:
         now = self._now
+        self._check_holders()
         self.failover.on_tick(now)
         if self.state is State.OPEN and now >= self._next_heartbeat_time:
             self._next_heartbeat_time = now + KEEPALIVE_INTERVAL
@@ -437,7 +482,14 @@ class SenderCore:
             key = f"{self._settings.request_key}-{self.session_id}"
             frames = self.ledger.get_unreported_frames().serialize()
             self._call_registry(
-                control.OpenSession(key, self._run.run_id, self._settings.partition, self.session_id, frames)
+                control.OpenSession(
+                    key,
+                    self._run.run_id,
+                    self._settings.partition,
+                    self.session_id,
+                    frames,
+                    frame_set_id=self._run.frame_set_id,
+                )
             )
         elif self.state is State.NO_SESSION and self._is_closing:
             self._change_state(State.CLOSED)
@@ -458,7 +510,12 @@ class SenderCore:
             first_frame = next(iter(self._unchecked)) * PAGE_FRAME_COUNT
             self._call_registry(
                 control.GetFrameTable(
-                    self._run.run_id, first_frame, PAGE_FRAME_COUNT, awaits_reports=False, is_for_repeats=True
+                    self._run.run_id,
+                    first_frame,
+                    PAGE_FRAME_COUNT,
+                    awaits_reports=False,
+                    is_for_repeats=True,
+                    frame_set_id=self._run.frame_set_id,
                 )
             )
         elif is_due:
@@ -496,7 +553,11 @@ class SenderCore:
                 self._change_state(State.NO_SESSION)
             elif self._needs_stripe_size and request.stripe_size:
                 self._needs_stripe_size = False
-                self._call_registry(control.GetFrameTable(self._run.run_id, 0, 0, awaits_reports=False))
+                self._call_registry(
+                    control.GetFrameTable(
+                        self._run.run_id, 0, 0, awaits_reports=False, frame_set_id=self._run.frame_set_id
+                    )
+                )
 
     def _handle_frame_table(self, request: control.GetFrameTable, reply: control.Reply) -> None:
         page_index = request.first_frame // PAGE_FRAME_COUNT

@@ -12,7 +12,7 @@ import queue
 import secrets
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
@@ -25,6 +25,7 @@ from wedgeline.sender.core import SenderCore, SenderSettings, State
 from wedgeline.sender.failover import FailoverSettings
 from wedgeline.sender.intake import Intake
 from wedgeline.sender.pool import FramePool
+from wedgeline.sender.remote import RemotePayload
 from wedgeline.sender.streams import StreamSet
 from wedgeline.transport.poller import Poller
 
@@ -40,10 +41,12 @@ CONNECT_WAIT = 0.5
 LINGER_SECONDS = 2.0  # How long the thread and the streams outlive the last sender.
 BATCH_COUNTER_BITS = 32  # The bits of a batch id above these name its sender.
 
-OutcomeCallback = Callable[[list[int], list[Payload], WedgelineError | None], None]  # Frame numbers, payloads, error.
+# Frame numbers, payloads, error.
+OutcomeCallback = Callable[[list[int], Sequence[Payload | RemotePayload], WedgelineError | None], None]
 
 _loops: dict[RegistryClient, "SenderLoop"] = {}
 _loops_lock = threading.RLock()
+_sender_ids = itertools.count()  # Shared by all loops, since the answer of a holder can outlast the loop that asked.
 
 
 class SenderDriver:
@@ -73,7 +76,7 @@ class SenderDriver:
         membership = registry.get_membership()
         with _loops_lock:
             self.loop = loop = _loops.get(registry) or SenderLoop(registry, membership)
-            self.sender_id = next(loop.sender_ids)
+            self.sender_id = next(_sender_ids)
             settings = SenderSettings(
                 run,
                 partition,
@@ -152,27 +155,28 @@ class SenderDriver:
         self._queue_delay = self.core.queue_delay
         self.intake.copy_core_state(self.core)
 
-    def _get_load(self) -> data.SenderLoad:
+    def _get_load(self, receiver: str) -> data.SenderLoad:
         """Called on the thread of a stream."""
         usage = self.intake.usage
-        caller_occupancy = self.get_caller_occupancy()
-        occupancy = max(usage.byte_count / usage.byte_limit, caller_occupancy)
-        return data.SenderLoad(
-            self._queue_delay, min(occupancy, 1.0), caller_occupancy > 0 or not self.intake.is_blocking
-        )
+        occupancy = self.get_caller_occupancy() if self.intake.is_blocking else usage.byte_count / usage.byte_limit
+        return self.core.delays.compute_load(receiver, self._queue_delay, occupancy)
 
     def _handle_answer(self, reply: control.Reply) -> None:
         self.handle_event(events.RegistryAnswered(reply, self.intake.frame_extent))
 
     def _perform_action(self, action: events.Action) -> None:
         match action:
+            case events.SendBatch(batch_id, batch, series, receiver, forward_to) if batch.remote_payload:
+                message = data.WriteBatch(batch_id, series, batch.get_table(), forward_to, self._get_load(receiver))
+                self.loop.send_remote_batch(batch.remote_payload, message, receiver)
             case events.SendBatch():
                 self.loop.streams.send_batch(action, self._get_load)
             case events.ResolveBatch(batch, error):
                 self.intake.release_batch(batch, is_saved=error is None)
                 batch.outcome.resolve_frames(batch.outcome_indexes, error)
                 if self.on_outcome:
-                    self.on_outcome(batch.numbers, batch.payloads, error)
+                    payloads = [batch.remote_payload] if batch.remote_payload else batch.payloads
+                    self.on_outcome(batch.numbers, payloads, error)
             case events.CallRegistry(request):
                 if isinstance(request, control.OpenSession):
                     logger.info("opening a new sender session", extra={"run": self._run_name})
@@ -199,7 +203,6 @@ class SenderLoop:
         self._monotonic_time = time.monotonic()
         self.now = 0.0  # Counts only time in which this process ran.
         self.call_soon = self._poller.call_soon
-        self.sender_ids = itertools.count()
         self.pool = FramePool()
         self.streams = StreamSet(registry.credential, self._poller, self._route_event)
         self._thread = threading.Thread(target=self._run_thread, name="wedgeline-senders", daemon=True)
@@ -217,6 +220,13 @@ class SenderLoop:
             driver.handle_event(event)
         driver.handle_tick()
         is_added.put(None)
+
+    def send_remote_batch(self, payload: RemotePayload, message: data.WriteBatch, receiver: str) -> None:
+        payload.holder.set_membership(self._membership)
+        payload.holder.send_payload(payload.key, message, receiver, self._post_outcomes)
+
+    def _post_outcomes(self, receiver: str, outcomes: list[data.CopyOutcome]) -> None:
+        self.call_soon(partial(self._route_event, events.RepliesReceived(receiver, outcomes)))
 
     def _apply_membership(self, membership: Membership) -> None:
         if membership.version != self._membership.version:  # It falls if the registry is restored from a dump.
@@ -277,9 +287,12 @@ class SenderLoop:
             if self.now < tick_time + TICK_INTERVAL:
                 continue
             tick_time = self.now
+            self.streams.helper_launcher.handle_tick(self.now)
             for driver in list(drivers):
                 active_time = self.now
                 driver.handle_tick()
+                for holder in driver.core.list_parked_holders():
+                    holder.set_membership(self._membership)
                 if driver.core.state is State.CLOSED:
                     self._drivers.pop(driver.sender_id).detach()
             if self.now > active_time + LINGER_SECONDS:

@@ -4,7 +4,8 @@ Rules:
 - A batch is acknowledged when receivers in two failure domains have each reported a synced copy, and never otherwise.
 - A batch is sent only when two failure domains can take it, and only within the credit of each receiver.
 - A receiver that is *behind* the others is passed over, so it sets neither the rate nor the latency of the run. That
-  costs no resent byte, only one more request to a reader.
+  costs no resent byte, only one more request to a reader. A late forwarded copy may be the fault of either receiver, so
+  it excludes only that pair. A receiver that has more copies to forward than the others is passed over as a primary.
 - A *route* is (connected receiver, storing receiver): the two are equal unless the copy is forwarded. A route is
   *stalled* when its storing receiver confirms nothing, on any route, for much longer than the others ever pause. Its
   attempts are then abandoned and made again elsewhere, and it gets nothing new until it has answered them all. An
@@ -77,6 +78,7 @@ class _Peer:
     outstanding_cost: int = 0
     latency: float = 0.0
     start_times: dict[_Attempt, float] = field(default_factory=dict)  # Of the copies that it owes, oldest first.
+    forward_times: dict[_Attempt, float] = field(default_factory=dict)  # Of the copies that it is forwarding, likewise.
     progress_time: float = 0.0
     longest_pause: float = 0.0  # Between answers while it owed a copy. Decays with `PAUSE_HALF_LIFE`.
 
@@ -139,6 +141,13 @@ class FailoverPolicy:
     def cancel_batch(self, batch_id: int) -> None:
         self._batches.pop(batch_id, None)
 
+    def forget_unneeded_attempts(self) -> None:
+        """Stop waiting for every answer that no batch needs, because some of them will never come."""
+        for route in self._routes.values():
+            route.abandoned_ids.clear()
+            for batch_id in route.attempts.keys() - self._batches.keys():
+                self._end_attempt(route.attempts[batch_id])
+
     def on_credit(self, name: str, byte_count: int, reason: str | None) -> None:
         peer = self._peers[name]
         peer.credit = byte_count
@@ -174,7 +183,7 @@ class FailoverPolicy:
                 peer.latency += (now - attempt.start_time - peer.latency) / (8 if peer.latency else 1)
             for other in attempt.batch.attempts:
                 if other.start_time is None and other.route.via is peer:
-                    other.start_time = other.route.target.start_times[other] = now
+                    other.start_time = other.route.target.start_times[other] = peer.forward_times[other] = now
         if failure is not None:
             route.backoff_deadline = now + self._settings.failure_backoff
         batch = self._batches.get(batch_id)
@@ -279,6 +288,7 @@ class FailoverPolicy:
         del attempt.route.attempts[attempt.batch.batch_id]
         attempt.batch.attempts.remove(attempt)
         attempt.route.target.start_times.pop(attempt, None)
+        attempt.route.via.forward_times.pop(attempt, None)
         attempt.route.target.outstanding_cost -= attempt.batch.cost
 
     def _requeue(self, batch: _Batch) -> None:
@@ -298,6 +308,10 @@ class FailoverPolicy:
                     continue
                 if is_avoiding and self._is_behind(peer, batch.cost, now):
                     continue
+                if is_avoiding and not domains and self._is_forwarding_behind(peer, now):
+                    continue
+                if is_avoiding and targets and self._is_late(targets[0], peer, now):
+                    continue
                 if peer.has_credit(batch.cost):
                     domains.add(peer.info.failure_domain)
                     targets.append(peer)
@@ -305,12 +319,21 @@ class FailoverPolicy:
                     return None  # The others are about as busy, so waiting keeps the placement at no cost.
         return targets if len(domains) >= COPY_COUNT else None
 
+    def _is_late(self, via: _Peer, target: _Peer, now: float) -> bool:
+        route = self._routes.get((via.info.name, target.info.name))
+        return route is not None and route.get_age(now) > 3 * self._median_latency + MIN_BACKLOG_AGE
+
+    def _is_forwarding_behind(self, peer: _Peer, now: float) -> bool:
+        if now - next(iter(peer.forward_times.values()), now) <= max(self._median_latency, MIN_BACKLOG_AGE):
+            return False
+        counts = [len(other.forward_times) for other in self._peers.values() if not self._get_problem(other, now)]
+        return len(peer.forward_times) > 1.5 * sum(counts) / len(counts) + 2
+
     def _is_behind(self, peer: _Peer, cost: int, now: float) -> bool:
-        age = peer.get_backlog_age(now)
-        if age > 3 * self._median_latency + MIN_BACKLOG_AGE:
+        if self._is_late(peer, peer, now):
             return True
         has_credit = peer.has_credit(cost)
-        if has_credit and age <= max(self._median_latency, MIN_BACKLOG_AGE):
+        if has_credit and peer.get_backlog_age(now) <= max(self._median_latency, MIN_BACKLOG_AGE):
             return False
         lowest_cost = min(other.outstanding_cost for other in self._peers.values() if not self._get_problem(other, now))
         return peer.outstanding_cost > 1.5 * lowest_cost + (2 * cost if has_credit else 0)

@@ -24,10 +24,11 @@ from wedgeline.protocol.placement import MAX_STRIPE_BYTES, choose_stripe_size
 from wedgeline.protocol.records import Payload
 from wedgeline.sender.driver import SenderDriver
 from wedgeline.sender.intake import Reservation
+from wedgeline.sender.pool import mark_immutable
 
 MAX_THREAD_COUNT = 16  # Each compresses about 1.3 GB/s.
 MIN_THREADED_SIZE = 64 << 10  # A smaller image is compressed in less time than a thread switch takes.
-MAX_GIL_COPY_SIZE = 2 << 20  # Up to this size, copying a payload costs less than a GIL handover.
+MAX_STRIPED_SIZE = 2 << 20  # Of a payload that shares a stripe with others.
 MAX_IDLE_BYTES = 512 << 20  # In arrays that are kept for the next copies.
 IMAGE_STRIPE_SIZE = 16  # For payloads that would otherwise have a stripe each.
 
@@ -63,7 +64,7 @@ class ImagePipeline:
         if not self.encoder.is_compressed:
             payload = self._pool.allocate_buffer(message_size)
             self.encoder.write_message(header, array, payload)
-            return self._intake.add_frame(frame_number, payload)
+            return self._intake.add_frame(frame_number, mark_immutable(payload))
         reservation = self._intake.reserve_frame(frame_number, message_size)
         try:
             if not reservation.future.done():
@@ -111,15 +112,13 @@ class ImagePipeline:
         job.array = None
 
     def _store_message(self, message: memoryview) -> Payload:
-        if len(message) > MAX_GIL_COPY_SIZE:
-            return self._pool.copy_payload(message)
-        if self._intake.stripe_size is None:
+        if self._intake.stripe_size is None and len(message) <= MAX_STRIPED_SIZE:
             min_stripe_size = min(IMAGE_STRIPE_SIZE, MAX_STRIPE_BYTES // len(message))
             with self._driver.core_lock:
                 core = self._driver.core
                 core.stripe_size = core.stripe_size or max(choose_stripe_size(len(message)), min_stripe_size)
                 self._intake.stripe_size = core.stripe_size
-        return self._pool.copy_payload(message.toreadonly())  # It keeps the GIL for a read-only view.
+        return self._pool.copy_payload(message)
 
     def _deliver_payloads(self) -> None:
         """Never waits: the holder of the lock also serves this request, since it checks the flag after its release."""

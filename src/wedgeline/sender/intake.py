@@ -19,6 +19,7 @@ from wedgeline.sender import events
 from wedgeline.sender.batch import MAX_BUFFERED_FRAME_COUNT, BufferUsage, FrameBatch
 from wedgeline.sender.core import OVERFLOW_MESSAGE, SenderCore
 from wedgeline.sender.futures import BatchOutcome, FrameFuture
+from wedgeline.sender.remote import RemotePayload
 
 MIN_STRIPE_BYTES = 64 << 10  # Frames whose stripe would be smaller share a batch with those of other stripes.
 MIN_REPEAT_BUFFER_BYTES = 64 << 20
@@ -103,6 +104,21 @@ class Intake:
         if needs_driver:
             self._wake_driver()
         return future
+
+    def add_remote_frame(self, number: int, payload: RemotePayload) -> FrameFuture:
+        """Never waits or refuses: the caller bounds the memory of its holders."""
+        batch = FrameBatch(self.usage, BatchOutcome())
+        batch.numbers, batch.remote_payload, batch.size = [number], payload, payload.size
+        with self._lock:
+            self.require_open()
+            self._latest_batch = None
+            self._filling.clear()  # Of two frames with one number, the first must reach the core first.
+            self._frame_extent = max(self._frame_extent, number + 1)
+            self.usage.byte_count += payload.size
+            self.usage.frame_count += 1
+            self._batches.append((batch, 0, time.monotonic()))
+        self._wake_driver()
+        return FrameFuture(batch.outcome, 0)
 
     def count_stripe_frames(self, number: int, size: int) -> int:
         """Return how many frames from `number` on can share its batch, if they have about `size` bytes."""

@@ -6,7 +6,6 @@ write of its number, so concurrent repeats store one copy too. New records pay f
 
 import itertools
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
@@ -14,6 +13,7 @@ import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.errors import DiskFullError, StorageError
+from wedgeline.observability import LoggingExecutor
 from wedgeline.protocol.columns import list_numbers
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
 from wedgeline.protocol.records import ROW, Series
@@ -43,7 +43,7 @@ class Appender:
         self._reader = RecordReader(catalog)
         self._sequences = itertools.count(first_sequence)
         self._writers = [DirectoryWriter(directory, catalog) for directory in directories if not directory.problem]
-        self._repeat_executor = ThreadPoolExecutor(REPEAT_THREAD_COUNT, "storage-repeat")
+        self._repeat_executor = LoggingExecutor(REPEAT_THREAD_COUNT, "storage-repeat")
 
     def submit_write(self, write: Write, on_done: DoneCallback) -> None:
         try:
@@ -61,7 +61,7 @@ class Appender:
             on_done(StorageError("the store is closed"))
 
     def close(self) -> None:
-        """Complete the pending appends and seal every segment."""
+        """Complete the pending appends and finalize every segment."""
         self._repeat_executor.shutdown()
         for writer in self._writers:
             writer.close()
@@ -110,7 +110,9 @@ class Appender:
     def _append_entry(self, collection: Collection, write: Write, on_done: DoneCallback) -> None:
         payload_size = layout.get_payload_size(write.table)
         entry_size = layout.get_entry_size(len(write.table) // ROW.size, payload_size)
-        entry = Entry(write.series, next(self._sequences), write.table, payload_size, write.buffer[:entry_size])
+        # Without the GIL, this thread must not release one view of a buffer while the writer slices another.
+        buffer = write.buffer if len(write.buffer) == entry_size else write.buffer[:entry_size]
+        entry = Entry(write.series, next(self._sequences), write.table, payload_size, buffer)
         may_use_reserve = not write.is_repair and not write.series.holds_frames
         writers = [writer for writer in self._writers if writer.directory.problem is None]
         writers.sort(key=lambda writer: (writer.directory.pending_bytes, writer.directory.used_bytes))

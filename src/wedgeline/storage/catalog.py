@@ -151,6 +151,10 @@ class Catalog:
             numbers &= self._get_index(series).quarantined
         return locations.compress(np.isin(locations["number"], numbers.to_array()))
 
+    def get_header_ranges(self, segment: Segment) -> bytes:
+        with self._lock:
+            return segment.header_ranges.tobytes()
+
     def get_unsaved_drops(self, segment: Segment) -> bytes:
         with self._lock:
             return bytes(segment.unsaved_drops)

@@ -4,7 +4,6 @@ import errno
 import fcntl
 import logging
 import os
-import re
 import secrets
 import shutil
 import threading
@@ -16,25 +15,30 @@ from pathlib import Path
 import msgspec
 
 from wedgeline.errors import ConfigurationError
+from wedgeline.protocol.control import ArchiveRegistration
 from wedgeline.protocol.messages import Position
 from wedgeline.storage import files, layout
+from wedgeline.storage.mounts import describe_missing_mount, find_mount_point
 
 logger = logging.getLogger(__name__)
 
 METADATA_NAME = "metadata"
-BALLAST_NAME = "ballast"
-BALLAST_SIZE = 4 << 20  # Holds the list of dropped records of any one segment, twice over.
-FSTAB_PATH = Path("/etc/fstab")
-_MOUNTS_PATH = Path("/proc/self/mounts")
+FILLER_FILE_NAME = "ballast"  # Part of the disk format.
+FILLER_FILE_SIZE = 4 << 20  # Holds the list of dropped records of any one segment, twice over.
 _METADATA_OFFSETS = (0, layout.ALIGNMENT)  # Two copies, so that one bad block does not cost the directory.
 _STATVFS_CACHE_SECONDS = 0.1
 _PREALLOCATION_HEADROOM = 8  # Preallocate at most this fraction (1/n) of the free space.
+
+
+class HiddenDirectoryError(OSError):
+    """A file system was mounted over an open data directory."""
 
 
 class Metadata(msgspec.Struct, frozen=True):
     disk_id: str
     registry_id: str | None = None
     seen_position: Position = Position()
+    archive: ArchiveRegistration | None = None
 
 
 class DataDirectory:
@@ -53,7 +57,7 @@ class DataDirectory:
         self._space_lock = threading.Lock()
         self._file_system_free_bytes = 0
         self._statvfs_expiry = 0.0
-        self._has_ballast = False
+        self._has_filler_file = False
         self._descriptor = -1
         self.problem = describe_missing_disk(path)
         self.is_missing = self.problem is not None
@@ -71,6 +75,8 @@ class DataDirectory:
                 f"cannot lock data directory {path} ({error.strerror}): stop the receiver that is using it, "
                 "and list each directory once"
             ) from None
+        self._opened_mount_point = find_mount_point(path)
+        self.mount_point = os.fsencode(self._opened_mount_point).decode(errors="replace")
         self.device = os.fstat(self._descriptor).st_dev
         self.total_bytes = capacity or shutil.disk_usage(path).total
 
@@ -80,26 +86,34 @@ class DataDirectory:
 
     def stop_writes(self, error: OSError) -> None:
         if self.problem is None:
-            self.problem = (
-                f"data directory {self.path} serves reads but takes no writes ({error}): "
-                "repair or replace the disk, then restart the receiver"
-            )
+            remedy = "repair or replace the disk, then restart the receiver"
+            if isinstance(error, HiddenDirectoryError):
+                remedy = "a restart would lose access to them, so unmount it, stop the receiver, and move them there"
+            self.problem = f"data directory {self.path} serves reads but takes no writes ({error}): {remedy}"
             logger.error("data directory failed", extra={"problem": self.problem})
 
     def check_attached(self) -> None:
-        """Call before creating a file. After a lazy unmount, `path` may be a directory on another disk."""
-        if not os.path.samestat(os.stat(self.path), os.fstat(self._descriptor)):
-            raise OSError(errno.ESTALE, "the directory was unmounted or replaced")
+        """Call before creating a file. After a mount or a lazy unmount, `path` may be a directory on another disk."""
+        with suppress(FileNotFoundError):
+            if os.path.samestat(os.stat(self.path), os.fstat(self._descriptor)):
+                return
+        if self._opened_mount_point in (mount_point := find_mount_point(self.path)).parents:
+            raise HiddenDirectoryError(f"the mount {mount_point} hides its files on {self.mount_point}")
+        raise OSError(errno.ESTALE, "the directory was unmounted or replaced")
 
-    def allocate_ballast(self) -> None:
-        """The ballast is a file whose blocks a full disk gives up, to record a drop that frees more."""
-        if not self._has_ballast:
-            with files.open_descriptor(self.path / BALLAST_NAME, os.O_WRONLY | os.O_CREAT) as descriptor:
-                self._has_ballast = files.preallocate(descriptor, 0, BALLAST_SIZE)
+    def get_read_path(self, name: str) -> str:
+        """Return a path to the file `name` of the opened directory, which stays valid if a mount hides `path`."""
+        return f"/proc/self/fd/{self._descriptor}/{name}"
 
-    def release_ballast(self) -> None:
-        self._has_ballast = False
-        with files.open_descriptor(self.path / BALLAST_NAME, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as descriptor:
+    def allocate_filler_file(self) -> None:
+        """The filler file reserves blocks, so that a full disk can still record a drop that frees more."""
+        if not self._has_filler_file:
+            with files.open_descriptor(self.path / FILLER_FILE_NAME, os.O_WRONLY | os.O_CREAT) as descriptor:
+                self._has_filler_file = files.preallocate(descriptor, 0, FILLER_FILE_SIZE)
+
+    def truncate_filler_file(self) -> None:
+        self._has_filler_file = False
+        with files.open_descriptor(self.path / FILLER_FILE_NAME, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as descriptor:
             files.sync_file(descriptor)  # Freed blocks become available when the journal commits.
 
     def load_metadata(self, has_segments: bool) -> None:
@@ -180,14 +194,8 @@ def describe_problems(directories: Iterable[DataDirectory]) -> str | None:
 
 def describe_missing_disk(path: Path) -> str | None:
     """Return why the disk of the data directory `path` seems to be absent. Writing would then fill another disk."""
-    if not os.path.exists(path / METADATA_NAME):
-        real_path = Path(os.path.realpath(path))
-        mounted, configured = _read_mount_points(_MOUNTS_PATH), _read_mount_points(FSTAB_PATH)
-        for ancestor in (real_path, *real_path.parents[:-1]):
-            if ancestor in mounted:
-                break
-            if ancestor in configured:
-                return f"data directory {path} is on {ancestor}, which is in {FSTAB_PATH} but is not mounted: mount it"
+    if not os.path.exists(path / METADATA_NAME) and (problem := describe_missing_mount(path)):
+        return f"data directory {problem}"
     try:
         os.stat(path)
     except FileNotFoundError:
@@ -195,12 +203,3 @@ def describe_missing_disk(path: Path) -> str | None:
     except OSError as error:
         return f"cannot open data directory {path}: {error.strerror}"
     return None
-
-
-def _read_mount_points(table_path: Path) -> set[Path]:
-    """Return the mount points of a file in the format of fstab(5), which need not exist."""
-    mount_points = set()
-    with suppress(OSError):
-        for field in re.findall(rb"^[ \t]*[^#\s]\S*[ \t]+(/\S*)", table_path.read_bytes(), re.MULTILINE):
-            mount_points.add(Path(os.fsdecode(re.sub(rb"\\([0-3][0-7]{2})", lambda m: bytes([int(m[1], 8)]), field))))
-    return mount_points

@@ -1,5 +1,6 @@
 """A read-only file object for h5py whose bytes come from the disk, not from pages that a writer left in the cache."""
 
+import contextlib
 import errno
 import functools
 import io
@@ -24,7 +25,8 @@ def _get_aligned_buffer() -> memoryview:
     """One for each process. h5py's lock serializes its use."""
     buffer = allocate_buffer(get_read_buffer_size(MAX_DIRECT_SIZE))
     assert isinstance(buffer.obj, mmap.mmap)
-    buffer.obj.madvise(mmap.MADV_HUGEPAGE)
+    with contextlib.suppress(OSError):  # A kernel without transparent huge pages refuses the advice.
+        buffer.obj.madvise(mmap.MADV_HUGEPAGE)
     return buffer
 
 

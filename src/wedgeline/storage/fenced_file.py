@@ -45,6 +45,11 @@ class Staging:
         self.get_temporary_path(path).replace(path)
         sync_directory(path.parent)
 
+    def link_file(self, source: Path, path: Path) -> None:
+        """Replace `path` with a hard link to the synced file `source`."""
+        os.link(source, self.get_temporary_path(path))
+        self.publish_file(path)
+
     def remove_file(self, path: Path) -> None:
         """Remove `path` if it exists. Like `publish_file`, this fails once the writer is fenced."""
         if path.exists():

@@ -26,7 +26,7 @@ class SyncError(OSError):
 
 
 @contextmanager
-def open_descriptor(path: Path, flags: int) -> Iterator[int]:
+def open_descriptor(path: Path | str, flags: int) -> Iterator[int]:
     descriptor = os.open(path, flags, FILE_MODE)
     try:
         yield descriptor

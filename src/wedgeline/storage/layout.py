@@ -164,7 +164,7 @@ def _pack_extents(extents: Sequence[Extent]) -> tuple[Footer, bytes]:
 
 
 def encode_trailer(extents: Sequence[Extent], nonce: int, offset: int) -> bytes:
-    """Return what seals a segment whose entries end at `offset`: padding, index and footer."""
+    """Return what finalizes a segment whose entries end at `offset`: padding, index and footer."""
     footer, index = _pack_extents(extents)
     size = align_up(len(index) + FOOTER_SIZE)
     block = encode_block(INDEX_MAGIC, _FOOTER_FIELDS.pack(*footer), nonce, offset + size - FOOTER_SIZE)

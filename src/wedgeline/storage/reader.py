@@ -16,7 +16,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import StorageError
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
-from wedgeline.protocol.records import Series, format_ranges, iter_ranges
+from wedgeline.protocol.records import Series, format_numbers
 from wedgeline.protocol.tables import IndexArray, Mask, RecordArray, get_numbers, verify_payloads
 from wedgeline.storage import files
 from wedgeline.storage.catalog import Catalog
@@ -111,7 +111,7 @@ class RecordReader:
         if is_valid.all():
             return BitMap()
         if quarantined := self._catalog.set_quarantined(segment, locations.compress(~is_valid), True):
-            numbers = format_ranges(iter_ranges(quarantined))
+            numbers = format_numbers(quarantined)
             logger.error("quarantined unreadable records", extra={"path": str(segment.path), "numbers": numbers})
         return quarantined
 
@@ -146,7 +146,8 @@ def _verify_large_record(segment: Segment, location: RecordArray, buffer: memory
 def _read_bytes(segment: Segment, offset: int, size: int, buffer: memoryview) -> memoryview:
     """Return the range, or less of it if the file is truncated or unreadable."""
     try:
-        with files.open_descriptor(segment.path, os.O_RDONLY | os.O_DIRECT) as descriptor:
+        path = segment.directory.get_read_path(segment.path.name)
+        with files.open_descriptor(path, os.O_RDONLY | os.O_DIRECT) as descriptor:
             return files.read_range(descriptor, offset, size, buffer)
     except OSError as error:
         if error.errno in files.RESOURCE_ERRNOS:

@@ -68,7 +68,8 @@ class Reclaimer:
         if drops:
             self._save_drops(segment, drops)
         if segment.is_recovered and segment.has_drops:
-            self._punch_holes(segment, find_holes(segment, join_locations(records.values()), end_offset))
+            header_ranges = self._catalog.get_header_ranges(segment)
+            self._punch_holes(segment, find_holes(header_ranges, join_locations(records.values()), end_offset))
         if segment.may_have_quarantined:
             quarantined = join_locations(self._catalog.select_quarantined(*entry) for entry in records.items())
             segment.save_quarantined_records(get_copy_keys(quarantined).tobytes())
@@ -79,7 +80,7 @@ class Reclaimer:
         except OSError as error:
             if error.errno not in files.NO_SPACE_ERRNOS or isinstance(error, files.SyncError):
                 raise
-            segment.directory.release_ballast()
+            segment.directory.truncate_filler_file()
             segment.save_dropped_records(drops)
         self._catalog.mark_drops_saved(segment, len(drops))
 
@@ -97,10 +98,10 @@ class Reclaimer:
             self._catalog.resize_segment(segment, hole_size=sum(end - start for start, end in holes))
 
 
-def find_holes(segment: Segment, locations: RecordArray, end_offset: int) -> set[tuple[int, int]]:
+def find_holes(header_ranges: bytes, locations: RecordArray, end_offset: int) -> set[tuple[int, int]]:
     """Return the aligned ranges below `end_offset` that hold no payload of `locations`, nor the header of its entry."""
     offsets = locations["offset"].astype(np.int64)
-    headers = np.frombuffer(segment.header_ranges.tobytes(), np.uint32).reshape(-1, 2).astype(np.int64)
+    headers = np.frombuffer(header_ranges, np.uint32).reshape(-1, 2).astype(np.int64)
     headers = headers[np.unique(headers[:, 1].searchsorted(offsets[offsets <= end_offset], side="right") - 1)]
     starts = np.concatenate([[0, end_offset], offsets, headers[:, 0]])
     ends = np.concatenate([[0, 1 << 32], offsets + locations["size"], headers[:, 1]])

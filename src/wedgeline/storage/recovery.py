@@ -1,6 +1,6 @@
 """Reading a segment's index at startup.
 
-A sealed segment costs one or two reads. Any other is scanned entry by entry, synced and sealed. An invalid header
+A finalized segment costs one or two reads. Any other is scanned entry by entry, synced and finalized. An invalid header
 loses that entry alone: the scan resumes at the next valid one. Payloads are verified only where a crash may have torn
 them, which is past the highest `synced_offset` of any entry.
 
@@ -99,7 +99,7 @@ class SegmentRecovery:
         with files.open_descriptor(segment.path, os.O_RDONLY | os.O_DIRECT) as self._descriptor:
             self._file_size = os.fstat(self._descriptor).st_size
             # An index lists only entries that were synced before it was written.
-            index = self._read_sealed_index(segment.nonce)
+            index = self._read_finalized_index(segment.nonce)
             if index is not None:
                 self._has_read_error = False
                 trailer_size = layout.align_up(index.extents.nbytes + index.rows.nbytes + layout.FOOTER_SIZE)
@@ -138,7 +138,7 @@ class SegmentRecovery:
             return False
         return True
 
-    def _read_sealed_index(self, nonce: int) -> SegmentIndex | None:
+    def _read_finalized_index(self, nonce: int) -> SegmentIndex | None:
         footer_offset = self._file_size - layout.FOOTER_SIZE
         if footer_offset < 0:
             return None

@@ -1,4 +1,4 @@
-"""Segment files: their names, appending, sealing, and the lists of dropped and quarantined records."""
+"""Segment files: their names, appending, finalizing, and the lists of dropped and quarantined records."""
 
 import os
 import re
@@ -127,7 +127,7 @@ def parse_segment_name(name: str) -> tuple[int, int] | None:
 
 
 def write_trailer(descriptor: int, nonce: int, extents: Sequence[Extent], end_offset: int) -> int:
-    """Seal a segment whose entries are durable and end at `end_offset`. Returns the size of the file.
+    """Finalize a segment whose entries are durable and end at `end_offset`. Returns the size of the file.
 
     Without space for the index the segment stays open, which costs only a scan at the next start.
     """
@@ -185,7 +185,7 @@ class SegmentWriter:
         )
 
     def write_entries(self, entries: Sequence[Entry]) -> list[tuple[int, Extent]]:
-        """Make `entries` durable, and return the offset and extent of each. After an error, only seal or close."""
+        """Make `entries` durable, and return the offset and extent of each. After an error, only finalize or close."""
         written = []
         offset = self._end_offset
         for entry in entries:
@@ -214,7 +214,7 @@ class SegmentWriter:
         files.preallocate(self._descriptor, self._end_offset, size)  # The write itself decides whether there is space.
         self._allocated_size = self._end_offset + size
 
-    def seal(self) -> int:
+    def finalize(self) -> int:
         """Write the index and release the unused preallocation. Returns the size of the file."""
         return write_trailer(self._descriptor, self.segment.nonce, self._extents, self._end_offset)
 

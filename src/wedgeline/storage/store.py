@@ -64,8 +64,7 @@ class Store:
             if self.registry_id is not None and None in registry_ids:  # A directory was added.
                 self.save_registry_state(self.registry_id, self.seen_position)
             self._appender = Appender(self._directories, self._catalog, recovery.highest_sequence + 1)
-            resources.callback(self.flush_changes)
-            resources.callback(self._appender.close)
+            resources.callback(self.finish_appends)
             self._resources = resources.pop_all()
 
     def _get_writable_directories(self) -> list[DataDirectory]:
@@ -88,6 +87,9 @@ class Store:
         all_metadata = [directory.metadata for directory in self._directories]
         self.registry_id: str | None = next((m.registry_id for m in all_metadata if m.registry_id is not None), None)
         self.seen_position: Position = max((metadata.seen_position for metadata in all_metadata), default=Position())
+        registrations = [metadata.archive for metadata in all_metadata if metadata.archive]
+        # `save_registry_state` persists it.
+        self.archive = max(registrations, key=lambda registration: registration.position, default=None)
 
     def _recover_segments(self, recovery: SegmentRecovery) -> Iterator[tuple[Segment, list[RecoveredPage]]]:
         for directory in self._directories:
@@ -108,7 +110,7 @@ class Store:
                     stem, suffix = os.path.splitext(name)
                     if suffix in (DROPPED_SUFFIX, QUARANTINED_SUFFIX) and stem + SEGMENT_SUFFIX not in names:
                         (directory.path / name).unlink()
-                directory.allocate_ballast()  # This also finds out whether the file system is read-only.
+                directory.allocate_filler_file()  # This also finds out whether the file system is read-only.
         except OSError as error:
             handle_write_error(self._catalog, directory, error)
         return names
@@ -116,6 +118,11 @@ class Store:
     @property
     def disk_ids(self) -> list[str]:
         return [directory.metadata.disk_id for directory in self._get_writable_directories()]
+
+    @property
+    def mount_points(self) -> dict[str, str]:
+        """By disk id."""
+        return {entry.metadata.disk_id: entry.mount_point for entry in self._get_writable_directories()}
 
     @property
     def corrupt_record_count(self) -> int:
@@ -127,7 +134,7 @@ class Store:
         with self._metadata_lock:
             for directory in self._get_writable_directories():
                 try:
-                    directory.save_metadata(Metadata(directory.metadata.disk_id, registry_id, position))
+                    directory.save_metadata(Metadata(directory.metadata.disk_id, registry_id, position, self.archive))
                 except OSError as error:
                     storage_error = handle_write_error(self._catalog, directory, error)
                     if directory.problem is None:
@@ -200,12 +207,13 @@ class Store:
         return dropped
 
     def flush_changes(self) -> None:
-        """Save the quarantine lists, and free the space of replaced copies. Call about once a second."""
+        """Save the quarantine lists, free the space of replaced copies and notice mounts. Call about once a second."""
         self._reclaimer.flush_segments([segment for segment in self._catalog.get_segments() if segment.is_dirty])
         for directory in self._get_writable_directories():
             try:
+                directory.check_attached()
                 with self._reclaimer.lock:
-                    directory.allocate_ballast()
+                    directory.allocate_filler_file()
             except OSError as error:
                 handle_write_error(self._catalog, directory, error)
 
@@ -235,10 +243,18 @@ class Store:
         used_bytes = sum(directory.used_bytes for directory in self._directories)
         return Space(used_bytes, free_bytes, describe_problems(self._directories))
 
+    def get_pending_write_bytes(self) -> int:
+        return sum(directory.pending_bytes for directory in self._directories)
+
     def get_largest_free_size(self) -> int:
         """Return the free bytes for frames in the writable directory that has the most."""
         return max((directory.get_free_bytes() for directory in self._get_writable_directories()), default=0)
 
+    def finish_appends(self) -> None:
+        """Complete the pending appends, refuse later ones and finalize every segment. Other methods still work."""
+        self._appender.close()
+        self.flush_changes()
+
     def close(self) -> None:
-        """Complete the pending appends, seal every segment and unlock the directories."""
+        """Finish the appends and unlock the directories. No other thread may still use the store."""
         self._resources.close()

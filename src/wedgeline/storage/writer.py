@@ -28,7 +28,7 @@ MAX_GROUP_SIZE = 16 << 20
 MAX_GROUP_ENTRY_COUNT = 256  # Below IOV_MAX.
 MAX_EXPRESS_ENTRY_SIZE = 4 << 20
 MAX_OPEN_SEGMENT_COUNT = 64  # For each thread.
-IDLE_SEAL_SECONDS = 30.0
+IDLE_FINALIZE_SECONDS = 30.0
 _MAINTENANCE_SECONDS = 1.0
 
 
@@ -155,9 +155,9 @@ class _WriterThread:
         for collection in list(self._writers):
             if collection.is_deleted or self._directory.problem:
                 self._close_segment(collection)
-        # A seal costs an fdatasync, so one per round bounds the delay of the next append.
+        # Finalizing costs an fdatasync, so one per round bounds the delay of the next append.
         oldest = next(iter(self._writers), None)
-        if oldest is not None and now - self._writers[oldest].last_write_time >= IDLE_SEAL_SECONDS:
+        if oldest is not None and now - self._writers[oldest].last_write_time >= IDLE_FINALIZE_SECONDS:
             self._close_segment(oldest)
 
     def _close_segment(self, collection: Collection) -> None:
@@ -169,7 +169,7 @@ class _WriterThread:
                 self._catalog.remove_empty_segment(writer.segment)
                 writer.segment.path.unlink(missing_ok=True)
             elif not collection.is_deleted and self._directory.problem is None:
-                self._catalog.resize_segment(writer.segment, writer.seal())
+                self._catalog.resize_segment(writer.segment, writer.finalize())
         except OSError as error:
             handle_write_error(self._catalog, self._directory, error)
         with suppress(OSError):  # Everything that was acknowledged has been synced.
@@ -220,7 +220,7 @@ class DirectoryWriter:
             append.on_done(StorageError("the store is closed"))
 
     def close(self) -> None:
-        """Complete the queued appends and seal every segment."""
+        """Complete the queued appends and finalize every segment."""
         for queue in (self._bulk_queue, self._express_queue, self._repair_queue):
             queue.close()
         for thread in self._threads:

@@ -12,6 +12,7 @@ import xxhash
 
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol.limits import MAX_FRAME_SIZE, validate_range
+from wedgeline.protocol.records import compute_checksum
 from wedgeline.sender.api import Sender
 from wedgeline.synthetic.settings import RunSettings
 
@@ -34,6 +35,7 @@ class FrameSettings(RunSettings, frozen=True, kw_only=True):
     max_frame_size: int | None = None  # If set, sizes are log-uniform from `frame_size` to this.
     seed: int = 0
     images: ImageKind | None = None  # If set, the frames are those of `ImageSource`.
+    distinct_crystals: bool = False  # Each image that is a hit is computed on demand, and has a crystal of its own.
 
     def __post_init__(self) -> None:
         validate_range("frame_size", self.frame_size, 1, MAX_FRAME_SIZE)
@@ -76,6 +78,12 @@ class FrameSource:
         if pool_index not in self._pools:
             self._pools[pool_index] = self._create_pool(pool_index)
         return self._pools[pool_index][offset : offset + size]
+
+    def get_checksum(self, frame_number: int) -> int:
+        return compute_checksum(self.get_frame(frame_number))
+
+    def prepare_sender(self, sender: Sender, byte_count: int) -> None:
+        """Do the work that a detector's software would do before its first frame, for a backlog of `byte_count`."""
 
     def send_frame(self, sender: Sender, frame_number: int) -> Future[None]:
         return sender.send_frame(frame_number, self.get_frame(frame_number))

@@ -11,11 +11,12 @@ from numpy.typing import NDArray
 
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
 from wedgeline.sender.api import Sender
-from wedgeline.synthetic.diffraction import DiffractionModel
+from wedgeline.synthetic.crystals import is_laser_on
+from wedgeline.synthetic.diffraction import ADU_PER_PHOTON, DiffractionModel
 from wedgeline.synthetic.frames import FrameSettings, FrameSource
 from wedgeline.synthetic.integration import IntegrationSettings
 
-VARIANT_COUNT = 16  # Distinct blanks, and distinct hits. Computing an image takes much longer than sending it.
+VARIANT_COUNT = 16  # Of blanks, and of hits unless `distinct_crystals` is set. Computing is slower than sending.
 MAX_VARIANT_BYTES = 160 << 20  # Of the blanks, and of the hits.
 FIRST_PULSE_ID = 9_000_000_000
 
@@ -37,11 +38,17 @@ class ImageSource:
     def is_hit(self, frame_number: int) -> bool:
         return self._integration.is_hit(self.settings.hash_frame_number(frame_number))
 
+    def has_own_crystal(self, frame_number: int) -> bool:
+        return self.settings.distinct_crystals and self.is_hit(frame_number)
+
     def get_image(self, frame_number: int) -> NDArray[np.uint16]:
-        return self._variants[frame_number % len(self._variants)][self.is_hit(frame_number)]
+        variant = self._variants[frame_number % len(self._variants)]
+        if self.has_own_crystal(frame_number):
+            return self._add_crystal(variant[0], frame_number)
+        return variant[self.is_hit(frame_number)]
 
     def get_metadata(self, frame_number: int) -> dict[str, Any]:
-        return {"pulse_id": FIRST_PULSE_ID + frame_number, "laser_on": frame_number % 2 == 0}
+        return {"pulse_id": FIRST_PULSE_ID + frame_number, "laser_on": is_laser_on(frame_number)}
 
     def get_size(self, frame_number: int) -> int:
         """Return the size before compression."""
@@ -50,6 +57,8 @@ class ImageSource:
     def get_frame(self, frame_number: int) -> memoryview:
         """Return the payload that the cluster stores."""
         header = self._encoder.encode_header(frame_number, self.get_metadata(frame_number))
+        if self.has_own_crystal(frame_number):
+            return memoryview(self._encoder.create_message(header, self.get_image(frame_number)))
         variant = frame_number % len(self._variants), self.is_hit(frame_number)
         if variant not in self._encoded_pixels:
             self._encoded_pixels[variant] = self._encoder.create_message(b"", self.get_image(frame_number))
@@ -64,10 +73,13 @@ class ImageSource:
     def compute_variant(self, index: int) -> list[NDArray[np.uint16]]:
         """Return a blank and a hit."""
         blank = self._model.compute_blank(index)
-        images = [blank, self._model.add_crystal(blank, index)]
         if self.settings.images == "raw":
-            return [self._model.convert_to_adc(image, index) for image in images]
-        return images
+            blank = self._model.convert_to_adc(blank, index)
+        return [blank, self._add_crystal(blank, index)]
+
+    def _add_crystal(self, blank: NDArray[np.uint16], index: int) -> NDArray[np.uint16]:
+        gain = ADU_PER_PHOTON if self.settings.images == "raw" else 1
+        return self._model.add_crystal(blank, index, is_laser_on(index), gain)
 
 
 def _create_model(settings: FrameSettings) -> DiffractionModel:

@@ -15,12 +15,14 @@ from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.records import Payload, Row, compute_checksum, pack_rows
 from wedgeline.synthetic.frames import FrameSettings
 from wedgeline.synthetic.settings import RunSettings
+from wedgeline.transport.usage import read_cpu_wait_seconds
 from wedgeline.worker.wedge import Wedge
 
 SYNTHETIC_PROCESSOR = "synthetic"  # Both the name and the fingerprint.
 PARETO_SHAPE = 1.5
 MAX_HIT_COST_FACTOR = 100
 MAX_FRAME_SECONDS = 3600
+BUSY_TIME_COUNTER = "busy_microseconds"  # Computing, waiting for a CPU, or in `sleep_seconds`: not waiting for frames.
 
 
 class IntegrationSettings(RunSettings, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -30,6 +32,7 @@ class IntegrationSettings(RunSettings, frozen=True, kw_only=True, forbid_unknown
     frame_seconds: float = 0.0001  # CPU time for each frame.
     hit_seconds: float = 0.0005  # The minimum extra CPU time for a hit. It is Pareto-distributed.
     sleep_seconds: float = 0.0  # Idle time for each frame, so that one host can model more workers than it has cores.
+    counts_time: bool = False  # Adds the counter BUSY_TIME_COUNTER.
 
     def __post_init__(self) -> None:
         validate_range("hit_rate", self.hit_rate, 0, 1)
@@ -51,6 +54,7 @@ def integrate_wedge(wedge: Wedge) -> bytes:
     settings = IntegrationSettings.from_metadata(wedge.metadata)
     image_settings = _get_image_settings(wedge.metadata)
     rows, hit_frames = [], []
+    start_time, start_busy_seconds = time.monotonic(), _get_busy_seconds() if settings.counts_time else 0.0
     for frame in wedge.iter_frames():
         rows.append(row := (frame.number, len(frame.payload), compute_checksum(frame.payload)))
         if image_settings:
@@ -60,6 +64,9 @@ def integrate_wedge(wedge: Wedge) -> bytes:
         _consume_cpu_time(settings.compute_cpu_seconds(digest))
         if settings.sleep_seconds:
             time.sleep(settings.sleep_seconds)
+    if settings.counts_time:
+        busy_seconds = _get_busy_seconds() - start_busy_seconds + settings.sleep_seconds * len(rows)
+        wedge.counters[BUSY_TIME_COUNTER] = round(min(max(busy_seconds, 0), time.monotonic() - start_time) * 1e6)
     wedge.counters["hits"] += len(hit_frames)
     wedge.hit_frames.update(hit_frames)
     return encode_result(rows, settings, image_settings)
@@ -90,6 +97,10 @@ def _get_image_settings(metadata: Mapping[str, Any]) -> FrameSettings | None:
 
 def _get_digest(row: Row, image_settings: FrameSettings | None) -> int:
     return image_settings.hash_frame_number(row[0]) if image_settings else row[2]
+
+
+def _get_busy_seconds() -> float:
+    return time.process_time() + read_cpu_wait_seconds()
 
 
 def _consume_cpu_time(seconds: float) -> None:

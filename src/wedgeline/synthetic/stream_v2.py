@@ -17,9 +17,12 @@ from xxhash import xxh3_64_intdigest
 from wedgeline.errors import ConfigurationError, UnavailableError
 from wedgeline.formats.compression import Compression, get_filter
 from wedgeline.formats.hdf5 import h5py
+from wedgeline.formats.image_format import create_geometry_fields
 from wedgeline.formats.pixels import create_array_item
 from wedgeline.formats.stream_v2 import SELF_DESCRIBED_TAG
 from wedgeline.protocol.limits import validate_range
+from wedgeline.synthetic.crystals import WAVELENGTH, is_laser_on
+from wedgeline.synthetic.images import ImageSource
 
 try:
     import zmq
@@ -62,6 +65,7 @@ class SyntheticSeries:
     compression: Compression | None = "bslz4"
     channels: tuple[str, ...] = ("threshold_1",)
     frame_time: float = 0.001
+    has_user_data: bool = False  # Each image then has the key `laser_on`.
     series_id: int = 1
     series_unique_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     date: datetime = field(default_factory=lambda: datetime.now(UTC))
@@ -138,12 +142,6 @@ class SyntheticSeries:
 
     def encode_image(self, image_id: int, **overrides: object) -> bytes:
         """Return an image message. `overrides` replace or add fields, and None removes one."""
-        variant = self.is_hit(image_id), image_id % VARIANT_COUNT
-        if variant not in self._encoded_data:
-            self._encoded_data[variant] = {
-                name: encode_array(self.compute_image(image_id, index), self.compression)
-                for index, name in enumerate(self.channels)
-            }
         tick_count = round(self.frame_time * _TIME_BASE)
         fields = {
             "image_id": image_id,
@@ -151,17 +149,67 @@ class SyntheticSeries:
             "series_date": self.date,
             "start_time": [image_id * tick_count, _TIME_BASE],
             "stop_time": [(image_id + 1) * tick_count, _TIME_BASE],
-            "data": self._encoded_data[variant],
+            "user_data": {"laser_on": is_laser_on(image_id)} if self.has_user_data else None,
+            "data": self._encode_data(image_id),
         }
         return self._encode_message("image", fields | overrides)
 
+    def encode_variants(self) -> int:
+        """Cache the repeated images among the first 1,000, and return the size of the largest of their messages."""
+        image_ids = range(min(self.frame_count, 1000) or 1)
+        variants = {(self.is_hit(image_id), image_id % VARIANT_COUNT): image_id for image_id in image_ids}
+        return max(len(self.encode_image(image_id)) for image_id in variants.values())
+
     def encode_end(self) -> bytes:
         return self._encode_message("end", {})
+
+    def _encode_data(self, image_id: int) -> dict[str, CBORTag]:
+        variant = self.is_hit(image_id), image_id % VARIANT_COUNT
+        if variant not in self._encoded_data:
+            self._encoded_data[variant] = self._encode_channels(image_id)
+        return self._encoded_data[variant]
+
+    def _encode_channels(self, image_id: int) -> dict[str, CBORTag]:
+        return {
+            name: encode_array(self.compute_image(image_id, index), self.compression)
+            for index, name in enumerate(self.channels)
+        }
 
     def _encode_message(self, message_type: str, fields: Mapping[str, object]) -> bytes:
         header = {"type": message_type, "series_id": self.series_id, "series_unique_id": self.series_unique_id}
         message = {key: value for key, value in {**header, **fields}.items() if value is not None}
         return dumps(CBORTag(SELF_DESCRIBED_TAG, message))
+
+
+@dataclass(frozen=True, kw_only=True)
+class CrystalSeries(SyntheticSeries):
+    """A series of the images of `source`, which can be indexed and merged. `shape` must be that of `source`."""
+
+    source: ImageSource
+
+    @cached_property
+    def pixel_mask(self) -> NDArray[np.uint32]:
+        return np.asarray(self.source.image_format.pixel_mask, np.uint32)
+
+    def is_hit(self, image_id: int) -> bool:
+        return self.source.is_hit(image_id)
+
+    def compute_image(self, image_id: int, channel_index: int = 0) -> NDArray[Any]:
+        return np.where(self.pixel_mask, np.iinfo(np.uint16).max, self.source.get_image(image_id))
+
+    def encode_start(self, **overrides: object) -> bytes:
+        geometry = self.source.image_format.geometry
+        assert geometry is not None
+        fields = create_geometry_fields(geometry) | {
+            "incident_energy": _ENERGY * _WAVELENGTH / WAVELENGTH,
+            "saturation_value": self.source.image_format.saturation_value,
+        }
+        return super().encode_start(**fields | overrides)
+
+    def _encode_data(self, image_id: int) -> dict[str, CBORTag]:
+        if self.source.has_own_crystal(image_id):
+            return self._encode_channels(image_id)
+        return super()._encode_data(image_id)
 
 
 @dataclass
@@ -184,7 +232,7 @@ def emit_series(
 
     With `rate` (frames per second), an image is dropped when the queue is full. With None, the consumer sets the rate.
     """
-    largest_size = max(len(series.encode_image(number)) for number in range(min(series.frame_count, 1000) or 1))
+    largest_size = series.encode_variants()
     report = EmissionReport()
     with zmq.Context() as context, context.socket(zmq.PUSH) as socket:
         socket.sndhwm = max(2, (1 << 30) // largest_size)

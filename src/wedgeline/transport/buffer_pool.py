@@ -1,41 +1,32 @@
 """An arena of page-aligned buffers, which `O_DIRECT` requires and which never page-fault on the data path."""
 
 import bisect
-import contextlib
-import ctypes
-import mmap
 import threading
 from collections import deque
 from collections.abc import Callable
 
+from wedgeline.transport.shared_memory import SharedMemory
+
 PAGE_SIZE = 4096
-_MADV_POPULATE_WRITE = 23
 _POPULATE_STEP = 16 << 20
 
 
-def _map_memory(size: int) -> mmap.mmap:
-    memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
-    with contextlib.suppress(OSError):  # A kernel without transparent huge pages refuses the advice.
-        memory.madvise(mmap.MADV_HUGEPAGE)
-    return memory
-
-
-def _populate(memory: memoryview) -> None:
-    """Fault `memory` in, without the GIL. A kernel before 5.14 ignores the advice."""
-    address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
-    ctypes.CDLL(None).madvise(ctypes.c_void_p(address), ctypes.c_size_t(len(memory)), _MADV_POPULATE_WRITE)
-
-
 class Buffer:
-    """Reference-counted. `view` must not be used after the last `release`."""
+    """Reference-counted. No view may be used after the last `release`."""
 
-    __slots__ = ("_pool", "offset", "reference_count", "view")
+    __slots__ = ("_pool", "memory", "offset", "reference_count", "size")
 
-    def __init__(self, pool: "BufferPool", offset: int | None, view: memoryview) -> None:
+    def __init__(self, pool: "BufferPool", memory: SharedMemory, offset: int | None, size: int) -> None:
         self._pool = pool
+        self.memory = memory
         self.offset = offset  # None outside the arena.
-        self.view = view
+        self.size = size
         self.reference_count = 1
+
+    @property
+    def view(self) -> memoryview:
+        """A new view at each use."""
+        return self.memory.create_view(self.offset or 0, self.size)
 
     def retain(self) -> "Buffer":
         with self._pool.lock:
@@ -56,10 +47,11 @@ class BufferPool:
 
     def __init__(self, size: int, size_limit: int = 0) -> None:
         self.size = max(size // PAGE_SIZE, 1) * PAGE_SIZE
+        self.resident_size = 0  # The part of `size` that is faulted in.
         self.lock = threading.RLock()
         self._changed = threading.Condition(self.lock)
         self.reclaim: Callable[[], bool] = lambda: False
-        self._arena = memoryview(_map_memory(max(self.size, size_limit // PAGE_SIZE * PAGE_SIZE)))
+        self._arena = SharedMemory(max(self.size, size_limit // PAGE_SIZE * PAGE_SIZE))
         self._free_ranges = [(0, self.size)]  # Sorted (start, end).
         self._waiters: deque[object] = deque()
         self._has_oversize_buffer = False
@@ -72,23 +64,25 @@ class BufferPool:
     def populate(self) -> None:
         """Fault the pool in. Safe while it is in use."""
         for offset in range(0, self.size, _POPULATE_STEP):
-            _populate(self._arena[offset : min(offset + _POPULATE_STEP, self.size)])
+            self._arena.populate_pages(offset, step := min(_POPULATE_STEP, self.size - offset))
+            self.resident_size += step
 
     def grow(self) -> None:
         """Add the rest of the arena, each part once it is faulted in. Safe while the pool is in use."""
-        while step := self._arena[self.size : self.size + _POPULATE_STEP]:
-            _populate(step)
+        while step := min(_POPULATE_STEP, self._arena.capacity - self.size):
+            self._arena.populate_pages(self.size, step)
             with self.lock:
-                self._free_range(self.size, self.size + len(step))
-                self.size += len(step)
+                self._free_range(self.size, self.size + step)
+                self.size += step
+                self.resident_size += step
                 self._notify_waiters()
 
     def allocate(self, size: int) -> Buffer:
         """Block until `size` bytes are free. A thread must not hold another buffer of this pool while it waits."""
         size = -(-max(size, 1) // PAGE_SIZE) * PAGE_SIZE
+        if size > self.size // 2:
+            return self._allocate_oversize(size)
         with self.lock:
-            if size > self.size // 2:
-                return self._allocate_oversize(size)
             self._waiters.append(ticket := object())
             try:
                 while self._waiters[0] is not ticket or (offset := self._take_range(size)) is None:
@@ -97,7 +91,7 @@ class BufferPool:
             finally:
                 self._waiters.remove(ticket)
                 self._notify_waiters()
-            return Buffer(self, offset, self._arena[offset : offset + size])
+            return Buffer(self, self._arena, offset, size)
 
     def release_buffer(self, buffer: Buffer) -> None:
         with self.lock:
@@ -105,9 +99,9 @@ class BufferPool:
             if buffer.reference_count == 0:
                 if buffer.offset is None:
                     self._has_oversize_buffer = False
+                    buffer.memory.free_pages(0, buffer.size)  # Without the GIL, the mapping itself may be freed late.
                 else:
-                    self._free_range(buffer.offset, buffer.offset + len(buffer.view))
-                del buffer.view
+                    self._free_range(buffer.offset, buffer.offset + buffer.size)
             self._notify_waiters()  # Also at a higher count: the buffer may have become reclaimable.
 
     def _notify_waiters(self) -> None:
@@ -115,12 +109,14 @@ class BufferPool:
             self._changed.notify_all()
 
     def _allocate_oversize(self, size: int) -> Buffer:
-        self._oversize_waiter_count += 1
-        self._changed.wait_for(lambda: not self._has_oversize_buffer)
-        self._oversize_waiter_count -= 1
-        buffer = Buffer(self, None, memoryview(_map_memory(size)))
-        self._has_oversize_buffer = True
-        return buffer
+        memory = SharedMemory(size)
+        with self.lock:
+            self._oversize_waiter_count += 1
+            self._changed.wait_for(lambda: not self._has_oversize_buffer)
+            self._oversize_waiter_count -= 1
+            self._has_oversize_buffer = True
+        memory.populate_pages(0, size)
+        return Buffer(self, memory, None, size)
 
     def _take_range(self, size: int) -> int | None:
         for index, (start, end) in enumerate(self._free_ranges):

@@ -5,11 +5,14 @@ which costs a system call and a GIL round trip for each few hundred kilobytes in
 """
 
 import contextlib
+import ctypes
 import math
+import select
+import signal
 import socket
 import struct
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol, TypeVar
 
 import msgspec
@@ -25,12 +28,25 @@ from wedgeline.transport.memory import allocate_bytes
 CONNECT_TIMEOUT = 2.0
 DEAD_LINK_TIMEOUT = 10  # Seconds without a TCP acknowledgment, or with a zero window, until the kernel gives up.
 MINIMUM_BYTES_PER_SECOND = 500_000
+PIECE_SIZE = 512 << 10
 _IOV_MAX = 1024
 _HUGE_PAGE_THRESHOLD = 4 << 20
+
+_MAX_INLINE_SIZE = 1 << 16
+# Each release hands the GIL to a waiting thread, which costs up to 0.1 ms in a virtual machine. Short calls that cannot
+# block are therefore made through `ctypes.PyDLL`, which keeps it. See journal/past-the-gil.md.
+libc_with_gil = ctypes.PyDLL(None, use_errno=True)
+for _function in (libc_with_gil.recv, libc_with_gil.send):
+    _function.argtypes = (ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_int)
+    _function.restype = ctypes.c_ssize_t
+libc_with_gil.eventfd_write.argtypes = (ctypes.c_int, ctypes.c_uint64)
+_SEND_FLAGS = int(socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+_RECEIVE_FLAGS, _PEEK_FLAGS, _MORE_FLAG = map(int, (socket.MSG_DONTWAIT, socket.MSG_PEEK, socket.MSG_MORE))
 
 CONNECTION_ERRORS = (OSError, WedgelineError)
 
 _Message = TypeVar("_Message")
+PieceCallback = Callable[[Payload], object]  # Gets each part of a payload while that is in the CPU's cache.
 
 
 class Endpoint(Protocol):
@@ -44,13 +60,32 @@ class Endpoint(Protocol):
 
 def configure_socket(tcp_socket: socket.socket) -> None:
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    # BBR, where it is the default, halves a stream's rate on a local network. Reno is the one that any user may select.
-    with contextlib.suppress(PermissionError):  # A host can remove it from `tcp_allowed_congestion_control`.
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    # Within one machine nothing is lost or queued, and BBR's pacing costs an eighth of the rate.
+    with contextlib.suppress(OSError):  # The peer has gone, or the host's administrator forbids the choice.
+        if tcp_socket.getsockname()[0] == tcp_socket.getpeername()[0]:
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_LINK_TIMEOUT // 2)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_LINK_TIMEOUT * 1000)
+
+
+def block_sigpipe() -> None:
+    """Make a write to a closed connection raise `BrokenPipeError` in this thread and in those that it starts.
+
+    `sendfile` and event loops cannot pass `MSG_NOSIGNAL`, and a program may have restored the signal's default action.
+    """
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGPIPE])
+
+
+def is_local_host(host: str) -> bool:
+    try:
+        family, _, _, _, address = socket.getaddrinfo(host, 0)[0]
+        with socket.socket(family) as probe_socket:
+            probe_socket.bind(address)
+    except OSError:
+        return False
+    return True
 
 
 def describe_error(error: BaseException) -> str:
@@ -74,8 +109,9 @@ class Connection:
             configure_socket(connection.socket)
             connection.set_timeouts(timeout, timeout)
             handshake = ClientHandshake(credential, endpoint.name)
-            connection.socket.sendall(handshake.greeting)
-            connection.socket.sendall(handshake.answer_challenge(connection.receive_bytes(CHALLENGE.size)))
+            connection.socket.sendall(handshake.greeting, socket.MSG_NOSIGNAL)
+            answer = handshake.answer_challenge(connection.receive_bytes(CHALLENGE.size))
+            connection.socket.sendall(answer, socket.MSG_NOSIGNAL)
         except BaseException:
             connection.close()
             raise
@@ -85,6 +121,27 @@ class Connection:
         """An operation that transfers nothing for this many seconds raises `BlockingIOError`. Zero means no limit."""
         for option, timeout in ((socket.SO_RCVTIMEO, receive_timeout), (socket.SO_SNDTIMEO, send_timeout)):
             self.socket.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", *divmod(int(timeout * 1e6), 10**6)))
+
+    def try_send(self, data: bytes, flags: int = 0) -> int:
+        """Return how many bytes the socket took without waiting: 0 after an error."""
+        return max(int(libc_with_gil.send(self.socket.fileno(), data, len(data), _SEND_FLAGS | flags)), 0)
+
+    def send_header(self, header: bytes) -> None:
+        """Queue `header`, which TCP transmits with the payload that must follow."""
+        if remainder := header[self.try_send(header, _MORE_FLAG) :]:
+            self.socket.sendall(remainder, socket.MSG_NOSIGNAL)
+
+    def _try_receive(self, size: int, flags: int = 0) -> bytes:
+        buffer = bytes(min(size, _MAX_INLINE_SIZE) + 1)  # Never a shared constant, so the call may write into it.
+        received_size = libc_with_gil.recv(self.socket.fileno(), buffer, len(buffer) - 1, _RECEIVE_FLAGS | flags)
+        return buffer[: max(received_size, 0)]
+
+    def wait_until_readable(self, timeout: float | None = None) -> bool:
+        if self._try_receive(1, _PEEK_FLAGS):
+            return True
+        poller = select.poll()
+        poller.register(self.socket, select.POLLIN)
+        return bool(poller.poll(timeout and timeout * 1000))
 
     def send_message(self, message: object, payloads: Sequence[Payload] = ()) -> None:
         buffers = [encode_message(message), *payloads]
@@ -106,14 +163,14 @@ class Connection:
     ) -> _Message:
         parser = MessageParser(decoder, size_limit)
         while size := parser.missing_size:
-            parser.feed_bytes(self.socket.recv(size, socket.MSG_WAITALL))
+            parser.feed_bytes(self._try_receive(size) or self.socket.recv(size, socket.MSG_WAITALL))
         return next(parser)
 
     def receive_bytes(self, size: int) -> bytes:
         if size >= _HUGE_PAGE_THRESHOLD:
             content, view = allocate_bytes(size)
             with view:
-                self._fill_buffer(view, math.inf)
+                self._fill_buffer(view, math.inf, None)
             return content
         chunks = []
         while size:
@@ -123,17 +180,21 @@ class Connection:
             size -= len(chunks[-1])
         return b"".join(chunks)  # Does not copy a single chunk.
 
-    def receive_into(self, buffer: memoryview) -> None:
+    def receive_into(self, buffer: memoryview, on_piece: PieceCallback | None = None) -> None:
         """Fill `buffer`, which is pooled: a peer that trickles bytes times out like one that is silent."""
-        self._fill_buffer(buffer, time.monotonic() + CONNECT_TIMEOUT + len(buffer) / MINIMUM_BYTES_PER_SECOND)
+        self._fill_buffer(buffer, time.monotonic() + CONNECT_TIMEOUT + len(buffer) / MINIMUM_BYTES_PER_SECOND, on_piece)
 
-    def _fill_buffer(self, buffer: memoryview, deadline: float) -> None:
+    def _fill_buffer(self, buffer: memoryview, deadline: float, on_piece: PieceCallback | None) -> None:
         while buffer:
             if time.monotonic() > deadline:
                 raise TimeoutError
-            received_size = self.socket.recv_into(buffer, 0, socket.MSG_WAITALL)
+            received_size = self.socket.recv_into(
+                buffer, min(len(buffer), PIECE_SIZE) if on_piece else 0, socket.MSG_WAITALL
+            )
             if not received_size:
                 raise ConnectionResetError("connection closed by the peer")
+            if on_piece:
+                on_piece(buffer[:received_size])
             buffer = buffer[received_size:]
 
     def shutdown(self) -> None:

@@ -1,13 +1,17 @@
 """How much memory this process may use, and large `bytes` objects that are cheap to fill."""
 
 import ctypes
+import itertools
 import mmap
 import os
+import resource
 from contextlib import suppress
 from pathlib import Path
 
 CGROUP_TABLE_PATH = Path("/proc/self/cgroup")
 CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
+CGROUP_V1_LIMIT_FILES = ("memory.limit_in_bytes", "memory.soft_limit_in_bytes")
+CGROUP_V2_LIMIT_FILES = ("memory.max", "memory.high")  # Above the second, the kernel throttles every allocation.
 
 _WRITABLE = 0x200  # PyBUF_WRITE
 _create_bytes = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
@@ -39,13 +43,14 @@ def get_physical_memory() -> int:
 
 
 def read_memory_limit() -> int:
-    """Return the smallest of the host's memory and the limits of this process's cgroups, such as a Slurm job's."""
-    limits = [get_physical_memory()]
+    """Return the smallest of the host's memory and the limits of this process and its cgroups, such as a job's."""
+    process_limits = {resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA)}
+    limits = [get_physical_memory(), *(process_limits - {resource.RLIM_INFINITY})]
     for line in CGROUP_TABLE_PATH.read_text().splitlines():
         _, controllers, name = line.split(":", 2)
         cgroup = Path(name.lstrip("/"))
-        file_name = "memory.limit_in_bytes" if controllers else "memory.max"  # Version 1 names its controllers.
-        for ancestor in (cgroup, *cgroup.parents):
+        file_names = CGROUP_V1_LIMIT_FILES if controllers else CGROUP_V2_LIMIT_FILES  # Version 1 names its controllers.
+        for ancestor, file_name in itertools.product((cgroup, *cgroup.parents), file_names):
             with suppress(OSError, ValueError):  # The file is absent, or holds "max", if there is no limit.
                 limits.append(int((CGROUP_DIRECTORY / controllers / ancestor / file_name).read_text()))
     return min(limits)

@@ -1,7 +1,6 @@
 """A loop over sockets and queued functions that releases the GIL only to wait.
 
-Each release hands the GIL to a waiting thread, which costs up to 0.1 ms in a virtual machine. System calls that cannot
-block are therefore made through `ctypes.PyDLL`, which keeps it. See journal/sender-copy-path.md.
+Its other system calls keep the GIL, for the reason that `connection.py` gives.
 """
 
 import ctypes
@@ -12,24 +11,13 @@ import weakref
 from collections import deque
 from collections.abc import Callable
 
+from wedgeline.transport.connection import libc_with_gil
+
 RECEIVE_SIZE = 1 << 16
-
-_libc = ctypes.PyDLL(None, use_errno=True)
-_libc.eventfd_write.argtypes = (ctypes.c_int, ctypes.c_uint64)
-_libc.recv.argtypes = _libc.send.argtypes = (ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_int)
-_libc.recv.restype = _libc.send.restype = ctypes.c_ssize_t
-_HEADER_FLAGS = int(socket.MSG_DONTWAIT | socket.MSG_MORE | socket.MSG_NOSIGNAL)
-
-
-def send_header(tcp_socket: socket.socket, header: bytes) -> None:
-    """Queue `header`, which the kernel transmits with the payload that must follow."""
-    sent_size = max(_libc.send(tcp_socket.fileno(), header, len(header), _HEADER_FLAGS), 0)
-    if sent_size < len(header):
-        tcp_socket.sendall(header[sent_size:], socket.MSG_NOSIGNAL)
 
 
 class Poller:
-    """Any thread may call `call_soon`. One thread calls the other methods, and runs every function."""
+    """Any thread may call `call_soon` and `raise_soon`. One thread calls the other methods, and runs every function."""
 
     def __init__(self) -> None:
         self._calls: deque[Callable[[], None]] = deque()
@@ -45,7 +33,13 @@ class Poller:
         self._calls.append(function)
         if self._is_waiting:
             self._is_waiting = False
-            _libc.eventfd_write(self._wakeup_descriptor, 1)
+            libc_with_gil.eventfd_write(self._wakeup_descriptor, 1)
+
+    def raise_soon(self, error: Exception) -> None:
+        def raise_error() -> None:
+            raise error
+
+        self.call_soon(raise_error)
 
     def add_reader(self, tcp_socket: socket.socket, on_read: Callable[[bytes | OSError], None]) -> None:
         """The socket must stay open until `remove_reader`."""
@@ -64,8 +58,8 @@ class Poller:
         return [descriptor for descriptor, _ in ready if descriptor != self._wakeup_descriptor]
 
     def run_work(self, descriptors: list[int]) -> None:
-        for descriptor in descriptors:
-            size = _libc.recv(descriptor, self._buffer, RECEIVE_SIZE, socket.MSG_DONTWAIT)
+        for descriptor in filter(self._readers.__contains__, descriptors):  # One reader may remove another.
+            size = libc_with_gil.recv(descriptor, self._buffer, RECEIVE_SIZE, socket.MSG_DONTWAIT)
             if size >= 0:
                 self._readers[descriptor](ctypes.string_at(self._buffer, size))
             elif not isinstance(error := OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno())), BlockingIOError):

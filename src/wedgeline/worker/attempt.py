@@ -1,7 +1,8 @@
 """One lease, from its grant to its commit or release.
 
 Rules:
-- The lease is renewed until the commit or release has been answered.
+- The lease is renewed until the commit is sent or the release is answered. A later renewal would reach the registry
+  after the commit, so it could only add load to a coordinator that is late already.
 - Silence from the registry ends nothing. Only `StaleTokenError` fences an attempt.
 """
 
@@ -13,8 +14,8 @@ from collections.abc import Callable
 
 from wedgeline.client.lease import Lease
 from wedgeline.errors import StaleTokenError, UnavailableError, WedgelineError
-from wedgeline.protocol.records import compute_checksum
-from wedgeline.worker.process import Output
+from wedgeline.protocol.records import compute_checksum, decode_bitmap
+from wedgeline.worker.messages import Completed
 
 RENEWALS_PER_LEASE_DURATION = 4
 MAX_STORE_FAILURE_COUNT = 2  # The first may be a registry outage that has just ended.
@@ -49,7 +50,7 @@ class Attempt:
         }
         logger.log(level, event.replace("_", " "), extra=fields)
 
-    def commit_output(self, output: Output) -> None:
+    def commit_output(self, output: Completed) -> None:
         """Return when the registry has accepted or refused the result. Raises if the result cannot be stored."""
         checksum = f"{compute_checksum(output.result):016x}"
         self.log_event("commit_started", result_checksum=checksum)
@@ -78,11 +79,19 @@ class Attempt:
             self.lease.release(reason)
         self.has_ended.set()
 
-    def _commit_through_outages(self, output: Output) -> None:
+    def _commit_through_outages(self, output: Completed) -> None:
+        self.lease.read_timer.seconds = output.read_seconds  # The child process read the frames.
+        hit_frames = None if output.hit_frames is None else decode_bitmap(output.hit_frames)
         store_failure_count = 0
         while True:
             try:
-                return self.lease.commit(output.result, output.counters, hit_frames=output.hit_frames)
+                return self.lease.commit(
+                    output.result,
+                    output.counters,
+                    hit_frames=hit_frames,
+                    is_complete=output.is_complete,
+                    groups=output.groups,
+                )
             except UnavailableError as error:
                 # If the registry answers, the receivers are at fault, and another worker may be able to reach them.
                 with contextlib.suppress(UnavailableError):
@@ -95,6 +104,8 @@ class Attempt:
     def _renew_until_ended(self, interval: float) -> None:
         renewal_time = self.start_time
         while not self.has_ended.wait(renewal_time + interval - time.monotonic()):
+            if self.lease.is_stored:
+                return
             renewal_time = time.monotonic()
             try:
                 self.lease.renew()

@@ -14,17 +14,22 @@ from typing import Any
 
 import msgspec
 
-from wedgeline.client.lease import Frame, decode_frame_numbers, get_frame_numbers, iter_table_frames
-from wedgeline.client.run import Attachments
+from wedgeline.client.archive_reader import ArchiveReadError
+from wedgeline.client.grouping import GroupCollector
+from wedgeline.client.lease import Frame, ReadTimer, decode_frame_numbers, get_frame_numbers, iter_table_frames
+from wedgeline.client.object_reader import Attachments, ObjectReader
 from wedgeline.client.validation import encode_hit_frames, validate_counters
 from wedgeline.config import Credential
 from wedgeline.errors import ConfigurationError, WedgelineError
+from wedgeline.protocol.control import ArchivedObjects, Grant
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.rpc.record_client import PREFETCH_BYTES, RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
+from wedgeline.worker.archive_mount import ArchiveMount
+from wedgeline.worker.completeness import verify_declaration
 from wedgeline.worker.interruption import SignalMonitor
 from wedgeline.worker.wedge import Processor, Wedge
 
@@ -43,7 +48,9 @@ def load_processor(setup: messages.Setup) -> tuple[Processor, str]:
         if settings.transform is not None:
             transform, transform_version = _import_function(settings.transform)
             name += f" (transform {_add_version(settings.transform, transform_version)})"
-        processor = create_command_processor(settings.command, settings.output_format, scratch_directory, transform)
+        processor = create_command_processor(
+            settings.command, settings.output_format, scratch_directory, transform, settings.traces_signals
+        )
         return processor, _add_version(name, settings.version)
     function, version = _import_function(settings.target)
     return function, settings.fingerprint or _add_version(settings.target, settings.version or version)
@@ -88,24 +95,36 @@ class JobRunner:
         self._processor = processor
         self._prefetch_bytes = prefetch_bytes
         self._job: messages.Job
+        self._archive = ArchiveMount()
         self._records = RecordClient(credential, lambda: self._job.membership)
         # Two runs, because a live run usually overlaps with the backlog of the previous one.
-        self._get_attachments = functools.lru_cache(2)(lambda run_id: Attachments(self._records, self._job.run))
+        self._get_attachments = functools.lru_cache(2)(
+            lambda run_id: Attachments(ObjectReader(self._records, self._job.run, self._locate_attachments))
+        )
+
+    def _locate_attachments(self, _: float) -> ArchivedObjects:
+        return self._job.grant.archived_attachments or ArchivedObjects()
 
     def run_job(self, job: messages.Job) -> tuple[messages.Completed, memoryview]:
+        """The reply is interruptible unless the processor declared its frames. The caller knows about signals."""
         self._job = job
         read_errors: list[WedgelineError] = []
+        read_numbers: set[int] = set()
+        read_timer = ReadTimer()
+        collector = GroupCollector(job.run.group_by, job.grant) if job.run.group_by else None
+
+        def fetch_frames(grant: Grant) -> Iterator[Frame]:
+            return iter_table_frames(
+                self._records, job.run, grant, grant.token, DEFAULT_TIMEOUT, prefetch_bytes=self._prefetch_bytes
+            )
 
         def iter_frames() -> Iterator[Frame]:
             try:
-                yield from iter_table_frames(
-                    self._records,
-                    job.run,
-                    job.grant,
-                    job.grant.token,
-                    DEFAULT_TIMEOUT,
-                    prefetch_bytes=self._prefetch_bytes,
-                )
+                for frame in self._archive.iter_frames(job, wedge.attachments, fetch_frames):
+                    read_numbers.add(frame.number)
+                    if collector:
+                        collector.add_frame(frame)
+                    yield frame
             except WedgelineError as error:
                 read_errors.append(error)
                 raise
@@ -116,17 +135,36 @@ class JobRunner:
             frame_numbers=get_frame_numbers(job.grant),
             excluded_frames=decode_frame_numbers(job.grant.excluded_frames),
             original_run=job.run.original_run,
-            iter_frames=iter_frames,
+            iter_frames=lambda: read_timer.iter_timed(iter_frames()),
             metadata=msgspec.json.decode(job.run.metadata_json),
             attachments=self._get_attachments(job.run.run_id),
         )
-        result = self._processor(wedge)
+        try:
+            result = self._processor(wedge)
+        finally:
+            self._archive.finish_job(job)
         if read_errors:
             raise read_errors[0]  # The processor caught it, so its result may cover only part of the wedge.
         view = get_byte_view("the result of the processor", result)
         validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
         hit_frames = encode_hit_frames(wedge.hit_frames.get_marked_frames(), wedge.frame_numbers)
-        return messages.Completed(len(view), validate_counters(wedge.counters), hit_frames=hit_frames), view
+        is_declared = verify_declaration(wedge)
+        is_complete = is_declared or len(read_numbers) in (0, len(wedge.frame_numbers))
+        counters = validate_counters(wedge.counters)
+        groups = {}
+        if collector:
+            collector.read_remaining_frames(lambda grant: read_timer.iter_timed(fetch_frames(grant)))
+            groups = collector.create_groups(wedge.crystal_counts, wedge.indexed_frames)
+        return messages.Completed(
+            len(view),
+            counters,
+            not is_declared,
+            hit_frames,
+            is_complete,
+            read_timer.seconds,
+            self._archive.draft_error,
+            groups,
+        ), view
 
 
 def serve_jobs(connection: Connection) -> None:
@@ -150,6 +188,8 @@ def _answer_job(connection: Connection, runner: JobRunner, monitor: SignalMonito
         reply, result = runner.run_job(job)
     except BaseException as error:
         reply = describe_failure(error)
+        if isinstance(error, ArchiveReadError):
+            reply = msgspec.structs.replace(reply, loss_reports=error.create_reports(job.run.run_id))
     received_signal, is_interruptible = monitor.classify_attempt()
     if received_signal:
         reason = f"the processor received {received_signal.name}, so its result may be partial and is discarded"
@@ -157,7 +197,11 @@ def _answer_job(connection: Connection, runner: JobRunner, monitor: SignalMonito
     elif isinstance(reply, messages.Failed):
         connection.send_message(reply)
     else:
-        connection.send_message(msgspec.structs.replace(reply, is_interruptible=is_interruptible), [result])
+        is_interruptible &= reply.is_interruptible
+        is_complete = reply.is_complete and not is_interruptible
+        connection.send_message(
+            msgspec.structs.replace(reply, is_interruptible=is_interruptible, is_complete=is_complete), [result]
+        )
 
 
 def run_child(socket_descriptor: int) -> None:

@@ -20,14 +20,18 @@ import msgspec
 from wedgeline.errors import InvalidRequestError, WedgelineError
 from wedgeline.formats.crystfel import InvalidStreamError
 from wedgeline.formats.crystfel_geometry import format_geometry
-from wedgeline.formats.dials import InvalidDialsOutputError
+from wedgeline.formats.dials import InvalidDialsOutputError, format_image_selection
 from wedgeline.formats.export_layout import get_wedge_file_name
+from wedgeline.formats.geometry_checks import validate_geometry
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.pixel_validity import require_pixel_mask
 from wedgeline.formats.wedge_file import write_wedge_file
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_name, validate_range
-from wedgeline.worker.program_output import apply_report, convert_dials_output, convert_stream, format_numbers
+from wedgeline.protocol.records import format_numbers
+from wedgeline.worker.program_input import has_several_panels, rewrite_images
+from wedgeline.worker.program_output import apply_report, convert_dials_output, convert_stream
 from wedgeline.worker.shared_memory import SharedMemoryTracker, remove_shared_memory
+from wedgeline.worker.signal_tracer import SignalTracer, can_call_ptrace
 from wedgeline.worker.transform import Transform, describe_transformed_images, iter_transformed_frames
 from wedgeline.worker.wedge import Processor, Wedge
 
@@ -35,6 +39,7 @@ OUTPUT_FORMATS = ("crystfel", "dials")
 PLACEHOLDER_NAMES = (
     "input_list",
     "input_file",
+    "input_phil",
     "geometry",
     "output",
     "report",
@@ -44,6 +49,7 @@ PLACEHOLDER_NAMES = (
     "first_frame",
 )
 ATTACHMENT_PREFIX = "attachment:"
+GEOMETRY_REMEDY = "; correct it with the options of `run reprocess`, or with `reprocess(geometry=...)`"
 TRACKING_INTERVAL = 0.1  # Seconds between two searches for the program's shared memory.
 STDERR_TAIL_SIZE = 800  # The history of a wedge keeps 1,000 characters of a failure.
 # Group 1 is a literal, written {{word}}. Group 2 is a placeholder. ${word} is neither.
@@ -54,8 +60,16 @@ class CommandError(WedgelineError):
     """The program failed, or its output is not acceptable."""
 
 
+class _UntraceableProgramError(Exception):
+    """The program cannot run under a `SignalTracer`."""
+
+
 def create_command_processor(
-    command: str, output_format: str | None, scratch_directory: Path | None, transform: Transform | None = None
+    command: str,
+    output_format: str | None,
+    scratch_directory: Path | None,
+    transform: Transform | None = None,
+    traces_signals: bool = True,
 ) -> Processor:
     """Validate `command` and return its processor. The result is the file {output}, or else the standard output."""
     if output_format not in (None, *OUTPUT_FORMATS):
@@ -78,25 +92,37 @@ def create_command_processor(
             )
     if output_format == "dials" and not {"output", "scratch"} & _list_placeholders(template):
         raise InvalidRequestError("--format dials needs output.output_dir={output} in --command")
-    return _Command(template, output_format, scratch_directory, transform).process_wedge
+    is_always_declared = output_format is not None and "report" not in _list_placeholders(template)
+    is_traced = traces_signals and not is_always_declared and can_call_ptrace()
+    return _Command(template, output_format, scratch_directory, transform, is_traced)
 
 
 def _list_placeholders(template: list[str]) -> set[str]:
     return {match[2] for argument in template for match in _PLACEHOLDER.finditer(argument) if match[2]}
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Command:
     template: list[str]
     output_format: str | None
     scratch_directory: Path | None
     transform: Transform | None
+    is_traced: bool
 
-    def process_wedge(self, wedge: Wedge) -> bytes:
+    def __call__(self, wedge: Wedge) -> bytes:
+        with contextlib.suppress(_UntraceableProgramError):
+            return self._run_attempt(wedge)
+        self.is_traced = False
+        return self._run_attempt(wedge)
+
+    def _run_attempt(self, wedge: Wedge) -> bytes:
         placeholders = _list_placeholders(self.template)
         with tempfile.TemporaryDirectory("", "attempt-", self.scratch_directory, ignore_cleanup_errors=True) as name:
             directory = Path(name).absolute()
             input_path = directory / get_wedge_file_name(wedge.run_name, wedge.wedge_index)
+            if start := load_start_message(wedge.attachments):
+                uses_geometry = "geometry" in placeholders or self.output_format == "dials"
+                validate_geometry(start, GEOMETRY_REMEDY, is_strict=uses_geometry)
             values = _write_attachments(wedge, placeholders, directory)
             values |= _write_input(wedge, self.transform, placeholders, input_path)
             arguments = [
@@ -106,7 +132,7 @@ class _Command:
             if self.output_format == "dials":
                 (directory / "output").mkdir()
                 stdout_path = directory / "stderr"  # DIALS prints its errors to the standard output.
-            _run_program(arguments, directory, stdout_path)
+            _run_program(arguments, directory, stdout_path, self.is_traced)
             try:
                 result = self._read_result(wedge, input_path)
                 if "report" in placeholders:
@@ -166,6 +192,8 @@ def _write_input(
         )
     for channel in contents.channels:
         require_pixel_mask(start, channel.name, channel.shape)
+    attachments = (wedge.attachments[name] for name in wedge.attachments if ATTACHMENT_PREFIX + name in placeholders)
+    rewrite_images(input_path, contents.channels, start, has_several_panels(start, attachments))
     geometry_path = directory / "detector.geom"
     if "geometry" in placeholders:
         if not contents.channels:
@@ -174,10 +202,13 @@ def _write_input(
     list_path = directory / "input.lst"
     indexes = [number - contents.first_frame for number in wedge.frame_numbers]
     list_path.write_bytes(b"".join(b"%s //%d\n" % (bytes(input_path), index) for index in indexes))
+    phil_path = directory / "input.phil"
+    phil_path.write_text(format_image_selection(input_path, indexes))
     (directory / "scratch").mkdir()
     return {
         "input_list": list_path,
         "input_file": input_path,
+        "input_phil": phil_path,
         "geometry": geometry_path,
         "output": directory / "output",
         "report": directory / "report",
@@ -188,25 +219,44 @@ def _write_input(
     }
 
 
-def _run_program(arguments: list[str], directory: Path, stdout_path: Path) -> None:
+def _run_program(arguments: list[str], directory: Path, stdout_path: Path, is_traced: bool) -> None:
     environment = os.environ | {"TMPDIR": str(directory / "scratch")}
     tracker = SharedMemoryTracker(directory)
     with (
         stdout_path.open("ab") as stdout,
         (directory / "stderr").open("ab") as stderr,
-        subprocess.Popen(arguments, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr, env=environment) as process,
+        contextlib.closing(SignalTracer()) if is_traced else contextlib.nullcontext() as tracer,
+        subprocess.Popen(
+            arguments,
+            stdin=subprocess.DEVNULL,
+            stdout=stdout,
+            stderr=stderr,
+            env=environment,
+            preexec_fn=tracer.wait_until_attached if tracer else None,
+        ) as process,
     ):
+        while tracer and not tracer.wait_for_exit(TRACKING_INTERVAL):
+            tracker.record_new_files()
         while (status := process.poll()) is None:
             tracker.record_new_files()
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(TRACKING_INTERVAL)
-    if status != 0:
+    if status != 0 or (tracer and (tracer.needs_privileges or tracer.interruption)):
         remove_shared_memory(directory)
+    # A process has only one tracer, so strace, gdb, PRoot and LeakSanitizer fail. Each names ptrace in its error.
+    uses_ptrace = status != 0 and "ptrace" in _read_tail(directory).lower()
+    if tracer and (tracer.needs_privileges or uses_ptrace):
+        raise _UntraceableProgramError
     if status > 0:
         raise CommandError(f"{arguments[0]} exited with status {status}{_read_tail(directory)}")
     if status < 0:
         description = f"signal {-status} ({signal.strsignal(-status)})"
         raise CommandError(f"{arguments[0]} was ended by {description}{_read_tail(directory)}")
+    if tracer and tracer.interruption:
+        raise CommandError(
+            f"{arguments[0]} or one of its subprocesses received {tracer.interruption.name}, "
+            "so its result may be partial and is discarded"
+        )
 
 
 def _read_tail(directory: Path) -> str:

@@ -5,13 +5,15 @@ partial result as a success. An attempt is therefore in one of three classes:
 
 - Interrupted: this process received a signal that the processor or one of its subprocesses could react to. The result
   is discarded, and the process is replaced, because a handler may have set a flag that would truncate the next result.
-- Interruptible: a signal could have arrived unobserved, at a subprocess or at a native handler. The supervisor commits
-  the result only if it gets no signal itself until `COMMIT_DELAY` has passed.
+- Interruptible: a signal could have arrived unobserved, at a subprocess or at a native handler. Unless the processor
+  declared its frames (see completeness.py), the supervisor commits the result only if it gets no signal itself until
+  `COMMIT_DELAY` has passed, and the result does not count as complete.
 - Neither: no code of the processor has seen a signal, and the result is committed at once.
 """
 
 import contextlib
 import ctypes
+import glob
 import os
 import platform
 import resource
@@ -81,21 +83,25 @@ class SignalMonitor:
 
 def _has_exposed_descendant(pid: str) -> bool:
     """Return whether the process has a descendant that does not ignore SIGTERM."""
-    for path in Path(f"/proc/{pid}/task").glob("*/children"):
+    for path in glob.glob(f"/proc/{pid}/task/*/children"):  # `Path.glob` raises if the process exits meanwhile.
         child_pids = []
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
-            child_pids = path.read_text().split()
-        if any(not _ignores_sigterm(child_pid) or _has_exposed_descendant(child_pid) for child_pid in child_pids):
+            child_pids = Path(path).read_text().split()
+        if any(
+            not has_signal_in_mask(child_pid, "SigIgn", signal.SIGTERM) or _has_exposed_descendant(child_pid)
+            for child_pid in child_pids
+        ):
             return True
     return False
 
 
-def _ignores_sigterm(pid: str) -> bool:
+def has_signal_in_mask(pid: int | str, mask_name: str, signal_number: int) -> bool:
+    """`mask_name` is a field of /proc/PID/status, such as SigIgn."""
     try:
         status = Path(f"/proc/{pid}/status").read_bytes()
     except OSError:
         return False
-    return bool(int(status.partition(b"\nSigIgn:")[2].split()[0], 16) & 1 << (signal.SIGTERM - 1))
+    return bool(int(status.partition(f"\n{mask_name}:".encode())[2].split()[0], 16) & 1 << (signal_number - 1))
 
 
 def _unblock_sigterm() -> None:

@@ -8,6 +8,7 @@ import msgspec
 
 from wedgeline.config import Credential
 from wedgeline.protocol import control
+from wedgeline.protocol.groups import FrameGroup
 from wedgeline.protocol.placement import Membership
 
 
@@ -22,6 +23,7 @@ class CommandProcessor(msgspec.Struct, frozen=True, tag=True):
     output_format: str | None = None
     version: str | None = None
     transform: str | None = None  # package.module:function
+    traces_signals: bool = True
 
 
 ProcessorSettings = FunctionProcessor | CommandProcessor
@@ -38,6 +40,7 @@ class Job(msgspec.Struct, frozen=True):
     run: control.RunInfo
     grant: control.Grant
     membership: Membership
+    registry_id: str = ""  # For a draft.
 
 
 class Ready(msgspec.Struct, frozen=True, tag=True):
@@ -49,12 +52,18 @@ class Completed(msgspec.Struct, frozen=True, tag=True):
     counters: dict[str, int]
     is_interruptible: bool = False  # See interruption.py.
     hit_frames: bytes | None = None  # Roaring bitmap.
+    is_complete: bool = False  # See completeness.py.
+    read_seconds: float = 0.0
+    draft_error: str | None = None
+    groups: dict[str, FrameGroup] = {}
+    result: bytes = b""  # Empty on the socket, where the bytes follow the message. The supervisor fills it in.
 
 
 class Failed(msgspec.Struct, frozen=True, tag=True):
     reason: str
     traceback: str = ""
     needs_restart: bool = False  # The child must get no further job.
+    loss_reports: list[control.ReportFiles] = []  # The child has no connection to the registry.
 
 
 setup_decoder = msgspec.msgpack.Decoder(Setup)

@@ -15,13 +15,11 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
 
-from pyroaring import BitMap
+import msgspec
 
 from wedgeline.config import Credential, Role
 from wedgeline.errors import ConfigurationError, ProtocolError
-from wedgeline.protocol.records import decode_bitmap
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
 from wedgeline.worker.child import run_child
@@ -31,14 +29,6 @@ from wedgeline.worker.settings import WorkerSettings
 TRANSFER_TIMEOUT = 30.0  # For a child that stops in the middle of a message.
 POLL_INTERVAL = 0.05  # How long a kill may follow the decision to abandon a wedge.
 EXIT_TIMEOUT = 1.0
-
-
-@dataclass(frozen=True, slots=True)
-class Output:
-    result: bytes
-    counters: dict[str, int]
-    is_interruptible: bool = False
-    hit_frames: BitMap | None = None
 
 
 def _fork_child(socket_descriptor: int, pipe_descriptor: int) -> int:
@@ -148,20 +138,18 @@ class ChildProcess:
             "it must be importable from the current directory, $PYTHONPATH or this Python environment"
         )
 
-    def receive_output(self) -> Output | messages.Failed:
+    def receive_output(self) -> messages.Completed | messages.Failed:
         reply = self._receive_reply()
         assert not isinstance(reply, messages.Ready)
         if isinstance(reply, messages.Failed) and reply.needs_restart:
             self.close()
         return reply
 
-    def _receive_reply(self) -> messages.Ready | Output | messages.Failed:
+    def _receive_reply(self) -> messages.Ready | messages.Completed | messages.Failed:
         try:
             reply = self._connection.receive_message(messages.reply_decoder)
             if isinstance(reply, messages.Completed):
-                result = self._connection.receive_bytes(reply.result_size)
-                hit_frames = None if reply.hit_frames is None else decode_bitmap(reply.hit_frames)
-                return Output(result, reply.counters, reply.is_interruptible, hit_frames)
+                return msgspec.structs.replace(reply, result=self._connection.receive_bytes(reply.result_size))
             return reply
         except (OSError, ProtocolError):
             return messages.Failed(self._describe_exit())

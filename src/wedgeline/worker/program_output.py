@@ -2,16 +2,14 @@
 
 import os
 from collections import Counter
-from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
-from pyroaring import BitMap
 
 from wedgeline.formats import dials
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
 from wedgeline.formats.dials import InvalidDialsOutputError
-from wedgeline.protocol.records import format_ranges, iter_ranges
+from wedgeline.protocol.records import format_numbers
 from wedgeline.worker.wedge import Wedge
 
 MIN_SYSTEMATIC_FAILURE_COUNT = 5  # A few crystals of any run fail in refinement or integration, but not all of them.
@@ -20,20 +18,29 @@ MIN_SYSTEMATIC_FAILURE_COUNT = 5  # A few crystals of any run fail in refinement
 class Report(msgspec.Struct, forbid_unknown_fields=True):
     counters: dict[str, int] = {}
     hit_frames: list[int] | None = None
-
-
-def format_numbers(numbers: Iterable[int]) -> str:
-    return format_ranges(iter_ranges(BitMap(numbers)))
+    processed_frames: list[int] | None = None
+    crystal_counts: dict[int, int] | None = None
 
 
 def apply_report(content: bytes, wedge: Wedge) -> None:
-    """The values of a report replace those that its output format gave."""
+    """The values of a report replace those that its output format gave.
+
+    The frames of the output do not prove that the report's `hit_frames` is complete, since another step may write it.
+    """
     report = msgspec.json.decode(content, type=Report)
     for name, value in report.counters.items():
         wedge.counters[name] = value
     if report.hit_frames is not None:
-        wedge.hit_frames.clear()
+        wedge.hit_frames.reset()
         wedge.hit_frames.update(report.hit_frames)
+        wedge.processed_frames.reset()
+    if report.processed_frames is not None:
+        wedge.processed_frames.reset()
+        wedge.processed_frames.update(report.processed_frames)
+    if report.crystal_counts is not None:
+        wedge.indexed_frames.clear()
+        wedge.crystal_counts.clear()
+        wedge.crystal_counts.update(report.crystal_counts)
 
 
 def convert_stream(output: bytes, wedge: Wedge, input_path: Path) -> bytes:
@@ -52,10 +59,13 @@ def convert_stream(output: bytes, wedge: Wedge, input_path: Path) -> bytes:
         texts[number] = chunk.relabel(file_name.encode(), number + 1, b"//%d" % index)
     if missing_numbers := set(wedge.frame_numbers) - texts.keys():
         raise InvalidStreamError(f"frames {format_numbers(missing_numbers)} have no chunk")
-    wedge.hit_frames.update(frame_numbers[chunk.event] for chunk in stream.chunks if chunk.is_hit)
+    wedge.processed_frames.update(texts)
+    if all(chunk.has_hit_flag for chunk in stream.chunks):
+        wedge.hit_frames.update(frame_numbers[chunk.event] for chunk in stream.chunks if chunk.is_hit)
     wedge.counters["hits"] = sum(chunk.is_hit for chunk in stream.chunks)
     wedge.counters["indexed"] = sum(chunk.crystal_count > 0 for chunk in stream.chunks)
     wedge.counters["crystals"] = sum(chunk.crystal_count for chunk in stream.chunks)
+    wedge.crystal_counts.update({frame_numbers[chunk.event]: chunk.crystal_count for chunk in stream.chunks})
     header = stream.header.replace(bytes(input_path.parent) + b"/", b"")  # It quotes the command line.
     return b"".join([header, *(texts[number] for number in wedge.frame_numbers)])
 
@@ -93,6 +103,9 @@ def convert_dials_output(output_directory: Path, wedge: Wedge, input_path: Path)
             f"every indexed frame ({format_numbers(frames['failed'])}) failed in refinement or integration"
         )
     wedge.counters.update({name: len(numbers) for name, numbers in frames.items()}, crystals=crystal_counts.total())
+    wedge.processed_frames.update(outcomes)
+    wedge.indexed_frames.update(frames["indexed"])
+    wedge.crystal_counts.update(crystal_counts)
     if "spotfinding_ok" in outcomes.values():  # Without indexing, DIALS does not tell hits from blanks.
         del wedge.counters["hits"]
     else:

@@ -35,6 +35,8 @@ class WorkerSettings:
     shutdown_timeout: float = DEFAULT_SHUTDOWN_TIMEOUT
     idle_timeout: float | None = None  # None: never exit for lack of work.
     prefetch_bytes: int | None = None  # For each slot. None: see `compute_prefetch_bytes`.
+    archive_directory: Path | None = None  # None: the paths that archivers use.
+    prefers_archive: bool = True  # See archive_mount.py.
 
     def __post_init__(self) -> None:
         validate_range("the length of --name", len(self.name), 1, MAX_WORKER_NAME_LENGTH)
@@ -63,13 +65,3 @@ class WorkerSettings:
         times with no effective timeout.
         """
         return self.attempt_timeout * (1 + failure_count * (failure_count + 1) // 2)
-
-
-def compute_backoff(failed_wedge_count: int) -> float:
-    """Return the delay before the next claim, given the number of distinct wedges that failed since the last result.
-
-    One failing wedge says nothing about the worker, and must not delay the other wedges.
-    """
-    if failed_wedge_count < 2:
-        return 0.0
-    return min(INITIAL_BACKOFF * 2.0 ** min(failed_wedge_count - 2, 32), MAX_BACKOFF)

@@ -12,17 +12,26 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
+from wedgeline.backoff import compute_backoff
+from wedgeline.client.archive_reader import send_reports
 from wedgeline.client.client import Client
 from wedgeline.client.lease import Lease
 from wedgeline.errors import ConfigurationError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.worker import messages
 from wedgeline.worker.attempt import Attempt
-from wedgeline.worker.process import ChildProcess, Output
-from wedgeline.worker.settings import COMMIT_DELAY, MAX_BACKOFF, WorkerSettings, compute_backoff
+from wedgeline.worker.process import ChildProcess
+from wedgeline.worker.settings import COMMIT_DELAY, INITIAL_BACKOFF, MAX_BACKOFF, WorkerSettings
 
 SHORT_CLAIM_TIMEOUT = 0.25  # Used when the reason for having no work is needed soon.
 CLAIM_TIMEOUT = 10.0
+LATE_CLAIM_SECONDS = 2.0  # A short claim that takes longer shows a late registry, in which no lease expires.
+UNVERIFIED_RESULT_WARNING = (
+    "the processor marks hit_frames without processed_frames, so its results may omit frames: "
+    "`archive --keep hits` and `run reprocess --hits-only` keep every frame of their wedges"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -57,12 +66,16 @@ class Slot:
         self._commit_times: dict[Attempt, float] = {}  # Replaced on each change, because the supervisor reads it.
         self._failed_wedges: set[tuple[int, int]] = set()  # (run_id, wedge_index), since the last result.
         self._request_key: str | None = None
+        self._draft_error: str | None = None
         self.refusal: control.NoWork | None = None  # The answer to the latest claim, unless that was a grant.
-        self.idle_start_time = 0.0  # Valid while `refusal` is set.
+        self._idle_start_time = 0.0
+        self.idle_seconds = 0.0  # For how long, up to `refusal`, it has held no lease and the registry has answered.
 
     def serve_wedges(self) -> None:
         try:
-            while not self._context.stopping.wait(compute_backoff(len(self._failed_wedges))):
+            # One failing wedge says nothing about the worker, and must not delay the other wedges.
+            stopping = self._context.stopping
+            while not stopping.wait(compute_backoff(len(self._failed_wedges) - 1, INITIAL_BACKOFF, MAX_BACKOFF)):
                 if self._ensure_child() and (lease := self._claim_wedge()):
                     self._process_wedge(lease)
         finally:
@@ -111,6 +124,7 @@ class Slot:
                 self._worker_id,
                 self._context.fingerprint,
                 self._request_key,
+                writes_drafts=self._settings.prefers_archive and not self._draft_error,
             )
         except UnavailableError as error:
             if not self._context.stopping.is_set():
@@ -119,8 +133,10 @@ class Slot:
             return None
         finally:
             self._request_key = None
-        if self.refusal is None:
-            self.idle_start_time = start_time
+        now = time.monotonic()
+        if self.refusal is None or self.count_leases() or now - start_time > LATE_CLAIM_SECONDS:
+            self._idle_start_time = now
+        self.idle_seconds = now - self._idle_start_time
         self.refusal = None if lease else client.last_refusal
         return lease
 
@@ -131,7 +147,7 @@ class Slot:
             attempt.release_lease()
             return
         outcome = self._run_processor(attempt)
-        if isinstance(outcome, Output):
+        if isinstance(outcome, messages.Completed):
             self._start_commit(attempt, outcome)
         elif attempt.fencing_error:
             attempt.abandon_lease()
@@ -140,14 +156,15 @@ class Slot:
         else:
             self._report_failure(attempt, outcome)
 
-    def _run_processor(self, attempt: Attempt) -> Output | messages.Failed:
-        lease = attempt.lease
+    def _run_processor(self, attempt: Attempt) -> messages.Completed | messages.Failed:
+        lease, registry = attempt.lease, self._context.client.registry
+        grant = lease.grant if self._settings.prefers_archive else replace(lease.grant, archive_offer=None)
         self._child.send_message(
-            messages.Job(lease.run_info, lease.grant, self._context.client.registry.get_membership())
+            messages.Job(lease.run_info, grant, registry.get_membership(), registry.registry_id or "")
         )
         timeout = self._settings.compute_attempt_timeout(lease.grant.failure_count)
         deadline = time.monotonic() + timeout
-        # The result of a program is always interruptible, so it would be discarded after a stop signal.
+        # A stop signal usually reaches a program too, whose result would then be discarded.
         is_program = isinstance(self._settings.processor, messages.CommandProcessor)
         cancellation = self._context.stopping if is_program else self._context.aborting
         if self._child.wait_for_reply(
@@ -159,20 +176,27 @@ class Slot:
 
     def _report_failure(self, attempt: Attempt, failure: messages.Failed) -> None:
         self._failed_wedges.add((attempt.lease.grant.run_id, attempt.lease.wedge_index))
+        send_reports(self._context.client.registry, failure.loss_reports)
         attempt.report_failure(failure.reason, failure.traceback)
 
-    def _start_commit(self, attempt: Attempt, output: Output) -> None:
+    def _start_commit(self, attempt: Attempt, output: messages.Completed) -> None:
         now = time.monotonic()
         for earlier_attempt, commit_time in self._commit_times.items():
             if commit_time <= now:
                 earlier_attempt.has_ended.wait()
+        if output.hit_frames is not None and not output.is_complete and not self._context.event_counts["unverified"]:
+            attempt.log_event("unverified", logging.WARNING, reason=UNVERIFIED_RESULT_WARNING)
+        if output.draft_error and not self._draft_error:
+            level = logging.WARNING if self._settings.archive_directory else logging.INFO
+            attempt.log_event("no_draft", level, reason=output.draft_error)
+        self._draft_error = output.draft_error
         delay = COMMIT_DELAY if output.is_interruptible else 0.0
         pending = {other: due_time for other, due_time in self._commit_times.items() if not other.has_ended.is_set()}
         self._commit_times = pending | {attempt: time.monotonic() + delay}
         self._failed_wedges.clear()
         threading.Thread(target=self._commit_output, args=(attempt, output, delay), name="commit", daemon=True).start()
 
-    def _commit_output(self, attempt: Attempt, output: Output, delay: float) -> None:
+    def _commit_output(self, attempt: Attempt, output: messages.Completed, delay: float) -> None:
         try:
             if delay and self._context.stopping.wait(delay):
                 attempt.release_lease()

@@ -41,7 +41,7 @@ def supervise_worker(
     with contextlib.ExitStack() as stack:
         children = [stack.enter_context(contextlib.closing(start_child())) for _ in range(settings.slot_count)]
         configure_logging(settings.name)  # After the forks: a processor configures its own logging.
-        client = stack.enter_context(Client(config))
+        client = stack.enter_context(Client(config, settings.archive_directory))
         context = WorkerContext(settings, client, _receive_fingerprint(children), start_child)
         _wait_for_registry(client, None if settings.idle_timeout is None else DEFAULT_TIMEOUT)
         supervisor = Supervisor(context, [Slot(context, index, child) for index, child in enumerate(children)])
@@ -77,7 +77,7 @@ def describe_refusal(refusal: control.NoWork, processor_name: str) -> str:
     if refusal.unfinished_wedge_count:
         return "every unfinished wedge is leased, or waits for a retry after a failure"
     if refusal.open_run_count:
-        return "no wedge of an open run has all its frames yet"
+        return "no wedge of an open run has all its frames yet, or in a stage the result of its parent"
     return f"no run that names the processor {processor_name!r} has work left"
 
 
@@ -138,7 +138,7 @@ class Supervisor:
             return False
         if not any(refusal.unfinished_wedge_count or refusal.open_run_count for refusal in refusals):
             return True
-        return time.monotonic() - max(slot.idle_start_time for slot in self._slots) > self._settings.idle_timeout
+        return min(slot.idle_seconds for slot in self._slots) > self._settings.idle_timeout
 
     def _stop_slots(self) -> None:
         self._context.stopping.set()

@@ -16,15 +16,12 @@ from wedgeline.worker.wedge import Wedge
 
 Transform = Callable[[Frame, Wedge], NDArray[Any]]
 
-INVALID_FLOAT = -(2.0**30)  # Not NaN, which would make DIALS miss the spots of the whole image.
-UNDERLOAD_VALUE = -(2**29)
-
 
 @functools.lru_cache(maxsize=2)
 def describe_transformed_images(start: StartMessage | None) -> StartMessage:
     """The geometry and the pixel mask still apply. The valid range of the original values does not."""
     return msgspec.structs.replace(
-        start or StartMessage.create_empty(), saturation_value=None, underload_value=UNDERLOAD_VALUE, error_value=None
+        start or StartMessage.create_empty(), saturation_value=None, underload_value=None, error_value=None
     )
 
 
@@ -53,9 +50,6 @@ def _mark_invalid_pixels(result: object, is_valid: NDArray[Any]) -> NDArray[Any]
         )
     if result.shape != is_valid.shape:
         raise InvalidRequestError(f"it has the shape {result.shape}, expected {is_valid.shape}")
-    is_float = result.dtype.kind == "f"
-    image = np.array(result, np.promote_types(result.dtype, np.float32) if is_float else result.dtype)
-    image[~(is_valid & np.isfinite(image)) | np.ma.getmask(result)] = (
-        INVALID_FLOAT if is_float else np.iinfo(image.dtype).max
-    )
+    image = np.array(result, result.dtype.newbyteorder("="))
+    image[~is_valid | np.ma.getmask(result)] = np.nan if image.dtype.kind == "f" else np.iinfo(image.dtype).max
     return image

@@ -5,17 +5,21 @@ import contextlib
 from pyroaring import BitMap
 
 from wedgeline.client.client import Client
-from wedgeline.client.run import BULK_READ_PRIORITY, Run
+from wedgeline.client.run import Run
 from wedgeline.errors import IncompleteRunError, InvalidRequestError
 from wedgeline.protocol import control
+from wedgeline.protocol.data import BULK_READ_PRIORITY
+from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
 from wedgeline.protocol.records import pack_rows, unpack_rows
 from wedgeline.worker import messages
-from wedgeline.worker.process import ChildProcess, Output
+from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import WorkerSettings
 
 
-def try_wedge(client: Client, settings: WorkerSettings, run_name: str, wedge_index: int) -> Output | messages.Failed:
+def try_wedge(
+    client: Client, settings: WorkerSettings, run_name: str, wedge_index: int
+) -> messages.Completed | messages.Failed:
     """The run may name any processor, and its fingerprint is neither checked nor pinned."""
     run = client.get_run(run_name)
     grant = _create_grant(client, run, wedge_index)
@@ -36,12 +40,11 @@ def _create_grant(client: Client, run: Run, wedge_index: int) -> control.Grant:
         frame_numbers = range(status.frame_count)[frame_numbers.start : frame_numbers.stop]
     if not frame_numbers:
         raise InvalidRequestError(f"run {run.name} has {status.wedge_count} wedges, so it has no wedge {wedge_index}")
-    request = control.GetFrameTable(run.info.run_id, frame_numbers.start, len(frame_numbers))
+    request = control.GetFrameTable(
+        run.info.run_id, frame_numbers.start, len(frame_numbers), frame_set_id=run.info.frame_set_id
+    )
     reply = client.registry.call(request, control.FrameTable)
-    excluded_frames = BitMap()
-    for excluded in status.excluded_frames:
-        excluded_frames.add_range(excluded.first_frame, excluded.last_frame + 1)
-    excluded_frames &= BitMap(frame_numbers)
+    excluded_frames = get_gap_frames(status.excluded_frames) & BitMap(frame_numbers)
     rows = [row for row in unpack_rows(reply.table) if row[0] not in excluded_frames]
     frame_count = len(frame_numbers) - len(excluded_frames)
     if not frame_count:
@@ -61,4 +64,5 @@ def _create_grant(client: Client, run: Run, wedge_index: int) -> control.Grant:
         reply.stripe_size,
         excluded_frames.serialize(),
         reply.archived,
+        archived_attachments=client.registry.call(control.GetArchivedObjects(run.info.run_id), control.ArchivedObjects),
     )

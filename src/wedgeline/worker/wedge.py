@@ -12,14 +12,19 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 
-class HitFrames(set[int]):
-    """The frames that a processor marks as hits. `update([])` states that the wedge has none."""
+class MarkedFrames(set[int]):
+    """The frames that a processor marks. `update([])` states that there are none."""
 
     is_updated = False
 
     def update(self, *frame_numbers: Iterable[int]) -> None:
         super().update(*frame_numbers)
         self.is_updated = True
+
+    def reset(self) -> None:
+        """Return to the state in which no frame is marked either way."""
+        self.clear()
+        self.is_updated = False
 
     def get_marked_frames(self) -> set[int] | None:
         """Return None if the processor has marked no frame either way."""
@@ -40,7 +45,10 @@ class Wedge:
     metadata: Mapping[str, Any] = field(default_factory=dict)
     attachments: Mapping[str, bytes] = field(default_factory=dict)
     counters: Counter[str] = field(default_factory=Counter)  # Committed with the result, as are `hit_frames`.
-    hit_frames: HitFrames = field(default_factory=HitFrames)
+    hit_frames: MarkedFrames = field(default_factory=MarkedFrames)
+    processed_frames: MarkedFrames = field(default_factory=MarkedFrames)  # If marked, it must have every frame.
+    crystal_counts: Counter[int] = field(default_factory=Counter)  # By frame number, for the groups of the run.
+    indexed_frames: set[int] = field(default_factory=set)  # Needed only for indexed frames that yield no crystal.
     excluded_frames: Sequence[int] = ()  # Ascending.
     original_run: tuple[str, int] | None = None  # For a reprocessed run: the name and wedge size of the original.
 

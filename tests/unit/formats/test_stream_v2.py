@@ -71,7 +71,8 @@ def test_errors_name_the_cause():
 @pytest.mark.parametrize("compression", ["bslz4", "bszstd", "lz4"])
 def test_corrupt_chunk_is_a_protocol_error(compression):
     chunk = bytes(parse_image(create_series(1, compression=compression).encode_image(0)).get_channel().chunk)
-    for corrupt_chunk in (chunk[:-1], chunk[:8] + bytes(4) + chunk[12:], chunk[:16] + b"\xff" * (len(chunk) - 16)):
+    block_size = bytes(4) if compression == "lz4" else (8191).to_bytes(4)  # For bitshuffle, 0 is the default size.
+    for corrupt_chunk in (chunk[:-1], chunk[:8] + block_size + chunk[12:], chunk[:16] + b"\xff" * (len(chunk) - 16)):
         with pytest.raises(ProtocolError):
             decode_image(encode_with_chunk(corrupt_chunk, compression))
 
@@ -133,6 +134,16 @@ def test_block_size_can_exceed_the_image_size(compression):
     chunk = bytes(parse_image(series.encode_image(0)).get_channel().chunk)
     payload = encode_with_chunk(chunk[:8] + (2**31 - 16).to_bytes(4) + chunk[12:], compression)
     np.testing.assert_array_equal(decode_image(payload), series.compute_image(0))
+
+
+@pytest.mark.parametrize("compression", ["bslz4", "bszstd"])
+@pytest.mark.parametrize("dtype", ["uint8", "uint16", "uint32", "float64"])
+def test_block_size_of_zero_is_the_default_of_bitshuffle(compression, dtype):
+    image = np.random.default_rng(0).poisson(3, (101, 203)).astype(dtype)
+    payload = SERIES.encode_image(0, data={"one": encode_array(image, compression)})
+    header = image.nbytes.to_bytes(8) + (8192).to_bytes(4)
+    assert payload.count(header) == 1
+    np.testing.assert_array_equal(decode_image(payload.replace(header, header[:8] + bytes(4))), image)
 
 
 @pytest.mark.parametrize(

@@ -9,8 +9,14 @@ from wedgeline.errors import ProtocolError
 from wedgeline.formats.stream_v2 import SeriesKey, parse_image, parse_message, parse_start
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer
 from wedgeline.gateway.layout import create_layout
-from wedgeline.gateway.series import END_REASON, MAX_OPEN_SERIES_COUNT, SeriesTracker
-from wedgeline.gateway.settings import GatewaySettings, format_run_name
+from wedgeline.gateway.series import (
+    END_REASON,
+    LAGGING_START_TIMEOUT,
+    MAX_OPEN_SERIES_COUNT,
+    TRUNCATION_REASON,
+    SeriesTracker,
+)
+from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings, format_run_name
 from wedgeline.protocol.limits import validate_name
 
 SERIES = create_series(10, channels=("a", "b"))
@@ -18,16 +24,16 @@ START = parse_start(SERIES.encode_start())
 KEY = START.series
 
 
-def create_tracker(capacity=1 << 30):
+def create_tracker(capacity=1 << 30, endpoints="ab", silence_timeout=10):
     ready_series, buffer = [], ImageBuffer(capacity, lambda _: 0)
     options = GatewaySettings(
-        endpoints=["a", "b"], processor="p", wedge_size=200, reorder_timeout=1, silence_timeout=10
+        endpoints=list(endpoints), processor="p", wedge_size=200, reorder_timeout=1, silence_timeout=silence_timeout
     )
     return SeriesTracker(options, buffer, ready_series.append), ready_series, buffer
 
 
-def add_image(tracker, endpoint, key, image_id, payload, now):
-    tracker.add_images(endpoint, key, ImageBatch([image_id], [payload]), now)
+def add_image(tracker, connection, key, image_id, payload, now):
+    tracker.add_images(connection, key, ImageBatch([image_id], [payload]), now)
 
 
 def list_images(series):
@@ -40,17 +46,17 @@ def find_image_id(payload):
 
 def test_repeated_image_id_within_one_batch_is_kept_in_a_separate_series():
     tracker, ready_series, _ = create_tracker()
-    tracker.add_start("a", START, b"start", 0)
-    tracker.add_images("a", KEY, ImageBatch([0, 0, 1], [b"first", b"repeated", b"second"]), 0)
+    tracker.add_start(0, START, b"start", 0)
+    tracker.add_images(0, KEY, ImageBatch([0, 0, 1], [b"first", b"repeated", b"second"]), 0)
     tracker.close_all()
     assert list(map(list_images, ready_series)) == [[(0, b"first"), (1, b"second")], [(0, b"repeated")]]
 
 
 def test_armed_series_waits_for_its_first_image_without_a_timeout():
     tracker, ready_series, _ = create_tracker()
-    tracker.add_start("a", START, b"start", 0)
+    tracker.add_start(0, START, b"start", 0)
     tracker.expire_timers(5000)
-    add_image(tracker, "a", KEY, 0, b"image", 5000)
+    add_image(tracker, 0, KEY, 0, b"image", 5000)
     tracker.expire_timers(5009)
     assert [series.close_reason for series in ready_series] == [None]
     tracker.expire_timers(5010)
@@ -59,62 +65,156 @@ def test_armed_series_waits_for_its_first_image_without_a_timeout():
 
 def test_split_series_stays_open_until_every_endpoint_has_ended():
     tracker, ready_series, _ = create_tracker()
-    for endpoint in "ab":
-        tracker.add_start(endpoint, START, b"start", 0)
-    tracker.add_end("a", KEY, 0)
+    for connection in (0, 1):
+        tracker.add_start(connection, START, b"start", 0)
+    tracker.add_end(0, KEY, 0)
     tracker.expire_timers(5)
-    add_image(tracker, "b", KEY, 0, b"image", 5)
-    tracker.add_end("b", KEY, 5)
+    add_image(tracker, 1, KEY, 0, b"image", 5)
+    tracker.add_end(1, KEY, 5)
     tracker.expire_timers(6)
     assert [(series.close_reason, list(series.received_ids)) for series in ready_series] == [(END_REASON, [0])]
 
 
 def test_two_detectors_with_the_same_ids_are_not_mixed():
     tracker, ready_series, _ = create_tracker()
-    tracker.add_start("a", START, b"start", 0)
-    tracker.add_start("b", parse_start(SERIES.encode_start(detector_serial_number="other")), b"start", 0)
-    for endpoint, image_id in [("b", 0), ("a", 1), ("a", 0)]:
-        add_image(tracker, endpoint, KEY, image_id, endpoint.encode(), 0)
+    tracker.add_start(0, START, b"start", 0)
+    tracker.add_start(1, parse_start(SERIES.encode_start(detector_serial_number="other")), b"start", 0)
+    for connection, image_id in [(1, 0), (0, 1), (0, 0)]:
+        add_image(tracker, connection, KEY, image_id, b"ab"[connection : connection + 1], 0)
     assert [list_images(series) for series in ready_series] == [[(1, b"a"), (0, b"a")], [(0, b"b")]]
 
 
 def test_repeated_image_id_is_kept_in_a_separate_series():
     tracker, ready_series, _ = create_tracker()
-    tracker.add_start("a", START, b"start", 0)
+    tracker.add_start(0, START, b"start", 0)
     for image_id, payload in [(0, b"first"), (0, b"repeated"), (1, b"second")]:
-        add_image(tracker, "a", KEY, image_id, payload, 0)
+        add_image(tracker, 0, KEY, image_id, payload, 0)
     tracker.close_all()
     assert [list_images(series) for series in ready_series] == [[(0, b"first"), (1, b"second")], [(0, b"repeated")]]
     assert ready_series[1].is_independent
 
 
+def add_images(tracker, connection, image_ids, now, key=KEY):
+    tracker.add_images(connection, key, ImageBatch(list(image_ids), [b"image"] * len(image_ids)), now)
+
+
+def run_timers(tracker, start_time, stop_time):
+    for step in range(start_time * 4, stop_time * 4 + 1):
+        tracker.expire_timers(step / 4)
+
+
+def test_image_is_skipped_only_after_the_reorder_timeout():
+    tracker, ready_series, _ = create_tracker(endpoints="a")
+    tracker.add_start(0, START, b"start", 0)
+    run_timers(tracker, 0, 1)
+    add_images(tracker, 0, [0, 3, 5], 1.9)
+    tracker.expire_timers(2)
+    add_images(tracker, 0, [1, 6], 2.8)
+    run_timers(tracker, 3, 5)
+    assert list(ready_series[0].skipped_ids) == [2, 4] and ready_series[0].close_reason is None
+
+
+def test_one_image_with_a_high_id_does_not_skip_the_others():
+    tracker, ready_series, _ = create_tracker(endpoints="a")
+    tracker.add_start(0, START, b"start", 0)
+    add_images(tracker, 0, [0, 1_000_000], 0)
+    tracker.expire_timers(1)
+    add_images(tracker, 0, [1], 1)
+    run_timers(tracker, 1, 5)
+    assert not ready_series[0].skipped_ids
+
+
+@pytest.mark.parametrize("endpoints", ["aa", "ab"])
+@pytest.mark.parametrize("earlier_series_id", [None, 0, 99])
+def test_lagging_connection_keeps_its_images_awaited_and_its_series_open(endpoints, earlier_series_id):
+    tracker, ready_series, _ = create_tracker(endpoints=endpoints)
+    if earlier_series_id is not None:
+        for connection in (0, 1):
+            tracker.add_end(connection, SeriesKey("earlier", earlier_series_id), -1)
+    tracker.add_start(0, START, b"start", 0)
+    series = ready_series[-1]
+    add_images(tracker, 0, [1, 5, 7], 0)
+    tracker.add_end(0, KEY, 0)
+    run_timers(tracker, 0, 8)
+    assert not series.skipped_ids and series.close_reason is None
+    add_images(tracker, 1, [0, 2, 4], 8)
+    run_timers(tracker, 8, 11)
+    assert list(series.skipped_ids) == [3] and series.close_reason is None
+    add_images(tracker, 1, [6], 11)
+    run_timers(tracker, 11, 12)
+    assert (list(series.received_ids), series.close_reason) == ([0, 1, 2, 4, 5, 6, 7], END_REASON)
+
+
+def test_connection_to_another_detector_does_not_delay_skipped_images():
+    tracker, ready_series, _ = create_tracker()
+    add_images(tracker, 1, [0], 0, SeriesKey("other", 0))
+    tracker.add_start(0, START, b"start", 0)
+    add_images(tracker, 0, [0, 2], 0)
+    run_timers(tracker, 0, 3)
+    assert list(ready_series[0].skipped_ids) == [1]
+
+
+def test_images_wait_for_the_start_message_on_a_lagging_connection_to_their_endpoint():
+    tracker, ready_series, _ = create_tracker(endpoints="aaa")
+    start = parse_start(create_series(3, series_unique_id=None).encode_start())
+    add_images(tracker, 1, [0], 0, start.series)
+    add_images(tracker, 2, [1], 0, start.series)
+    run_timers(tracker, 0, 8)
+    tracker.add_start(0, start, b"start", 8)
+    tracker.close_all()
+    assert [(series.start, list(series.received_ids)) for series in ready_series] == [(start, [0, 1])]
+
+
+@settings(derandomize=True, deadline=None, max_examples=200)
+@given(st.integers(1, 4), st.sets(st.integers(0, 11)), st.randoms(use_true_random=False))
+def test_round_robin_with_any_delays_never_skips_an_image_that_is_sent(connection_count, omitted_ids, generator):
+    tracker, ready_series, _ = create_tracker(endpoints="a" * connection_count, silence_timeout=1000)
+    sent_ids = sorted(set(range(12)) - omitted_ids)
+    messages = [(start, message) for start in STARTS for message in ("start", *sent_ids, "end")]
+    queues, now = [messages[connection::connection_count] for connection in range(connection_count)], 0
+    while any(queues):
+        connection = generator.choice([index for index, queue in enumerate(queues) if queue])
+        start, message = queues[connection].pop(0)
+        if message == "start":
+            tracker.add_start(connection, start, b"start", now)
+        elif message == "end":
+            tracker.add_end(connection, start.series, now)
+        else:
+            add_images(tracker, connection, [message], now, start.series)
+        run_timers(tracker, now, now := now + generator.choice([0, 0, 3]))
+    for start in STARTS:
+        series = next(series for series in ready_series if series.key == start.series)
+        assert set(series.skipped_ids) <= omitted_ids
+        assert list(series.received_ids) == sent_ids[: len(series.received_ids)] or series.close_reason is None
+
+
 def test_overflow_leaves_space_for_the_next_start_message():
     tracker, ready_series, buffer = create_tracker(capacity=1 << 20)
-    tracker.add_start("a", START, b"start", 0)
+    tracker.add_start(0, START, b"start", 0)
     for image_id in range(200):
-        add_image(tracker, "a", KEY, image_id, bytes(10_000), 0)
-    tracker.add_start("a", parse_start(create_series(1).encode_start()), bytes(50_000), 0)
+        add_image(tracker, 0, KEY, image_id, bytes(10_000), 0)
+    tracker.add_start(0, parse_start(create_series(1).encode_start()), bytes(50_000), 0)
     assert buffer.used_bytes <= 1 << 20
-    assert list(ready_series[0].queue.dropped_ids) == list(range(len(list_images(ready_series[0])), 200))
+    assert list(ready_series[0].queue.missing_frames) == list(range(len(list_images(ready_series[0])), 200))
     assert ready_series[1].start is not None
     with pytest.raises(ProtocolError, match="raise --buffer"):
-        tracker.add_start("a", parse_start(create_series(1).encode_start()), bytes(50_000), 0)
+        tracker.add_start(0, parse_start(create_series(1).encode_start()), bytes(50_000), 0)
     assert ready_series[2].start is None
 
 
 def test_series_count_is_bounded():
     tracker, _, _ = create_tracker()
     for series_id in range(MAX_OPEN_SERIES_COUNT):
-        add_image(tracker, "a", SeriesKey("id", series_id), 0, b"image", 0)
+        add_image(tracker, 0, SeriesKey("id", series_id), 0, b"image", 0)
     with pytest.raises(ProtocolError, match="which is the limit"):
-        add_image(tracker, "a", KEY, 0, b"image", 0)
+        add_image(tracker, 0, KEY, 0, b"image", 0)
 
 
 def test_closed_series_do_not_count_against_the_limit_on_open_series():
     tracker, ready_series, _ = create_tracker()
     for series_id in range(4 * MAX_OPEN_SERIES_COUNT):
-        add_image(tracker, "a", SeriesKey("id", series_id), 0, b"image", series_id)
-        tracker.add_end("a", SeriesKey("id", series_id), series_id)
+        add_image(tracker, 0, SeriesKey("id", series_id), 0, b"image", series_id)
+        tracker.add_end(0, SeriesKey("id", series_id), series_id)
         tracker.expire_timers(series_id + 1)
     assert sum(len(list_images(series)) for series in ready_series) == 4 * MAX_OPEN_SERIES_COUNT
 
@@ -122,7 +222,7 @@ def test_closed_series_do_not_count_against_the_limit_on_open_series():
 STARTS = [parse_start(create_series(3, series_id=index, series_unique_id="id").encode_start()) for index in range(2)]
 EVENTS = st.tuples(
     st.sampled_from(["start", "image", "image", "end", "tick"]),
-    st.sampled_from("ab"),
+    st.sampled_from([0, 1]),
     st.sampled_from(STARTS),
     st.integers(0, 3),
 )
@@ -133,14 +233,14 @@ EVENTS = st.tuples(
 def test_every_image_ends_in_exactly_one_series_of_its_own_key(events):
     tracker, ready_series, _ = create_tracker()
     now, expected_images = 0, []
-    for index, (kind, endpoint, start, number) in enumerate(events):
+    for index, (kind, connection, start, number) in enumerate(events):
         if kind == "start":
-            tracker.add_start(endpoint, start, b"start", now)
+            tracker.add_start(connection, start, b"start", now)
         elif kind == "end":
-            tracker.add_end(endpoint, start.series, now)
+            tracker.add_end(connection, start.series, now)
         elif kind == "image":
             expected_images.append((start.series, number, bytes([index])))
-            add_image(tracker, endpoint, *expected_images[-1], now)
+            add_image(tracker, connection, *expected_images[-1], now)
         else:
             now += number**3 / 2
             tracker.expire_timers(now)
@@ -198,6 +298,99 @@ def test_series_stops_waiting_for_its_start_message_before_the_buffer_overflows(
     tracker, ready_series, _ = create_tracker(capacity=1 << 20)
     for image_id in range(30):
         assert not ready_series or image_id > 26
-        add_image(tracker, "a", KEY, image_id, bytes(10_000), 0)
+        add_image(tracker, 0, KEY, image_id, bytes(10_000), 0)
         tracker.expire_timers(0)
-    assert len(ready_series) == 1 and not ready_series[0].queue.dropped_ids
+    assert len(ready_series) == 1 and not ready_series[0].queue.missing_frames
+
+
+@pytest.mark.parametrize("endpoint", ["a", "c"])
+def test_connection_of_another_host_holds_back_skips_until_its_reader_ends(endpoint):
+    tracker, ready_series, _ = create_tracker()
+    closed_connection = tracker.open_connection(endpoint)
+    tracker.add_start(0, START, b"start", 0)
+    for connection, image_id in [(0, 0), (0, 2), (1, 3)]:
+        add_image(tracker, connection, KEY, image_id, b"image", 0)
+    for now in range(3):
+        tracker.expire_timers(now)
+    assert not ready_series[0].skipped_ids
+    tracker.close_connection(closed_connection)
+    for now in range(3, 6):
+        tracker.expire_timers(now)
+    assert list(ready_series[0].skipped_ids) == [1]
+
+
+def test_connections_past_the_limit_are_refused_until_one_closes():
+    tracker, _, _ = create_tracker()
+    connections = [tracker.open_connection("a") for _ in range(MAX_ENDPOINT_COUNT - 2)]
+    with pytest.raises(ProtocolError, match="has 64 connections"):
+        tracker.open_connection("a")
+    tracker.close_connection(connections[5])
+    assert tracker.open_connection("a") == connections[5]
+
+
+def start_series_with_reader():
+    """Connection 0 gets the start message, image 0 and the end message. The reader has reported image 1."""
+    tracker, ready_series, _ = create_tracker(endpoints="a")
+    connection = tracker.open_connection("a")
+    tracker.add_start(0, START, b"start", 0)
+    add_image(tracker, 0, KEY, 0, b"image", 0)
+    add_image(tracker, connection, KEY, 1, b"image", 0)
+    tracker.add_end(0, KEY, 0)
+    return tracker, ready_series[0], connection
+
+
+@pytest.mark.parametrize(("is_drained", "expected_ids"), [(False, range(2, 10)), (True, [])])
+def test_images_after_the_last_report_of_a_lost_reader_are_skipped(is_drained, expected_ids):
+    tracker, series, connection = start_series_with_reader()
+    if not is_drained:
+        tracker.record_interruption(connection, 0)
+    tracker.close_connection(connection)
+    tracker.expire_timers(1)
+    assert list(series.skipped_ids) == list(expected_ids)
+    assert series.close_reason == (END_REASON if is_drained else f"{END_REASON}; {TRUNCATION_REASON}")
+
+
+def test_image_from_the_successor_of_a_lost_reader_shows_where_the_series_ends():
+    tracker, series, connection = start_series_with_reader()
+    tracker.record_interruption(connection, 0)
+    tracker.close_connection(connection)
+    add_image(tracker, tracker.open_connection("a"), KEY, 2, b"image", 0)
+    tracker.expire_timers(1)
+    assert (list(series.skipped_ids), series.close_reason) == ([], END_REASON)
+
+
+@pytest.mark.parametrize(("has_resumed", "expected_ids"), [(False, range(2, 10)), (True, [])])
+def test_incomplete_series_waits_for_a_silent_reader(has_resumed, expected_ids):
+    tracker, series, connection = start_series_with_reader()
+    tracker.expire_timers(9, [connection])
+    assert series.close_reason is None
+    tracker.expire_timers(10, [] if has_resumed else [connection])
+    assert series.close_reason is not None and list(series.skipped_ids) == list(expected_ids)
+
+
+@pytest.mark.parametrize(("start_time", "expected_ids"), [(1, range(1, 10)), (LAGGING_START_TIMEOUT, [])])
+def test_interruption_truncates_a_series_that_a_lagging_connection_opens_later(start_time, expected_ids):
+    tracker, ready_series, _ = create_tracker(endpoints="aa")
+    tracker.record_interruption(1, 0)
+    tracker.add_start(0, START, b"start", start_time)
+    add_image(tracker, 0, KEY, 0, b"image", start_time)
+    tracker.add_end(0, KEY, start_time)
+    tracker.expire_timers(start_time + 1)
+    assert (list(ready_series[0].skipped_ids), ready_series[0].is_truncated) == (list(expected_ids), bool(expected_ids))
+
+
+def test_interruption_between_two_series_truncates_neither():
+    tracker, ready_series, _ = create_tracker(endpoints="a")
+    for series in (SERIES, create_series(10, series_id=KEY.series_id + 1)):
+        tracker.add_start(0, start := parse_start(series.encode_start()), b"start", 0)
+        tracker.add_end(0, start.series, 0)
+        tracker.record_interruption(0, 0)
+    tracker.expire_timers(1)
+    assert [series.close_reason for series in ready_series] == [END_REASON] * 2
+
+
+def test_stop_does_not_hide_the_images_of_a_silent_connection():
+    tracker, series, connection = start_series_with_reader()
+    tracker.expire_timers(1, [connection])
+    tracker.close_all()
+    assert list(series.skipped_ids) == list(range(2, 10))

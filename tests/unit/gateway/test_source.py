@@ -3,6 +3,7 @@
 import contextlib
 import random
 import socket
+import struct
 
 import pytest
 import zmq
@@ -10,9 +11,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support import wait_until
+from tests.support.gateway import drop_incoming_packets
 from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.gateway import source, zmtp
-from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool, locate_payload
+from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
+from wedgeline.transport.shared_memory import locate_payload
 
 PUSH_HANDSHAKE = zmtp.GREETING + zmtp.READY.replace(b"PULL", b"PUSH")
 
@@ -20,7 +23,7 @@ PUSH_HANDSHAKE = zmtp.GREETING + zmtp.READY.replace(b"PULL", b"PUSH")
 @contextlib.contextmanager
 def start_source(endpoint):
     messages, losses = [], []
-    reader = source.Source(endpoint, FramePool(), messages.extend, lambda *loss: losses.append(loss))
+    reader = source.Source(endpoint, FramePool(), messages.extend, lambda *loss: losses.append(loss), lambda: None)
     reader.start()
     try:
         yield reader, messages, losses
@@ -56,6 +59,66 @@ def accept_source(server):
 
 def encode_long_frame(body):
     return b"\x02" + len(body).to_bytes(8) + body
+
+
+def list_events(caplog, event):
+    return [record for record in caplog.records if getattr(record, "event", None) == event]
+
+
+def test_link_outage_is_logged_and_costs_no_queued_message(caplog):
+    expected_messages = [bytes([index]) * 100_000 for index in range(100)]
+    with bind_libzmq() as (peer, reader, messages, losses):
+        wait_until(lambda: reader.is_connected)
+        reader._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 1)  # The outage outlasts any probe count.
+        with drop_incoming_packets(reader._socket):
+            for message in expected_messages:
+                peer.send(message)
+            wait_until(lambda: reader.check_link() or reader.is_link_down)
+        wait_until(lambda: len(messages) == 100)
+        reader.check_link()
+        assert not reader.is_link_down
+    assert messages == expected_messages and not losses
+    assert len(list_events(caplog, "link_down")) == 1 and not list_events(caplog, "disconnected")
+
+
+def test_source_reconnects_to_a_detector_that_restarted_during_an_outage(caplog):
+    with bind_scripted_peer() as (server, reader, messages, _):
+        connection = accept_source(server)
+        wait_until(lambda: reader.is_connected)
+        with drop_incoming_packets(reader._socket):
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            connection.close()
+        with accept_source(server) as connection:
+            connection.sendall(b"\x00\x05image")
+            assert wait_until(lambda: messages) == [b"image"]
+    assert "reset" in list_events(caplog, "disconnected")[0].error
+
+
+def test_handshake_has_no_timeout_after_the_greeting():
+    with bind_scripted_peer() as (server, reader, _, _), server.accept()[0] as connection:
+        connection.sendall(zmtp.GREETING)
+        connection.recv(len(PUSH_HANDSHAKE), socket.MSG_WAITALL)
+        assert reader._socket.gettimeout() is None
+
+
+def test_refused_connection_is_logged_with_its_cause_once_for_each_outage(caplog):
+    with socket.socket() as server:
+        server.bind(("127.0.0.1", 0))
+        with start_source(endpoint := f"tcp://127.0.0.1:{server.getsockname()[1]}") as (reader, _, _):
+            wait_until(lambda: list_events(caplog, "connect_failed"))
+            server.listen()
+            with accept_source(server):
+                wait_until(lambda: reader.is_connected)
+                (record,) = list_events(caplog, "connect_failed")
+                server.shutdown(socket.SHUT_RDWR)
+            wait_until(lambda: len(list_events(caplog, "connect_failed")) == 2)
+    assert record.endpoint == endpoint and "Connection refused" in record.error
+
+
+def test_messages_before_an_invalid_frame_are_kept():
+    with bind_scripted_peer() as (server, _, messages, _), accept_source(server) as connection:
+        connection.sendall(b"\x00\x05image\x08\x00")
+        assert wait_until(lambda: messages) == [b"image"]
 
 
 def test_messages_of_every_size_class_and_multipart_messages_arrive_unchanged():
@@ -142,3 +205,12 @@ def test_endpoints_are_parsed():
     for endpoint in ("tcp://*:31001", "tcp://host", "tcp://host:70000", "tcp://a..b:1", "inproc://name", "ipc://"):
         with pytest.raises(InvalidRequestError, match="use tcp://HOST:PORT"):
             source.parse_endpoint(endpoint)
+
+
+@pytest.mark.parametrize(("partial_message", "is_silent"), [(b"", False), (b"\x00\x06sec", True)])
+def test_drain_that_cuts_off_a_message_leaves_the_source_silent(partial_message, is_silent):
+    with bind_scripted_peer() as (server, reader, messages, _), accept_source(server) as connection:
+        connection.sendall(b"\x00\x05first" + partial_message)
+        wait_until(lambda: messages and reader.read_count and reader.is_idle != is_silent)
+        source.drain_sources([reader])
+        assert reader.is_silent == is_silent

@@ -3,7 +3,7 @@ import pytest
 from cbor2 import CBORTag
 
 from tests.support.gateway import create_series
-from wedgeline.formats.stream_v2 import parse_start
+from wedgeline.formats.stream_v2 import parse_image, parse_start
 from wedgeline.gateway.user_data import MAX_USER_DATA_SIZE, describe_user_data, is_store_only
 
 SERIES = create_series(1)
@@ -46,3 +46,15 @@ def test_store_only_survives_truncation():
     assert is_store_only(convert_to_metadata({f"key{index}": index for index in range(50_000)} | {"store_only": True}))
     assert not is_store_only(convert_to_metadata({"store_only": "false"}))
     assert not is_store_only(convert_to_metadata("store_only"))
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_value"),
+    [
+        ('{"laser": {"on": true}, "energy": Infinity}', {"laser": {"on": True}, "energy": float("inf")}),
+        ('{"id": 18446744073709551615, "wide": 18446744073709551616}', {"id": 2**64 - 1, "wide": str(2**64)}),
+        *((text, text) for text in ("dark", "123", '{"a": "\\ud800"}', "[" * 100 + "]" * 100)),
+    ],
+)
+def test_json_text_of_an_image_gives_keys(text, expected_value):
+    assert parse_image(SERIES.encode_image(0, user_data=text)).metadata == expected_value

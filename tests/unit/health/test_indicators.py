@@ -7,6 +7,7 @@ from wedgeline.cli.terminal import escape_text
 from wedgeline.dashboard import views
 from wedgeline.health import indicators
 from wedgeline.health.run_rules import select_current_run
+from wedgeline.protocol.control import FaultList
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import (
     ClusterStatus,
@@ -50,15 +51,17 @@ def test_current_run_is_the_one_that_gets_frames():
     assert select_current_run([]) is None
 
 
-def test_faults_beyond_the_lists_are_counted():
-    gaps = [Gap(0, 9, "in flight", is_pending=True), Gap(20, 21, "refused")]
-    listed = {"gaps": gaps, "missing_frame_count": 12, "pending_frame_count": 10}
-    assert indicators.describe_unlisted_faults(create_run_status(**listed)) == ""
-    run = create_run_status(**listed | {"missing_frame_count": 17, "lost_frame_count": 1, "failing_wedge_count": 2})
-    assert (
-        indicators.describe_unlisted_faults(run)
-        == "Not listed: 1 unreachable frame, 2 failing wedges, 5 missing frames"
-    )
+def test_faults_are_counted_without_frames_that_are_excluded_or_in_transit():
+    run = create_run_status(missing_frame_count=12, pending_frame_count=10, excluded_frame_count=2)
+    assert indicators.describe_fault_counts(run) == ""
+    run = create_run_status(blocking_frame_count=4, overdue_frame_count=1, lost_frame_count=1, failing_wedge_count=2)
+    assert indicators.describe_fault_counts(run) == "2 failing wedges, 5 missing frames, 1 unreachable frame"
+
+
+def test_faults_that_start_at_one_frame_stay_on_one_page():
+    wedges = [FailingWedge(index, 1, "error", 0.0) for index in range(21)]
+    page = views.create_fault_page(FaultList([], [Gap(190, 199, "lost")], wedges), 10)
+    assert ([fault.wedge_index for fault in page.faults], page.next_frame) == (list(range(19)), 190)
 
 
 def test_ipv6_address_of_a_stopped_receiver_has_brackets():
@@ -85,7 +88,7 @@ def test_long_failure_keeps_its_last_line():
 
 @pytest.mark.parametrize("wedge_map", [b"", b"\0", bytes([3, 3, 3, 2, 1, 1, 5, 0]), bytes([3, 5] * 1000)])
 def test_encoded_map_decodes_to_the_map(wedge_map):
-    view = views.create_run_view(create_run_status(), wedge_map, [])
+    view = views.create_run_view(create_run_status(), [], wedge_map, [])
     runs = zip(view.map_states, view.map_lengths, strict=True)
     assert b"".join(bytes([state]) * length for state, length in runs) == wedge_map
 

@@ -6,113 +6,10 @@ import re
 import pytest
 from pyroaring import BitMap
 
-from tests.unit.registry.harness import Harness
+from tests.unit.health.beamline import list_title_changes
 from wedgeline.health import indicators
 from wedgeline.health.run_rules import select_current_run
 from wedgeline.protocol import control
-
-STEP = 0.25
-WEDGE_SIZE = 100
-
-
-class ModelSender:
-    def __init__(self, harness, name, wedge_rate, expected_frame_count, skipped_offset, processor):
-        self.harness, self.client = harness, harness.create_client()
-        run_id = self.client.call(control.ReserveRun(name, 0)).run_id
-        request = control.CreateRun(run_id, name, processor, WEDGE_SIZE, b"{}", {}, expected_frame_count, None)
-        self.run = self.client.call(request)
-        self.session_id = self.client.open_session(self.run)
-        self.wedge_rate, self.skipped_offset = wedge_rate, skipped_offset
-        self.position, self.send_time = 0.0, harness.now
-
-    def send_frames(self):
-        start = round(self.position)
-        self.position += (self.harness.now - self.send_time) * self.wedge_rate * WEDGE_SIZE
-        self.send_time = self.harness.now
-        numbers = [
-            number for number in range(start, round(self.position)) if number % WEDGE_SIZE != self.skipped_offset
-        ]
-        self.harness.store_frames(self.run, self.session_id, numbers)
-        self.client.report_frames(self.session_id, numbers)
-
-
-class Beamline:
-    def __init__(self):
-        self.harness = Harness()
-        self.admin = self.harness.create_client()
-        self.senders, self.run = [], None
-        self.workers = {}  # The outcome of each worker's claim, and the time at which its wedge ends.
-        self.get_duration = lambda grant: 1.0
-        self.get_error = lambda grant: None
-        self.get_counters = lambda grant: {}
-        self.harness.advance_time(7)
-
-    def start_run(
-        self, wedge_rate=1.0, expected_frame_count=None, skipped_offset=None, name="run", processor="processor"
-    ):
-        self.senders.append(
-            ModelSender(self.harness, name, wedge_rate, expected_frame_count, skipped_offset, processor)
-        )
-        self.run = self.senders[-1].run
-        return self.senders[-1]
-
-    def close_sender(self):
-        sender = self.senders.pop()
-        sender.client.report_frames(sender.session_id, is_final=True)
-
-    def finish_run(self):
-        self.close_sender()
-        self.admin.finish_run(self.run)
-
-    def add_workers(self, count):
-        for _ in range(count):
-            self._claim_wedge(self.harness.create_client())
-
-    def kill_workers(self, count):
-        for worker in list(self.workers)[:count]:
-            worker.disconnect()
-            del self.workers[worker]
-
-    def _claim_wedge(self, worker):
-        self.workers[worker] = (worker.send(worker.format_claim(wait_seconds=60, duration=600)), None)
-
-    def _advance_worker(self, worker):
-        outcome, end_time = self.workers[worker]
-        if isinstance(outcome.reply, control.NoWork):
-            self._claim_wedge(worker)
-        elif end_time is not None and end_time <= self.harness.now + STEP / 2:
-            if error := self.get_error(outcome.reply):
-                worker.release_lease(outcome.reply, error)
-            else:
-                worker.commit_result(outcome.reply, counters=self.get_counters(outcome.reply))
-            self._claim_wedge(worker)
-        outcome, end_time = self.workers[worker]
-        if isinstance(outcome.reply, control.Grant) and end_time is None:
-            self.workers[worker] = (outcome, self.harness.now + self.get_duration(outcome.reply))
-
-    def advance_time(self, seconds):
-        """Return the status of the latest run after each second."""
-        statuses = []
-        for _ in range(seconds):
-            for _ in range(round(1 / STEP)):
-                self.harness.advance_time(STEP)
-                for sender in self.senders:
-                    sender.send_frames()
-                for worker in self.workers:
-                    self._advance_worker(worker)
-            statuses.append(self.admin.get_status(self.run))
-        return statuses
-
-    def start_healthy_run(self, **options):
-        self.add_workers(3)
-        sender = self.start_run(**options)
-        assert {status.health for status in self.advance_time(6)} == {"ok"}
-        return sender
-
-
-@pytest.fixture
-def beamline():
-    return Beamline()
 
 
 def keep_up(beamline):
@@ -151,7 +48,12 @@ def hang_from_the_start(beamline):
     beamline.start_run()
     beamline.advance_time(2)
     beamline.finish_run()
-    assert "Draining" not in {status.findings[0].title for status in beamline.advance_time(26)}
+    assert "Draining" not in {status.findings[0].title for status in beamline.advance_time(41)}
+
+
+def hang_from_the_start_for_minutes(beamline):
+    hang_from_the_start(beamline)
+    beamline.advance_time(80)
 
 
 def hang_one_wedge(beamline):
@@ -290,7 +192,8 @@ SITUATIONS = [
     (refuse_frames, "critical", True, r"Losing frames: 50 frames \(600-649\) not saved: the buffer is full"),
     (finish_with_gaps, "warning", False, "Finished with gaps: .*`wedgeline run exclude run --gaps`"),
     (hang_processor, "critical", True, "Stalled: .*wedge 6 .*the processor hangs"),
-    (hang_from_the_start, "warning", True, "Stalled: .*wedge 0 .*the processor hangs"),
+    (hang_from_the_start, "warning", False, "No result yet: .*wedge 0 .*the processor hangs"),
+    (hang_from_the_start_for_minutes, "warning", True, "Stalled: .*wedge 0 .*the processor hangs"),
     (hang_one_wedge, "warning", False, "Slow wedge: .*wedge 2 "),
     (stop_one_receiver, "warning", True, "One copy"),
     (stop_two_receivers, "critical", True, "Stalled: fewer than two failure domains.*restart receiver-1, receiver-2"),
@@ -337,18 +240,13 @@ def test_lost_results_are_listed_by_wedge_with_their_remedy(beamline):
     assert re.search(r"result of 6 wedges \(0, 1, 2, 3, 4, \.\.\.\).*`wedgeline run reprocess run NEW`", detail)
 
 
-def list_title_changes(statuses):
-    titles = [status.findings[0].title for status in statuses]
-    return [title for previous, title in zip([None, *titles], titles, strict=False) if title != previous]
-
-
 def test_overload_of_three_percent_is_reported_without_oscillation(beamline):
     generator = random.Random(1)
     beamline.get_duration = lambda grant: generator.choice([1.5, 2, 2.5])
     beamline.add_workers(20)
     beamline.start_run(wedge_rate=10.3)
     statuses = beamline.advance_time(120)
-    assert list_title_changes(statuses[3:]) == ["Keeping up", "Falling behind"]
+    assert list_title_changes(statuses[3:]) == ["Starting", "At capacity", "Falling behind"]
     assert statuses[45].backlog_trend == "growing"
 
 
@@ -411,10 +309,93 @@ def test_recovery_from_an_outage_shows_nothing_false(beamline, is_takeover):
     store_status.members = dict.fromkeys(["registry-0", "registry-1", "registry-2"], False)  # Polled in the outage.
     for _ in range(20):
         cluster = beamline.admin.get_cluster_status()
-        assert {finding.title for finding in cluster.findings} <= {"Recovering", "Healthy"}
+        assert {finding.title for finding in cluster.findings} <= {"Recovering", "Healthy", "At capacity"}
         assert (cluster.runs[0].needed_worker_count or 0) <= 3
         figures = [indicators.describe_space(cluster), indicators.describe_replication(cluster)]
         assert {figure.level for figure in figures + indicators.list_node_indicators(cluster)} <= {"good", "neutral"}
         beamline.advance_time(1)
         store_status.members = dict.fromkeys(store_status.members, True)
     assert cluster.health == "ok"
+
+
+def test_receiver_that_is_down_is_the_headline_after_its_repair(beamline):
+    beamline.start_healthy_run()
+    beamline.harness.receivers[2].stop()
+    run = beamline.advance_time(2)[-1]
+    assert (run.findings[0].title, run.under_replicated_frame_count) == ("Receiver down", 0)
+    assert len(beamline.admin.get_cluster_status().problems) == 1
+    beamline.finish_run()
+    run = beamline.advance_time(3)[-1]
+    headline = indicators.select_headline(beamline.admin.get_cluster_status(), run)
+    assert (run.health, headline.value, headline.level) == ("ok", "Receiver down", "warning")
+
+
+def test_run_that_loses_frames_is_the_headline_of_a_complete_one(beamline):
+    complete_run(beamline)
+    complete = beamline.admin.get_status(beamline.run)
+    sender = beamline.start_run(name="second")
+    beamline.advance_time(2)
+    failure = control.FailedFrames(BitMap([200]).serialize(), "the buffer is full")
+    sender.client.report_frames(sender.session_id, failures=[failure])
+    sender.position += 1
+    beamline.advance_time(2)
+    headline = indicators.select_headline(beamline.admin.get_cluster_status(), complete)
+    assert (headline.value, headline.level) == ("Losing frames in another run", "critical")
+
+
+def test_exclusion_does_not_hide_that_frames_are_being_lost(beamline):
+    refuse_frames(beamline)
+    beamline.admin.wait_for_reply(
+        control.ExcludeFrames(beamline.run.run_id, BitMap(range(600, 650)).serialize(), "gap")
+    )
+    statuses = beamline.advance_time(12)
+    assert re.match("Losing frames: 50 frames not saved, and excluded", statuses[0].summary)
+    assert re.match("Keeping up: .*without 50 excluded frames", statuses[-1].summary)
+
+
+def test_takeover_never_makes_a_run_with_lost_frames_ok(beamline):
+    lose_both_copies(beamline)
+    beamline.harness.restart_coordinator()
+    statuses = [beamline.admin.get_status(beamline.run), *beamline.advance_time(8)]
+    assert list_title_changes(statuses) == ["Recovering", "Data unreachable"]
+    assert "ok" not in {status.health for status in statuses}
+
+
+def test_finished_run_shows_its_mean_hit_rate(beamline):
+    beamline.get_counters = lambda grant: {"hits": 50 * (grant.wedge_index < 6)}
+    beamline.start_healthy_run()
+    beamline.advance_time(14)
+    beamline.finish_run()
+    figure = indicators.list_run_indicators(beamline.advance_time(3)[-1])["hit_rate"]
+    assert (figure.value, figure.detail) == ("15.0%", "mean, 300 in 2,000 frames")
+
+
+@pytest.mark.parametrize(
+    "target",
+    [
+        "wedgeline.health.run_rules._describe_progress",
+        "wedgeline.health.run_rules.find_storage_outage",
+        "wedgeline.health.cluster_rules.find_space_shortage",
+        "wedgeline.health.cluster_rules.select_current_run",
+        "wedgeline.health.demand._compute_load",
+        "wedgeline.health.history.RunHistory._update_trend",
+        "wedgeline.health.space.SpaceHistory.add_forecast",
+    ],
+)
+def test_defect_in_the_health_model_is_critical_and_stops_no_wedge(beamline, monkeypatch, target):
+    beamline.start_healthy_run()
+    with monkeypatch.context() as patch:
+        patch.setattr(target, lambda *_: 1 / 0)
+        assert beamline.advance_time(5)[-1].completed_wedge_count == 10
+        cluster = beamline.admin.get_cluster_status()
+    assert cluster.health == "critical"
+    assert re.match("Status failed: .*ZeroDivisionError", cluster.summary)
+    beamline.advance_time(2)
+    assert beamline.admin.get_cluster_status().health == "ok"
+
+
+def test_many_idle_runs_do_not_hide_an_older_one_that_fails(beamline):
+    fail_one_wedge(beamline)
+    for index in range(101):
+        beamline.admin.create_run(f"planned-{index}")
+    assert beamline.admin.get_cluster_status().summary.startswith("Retrying: run run:")

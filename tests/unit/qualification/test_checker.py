@@ -113,6 +113,12 @@ def drop_copy(receiver, number, time):
     return {(receiver, "drop"): history.CopiesDropped(RUN_ID, SESSION_ID, pack_numbers([number]), time)}
 
 
+def change_release(time, released=(), discarded=(), cancelled=(), epoch=1, run_ids=(RUN_ID,)):
+    packed_frames = map(pack_numbers, (released, discarded, cancelled))
+    change = history.ReleaseChanged(RUN_ID, epoch, time, list(run_ids), *packed_frames)
+    return {("runner", "create"): {"may_be_released": True}, ("coordinator", f"release {time}"): change}
+
+
 def lose_disks(time, *receivers):
     return {("runner", "loss"): history.DisksLost(list(receivers), time)}
 
@@ -158,6 +164,7 @@ def exclude_second_frame(computed_frames=(0,), listed_frames=(1,)):
 DOUBLE_LOSS = lose_disks(15, "receiver-0", "receiver-1")
 RESULT_COPIES = write_copies("receiver-0", [10], 4.2, origin=0) | write_copies("receiver-1", [10], 4.2, origin=0)
 NO_COPY = "were acknowledged without a synced copy on two receivers"
+DROP, DROPPED = drop_copy("receiver-0", 5, 15), "receiver-0 dropped frames 5"
 
 VIOLATIONS = [
     (1, f"frames 0-3, 5-6 {NO_COPY}", {("receiver-1", "sync 1.5"): None}),
@@ -170,6 +177,14 @@ VIOLATIONS = [
         {("receiver-1", "sync 1.5"): None} | write_copies("receiver-1", SAVED, 0.1) | lose_disks(0.5, "receiver-1"),
     ),
     (1, "receiver-0 dropped frames 5", drop_copy("receiver-0", 5, 15)),
+    (1, DROPPED, DROP | change_release(14, released=[6])),
+    (1, DROPPED, DROP | change_release(13, released=[5]) | change_release(14, cancelled=[5])),
+    (1, DROPPED, DROP | change_release(16, released=[5]) | change_release(17, cancelled=[5])),
+    (1, DROPPED, DROP | change_release(16, released=[5]) | change_audit(released_frames=pack_numbers([5]))),
+    (1, DROPPED, DROP | change_release(13, released=[5]) | change_release(14, epoch=2)),
+    (1, DROPPED, DROP | change_release(13, epoch=2) | change_release(14, released=[5], epoch=1)),
+    (1, DROPPED, DROP | change_release(14, released=[5]) | {("runner", "create"): {"may_be_released": False}}),
+    (1, DROPPED, drop_copy("receiver-0", 5, 25) | change_release(14, released=[6])),  # After the read-back.
     (1, "receiver-0 dropped frames 5", drop_copy("receiver-0", 5, 15) | write_copies("receiver-2", [5], 16)),
     (
         1,
@@ -188,7 +203,12 @@ VIOLATIONS = [
     (1, "calls the run complete", change_audit(unreadable_wedges=[0], lost_result_wedges=[0], is_complete=True)),
     (1, "the copies take 121 bytes", {("runner", "space"): history.SpaceChecked("the copies", 121, 120)}),
     (1, "frames 1 were released, but", observe_release(archived_frames=[0])),
-    (1, "released before it had a result", observe_release(has_result=False)),
+    (1, "frames 1 were released, but", observe_release([0], has_result=False)),
+    (
+        1,
+        "frames 1 were discarded before their wedge had a result",
+        mark_first_frame_as_hit([1]) | observe_release([0], [1], has_result=False),
+    ),
     (1, "frames 1 were discarded, but no result", observe_release(archived_frames=[0], discarded_frames=[1])),
     (1, "frames 0 were discarded, but no result", mark_first_frame_as_hit(discarded_frames=[0, 1])),
     (1, "but frames 0-3, 5-6 are neither in an archive", delete_without_force(numbers=b"", digests=b"")),
@@ -260,16 +280,47 @@ def test_violation_is_reported_under_its_promise(promise, message, changes):
     assert message in "\n".join(report.promises[promise - 1].violations)
 
 
+@pytest.mark.parametrize(
+    ("promise", "message", "changes"),
+    [
+        (1, "frames 0-3, 5-6 were acknowledged without a synced copy", {("receiver-1", "sync 1.5"): None}),
+        (1, "frames 0 were acknowledged with two contents", {("sender", "send"): {"numbers": pack_numbers([0] * 7)}}),
+        (2, "wedges 1 had two accepted tokens", {("client", "commit"): {"outcome": Outcome.OK}}),
+        (2, "token 12 was both accepted and refused", {("client", "commit"): {"token": 12}}),
+        (4, "watermark fell from 2", {("reader-1", "status"): create_status(15, 1)}),
+        (5, "status was ok", {("reader-0", "status"): {"concealed_count": 1}}),
+    ],
+)
+def test_run_that_was_not_read_back_gets_a_verdict(promise, message, changes):
+    without_audit = {("runner", "audit"): None}
+    assert not any(verdict.violations for verdict in check_history(create_evidence(without_audit), 0).promises)
+    report = check_history(create_evidence(changes | without_audit), clock_uncertainty=0)
+    assert message in "\n".join(report.promises[promise - 1].violations)
+
+
 LEGAL_VARIANTS = {
     "unchanged": {},
     "a restart synced a copy": {("receiver-1", "sync 1.5"): history.ReceiverStarted(1.8)},
     "a third copy was dropped": write_copies("receiver-2", [5], 14) | drop_copy("receiver-0", 5, 15),
+    "a dropped frame was released until later": DROP
+    | change_release(14, released=[5])
+    | change_release(16, cancelled=[5]),
+    "a takeover undid a cancellation": DROP
+    | change_release(12, released=[5])
+    | change_release(13, cancelled=[5])
+    | change_release(14, released=[5], epoch=2),
+    "a superseded coordinator cancelled a release": DROP
+    | change_release(13, released=[5], epoch=2)
+    | change_release(14, cancelled=[5], epoch=1),
     "a drop raced a loss": write_copies("receiver-2", [5], 3)
     | lose_disks(4, "receiver-1")
     | drop_copy("receiver-0", 5, 5),
     "a released frame was dropped": change_audit(released_frames=pack_numbers([0, 1]))
+    | change_release(14, released=[0, 1])
     | observe_release()
     | drop_copy("receiver-0", 0, 15),
+    "an unprocessed wedge was released whole": observe_release(has_result=False),
+    "a processed wedge was released without its non-hit": mark_first_frame_as_hit([1]) | observe_release([0], [1]),
     "a read began before the acknowledgment": {("reader-0", "probe"): history.FrameProbed(RUN, 1.9, 5, None)},
     "a double loss cost a listed frame": DOUBLE_LOSS | observe_loss(),
     "a double loss cost a listed result": DOUBLE_LOSS
@@ -347,3 +398,55 @@ def test_timeline_has_one_sample_per_second():
     assert [sample.watermark for sample in timeline.samples[9:12]] == [0, 2, 2]
     assert timeline.rates.latency.maximum == 0.5
     assert [(fault.description, fault.start_time) for fault in timeline.faults] == [("kill receiver", 1)]
+
+
+NEW_RUN_ID = RUN_ID + 2
+BOTH_RUN_IDS = RUN_ID, NEW_RUN_ID
+
+
+def discard_frame(time, **fields):
+    return change_release(time, released=[1], discarded=[1], **fields)
+
+
+def restore_frame(time, **fields):
+    return change_release(time, cancelled=[1], **fields)
+
+
+def list_reprocessing_violations(changes):
+    """A second run over the frames excludes frame 1 without a request. It is read back at time 21."""
+    status = replace(create_status(20, 0), run="again")
+    audit = replace(create_events()["runner", "audit"], status=status, results=[], excluded_frames=pack_numbers([1]))
+    events = {("runner", "reprocess"): history.RunCreated("again", 7, 2, NEW_RUN_ID, RUN_ID, True, RUN)}
+    events["runner", "second audit"] = replace(audit, **changes.get("second audit", {}))
+    events |= {key: change for key, change in changes.items() if key != "second audit"}
+    return check_history(create_evidence(events), clock_uncertainty=0).promises[1].violations
+
+
+DISCARDED_AT_END = {"second audit": dict.fromkeys(("released_frames", "discarded_frames"), pack_numbers([1]))}
+WRONG_EXCLUSIONS = {
+    "never discarded": {},
+    "released, but archived": change_release(10, released=[1]),
+    "discarded after the creation": discard_frame(12, run_ids=BOTH_RUN_IDS) | DISCARDED_AT_END,
+    "discarded and restored after it": discard_frame(12, run_ids=BOTH_RUN_IDS)
+    | restore_frame(13, run_ids=BOTH_RUN_IDS),
+    "restored before the creation": discard_frame(10) | restore_frame(11),
+    "discarded after the deletion": discard_frame(30),
+    "discard undone by a takeover": discard_frame(10) | change_release(11, epoch=2),
+}
+LEGAL_EXCLUSIONS = {
+    "discarded before the creation": discard_frame(10) | DISCARDED_AT_END,
+    "restored after the creation": discard_frame(10) | restore_frame(12, run_ids=BOTH_RUN_IDS),
+    "creation repeated after a takeover": change_release(9, released=[0], run_ids=BOTH_RUN_IDS)
+    | discard_frame(10, epoch=2),
+}
+
+
+@pytest.mark.parametrize("name", WRONG_EXCLUSIONS)
+def test_new_run_must_not_exclude_a_frame_that_existed_at_its_creation(name):
+    expected = ["again: saved frames 1 are excluded without an accepted request"]
+    assert list_reprocessing_violations(WRONG_EXCLUSIONS[name]) == expected
+
+
+@pytest.mark.parametrize("name", LEGAL_EXCLUSIONS)
+def test_new_run_may_exclude_a_frame_that_was_discarded_at_its_creation(name):
+    assert not list_reprocessing_violations(LEGAL_EXCLUSIONS[name])

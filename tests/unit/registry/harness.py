@@ -2,11 +2,13 @@
 
 import bisect
 import itertools
+import math
 from dataclasses import dataclass
 
 import msgspec
 from pyroaring import BitMap
 
+from tests.support.registry_invariants import check_invariants, describe_durable_state
 from wedgeline.config import Role
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
@@ -15,8 +17,7 @@ from wedgeline.protocol.placement import Partition, ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer, RecordSet, RecordTable, Series, pack_rows
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.registry.core import CloseConnection, CoordinatorCore, SendAnswer
-from wedgeline.registry.invariants import check_invariants, describe_durable_state
-from wedgeline.registry.packed_parts import ReadPart, WritePart
+from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 from wedgeline.registry.schema import HEAD_KEY
 from wedgeline.registry.state import Settings
 from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage
@@ -41,7 +42,7 @@ class MemoryStore:
             keys = sorted(key for key in self.values if key.startswith(request.prefix))
             keys = keys[bisect.bisect_left(keys, request.start_key) :]
             next_key = keys[request.limit] if len(keys) > request.limit else None
-            return Page([self.values[key] for key in keys[: request.limit]], next_key)
+            return Page({key: self.values[key] for key in keys[: request.limit]}, next_key)
         if not isinstance(request, ReadHead) and self.values.get(HEAD_KEY) == request.expected_head:
             assert len(request.writes) + len(request.deleted_prefixes) < 4096
             assert sum(len(value or b"") for value in request.writes.values()) < 8 << 20
@@ -121,12 +122,26 @@ class ModelClient:
                 self.position_proof = answer.position_proof
         self._outcomes.pop(answer.call_id).reply = answer.reply
 
-    def create_run(self, name="run", wedge_size=10, source=None, processor="processor", expected_frame_count=None):
+    def create_run(
+        self, name="run", wedge_size=10, source=None, processor="processor", expected_frame_count=None, **fields
+    ):
         run_id = self.call(control.ReserveRun(name, 0)).run_id
         source_run_id = source and source.run_id
         return self.call(
-            control.CreateRun(run_id, name, processor, wedge_size, b"{}", {}, expected_frame_count, source_run_id)
+            control.CreateRun(
+                run_id, name, processor, wedge_size, b"{}", {}, expected_frame_count, source_run_id, **fields
+            )
         )
+
+    def format_staged_run(self, name="run", stage_names=("index",), wedge_size=10, **fields):
+        """Each stage has the processor of its own name."""
+        ids = self.call(control.ReserveRun(name, 0, has_stages=True))
+        stages = [
+            control.NewStage(self.call(control.ReserveRun("stage", 0)).run_id, stage_name, stage_name, b"{}", {})
+            for stage_name in stage_names
+        ]
+        fields |= {"stages": stages, "reserved_frame_set_id": ids.frame_set_id}
+        return control.CreateRun(ids.run_id, name, "processor", wedge_size, b"{}", {}, **fields)
 
     def format_open(self, run, partition=None, previous_session_id=None):
         request_key = f"key-{next(self.harness.identifiers)}"
@@ -166,10 +181,10 @@ class ModelClient:
     def claim_wedge(self, **fields):
         return self.wait_for_reply(self.format_claim(**fields), timeout=100)
 
-    def format_commit(self, grant, payload=b"result", counters=None):
+    def format_commit(self, grant, payload=b"result", counters=None, read_seconds=0.0):
         pointer = ObjectPointer.create(grant.run_id, grant.token, payload)
         self.harness.store_object(pointer)
-        return control.CommitResult(grant.wedge_index, pointer, counters or {})
+        return control.CommitResult(grant.wedge_index, pointer, counters or {}, read_seconds=read_seconds)
 
     def commit_result(self, grant, **fields):
         return self.wait_for_reply(self.format_commit(grant, **fields))
@@ -203,9 +218,10 @@ class ModelReceiver:
             {},
             {},
         )  # By series. A corrupt record is in `rows` until it is verified.
-        self.used_bytes = 0
+        self.used_bytes, self.archive = 0, None
         self.disk_id, self.free_bytes = f"disk-{info.name}", 1 << 40
         self.is_running, self.accepts_repair = True, True
+        self.mount_point, self.boot_id, self.has_configured_domain = "/nvme0", "", False
         self.directive, self.applied_position, self.corrupt_record_count = None, Position(), 0
         self._start_stream()
 
@@ -243,7 +259,10 @@ class ModelReceiver:
         added, removed = subtract_inventories(current, self._reported), subtract_inventories(self._reported, current)
         fields = (self._stream_key, self._sequence, added, removed, True, self.applied_position, health)
         reports = (self._descriptions, [], self._confirmed_ids, subtract_inventories(self.quarantined, {}))
-        directive = self.client.send(control.SyncReceiver(self.info, *fields, *reports)).reply
+        identity = ([], {self.disk_id: self.mount_point}, self.boot_id, self.has_configured_domain)
+        directive = self.client.send(
+            control.SyncReceiver(self.info, *fields, *reports, *identity, archive=self.archive)
+        ).reply
         if not isinstance(directive, control.ReceiverDirective):
             self.client.disconnect()
             self._start_stream()
@@ -255,6 +274,7 @@ class ModelReceiver:
 
     def _apply_directive(self, directive):
         self.directive, self.applied_position = directive, self.client.seen_position
+        self.archive = directive.archive or self.archive
         deleted_ids = directive.deleted_collection_ids
         self.rows = {series: rows for series, rows in self.rows.items() if series.collection_id not in deleted_ids}
         self._descriptions = [RecordTable(item.series, pack_rows(self.get_rows(item))) for item in directive.describe]
@@ -301,11 +321,12 @@ class Harness:
         self.archive_objects, self.is_archive_reachable, self.archive_requests = {}, True, None
         infos = [ReceiverInfo(f"receiver-{index}", "host", 1 + index, domain) for index, domain in enumerate(domains)]
         self._settings, self._operation_limit = (
-            Settings(infos, REPAIR_DELAY, PACK_DELAY, b"key", **settings),
+            Settings(infos, REPAIR_DELAY, PACK_DELAY, b"key", **{"scrub_interval": math.inf} | settings),
             operation_limit,
         )
         self.receivers = [ModelReceiver(self, info) for info in infos]
         self.nodes = []
+        self.archives = {}  # The files of `ModelArchiver`, by path.
         for index in range(node_count):
             self.start_node(f"coordinator-{index}")
         self.advance_time(0.5)

@@ -4,43 +4,13 @@ import msgspec
 import pytest
 from pyroaring import BitMap
 
-from tests.unit.registry.harness import PACK_DELAY
+from tests.unit.registry.harness import PACK_DELAY, Harness
+from tests.unit.registry.model_archiver import ModelArchiver
 from wedgeline.errors import PreconditionError, StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION
 from wedgeline.protocol.records import decode_bitmap
-from wedgeline.registry.exports.archiving import MAX_BACKOFF
-
-
-class ModelArchiver:
-    def __init__(self, harness, may_release=True, keeps_only_hits=False, path=b"/archive"):
-        self.client, self._path = harness.create_client(), path
-        self._settings = self.client.call(
-            control.OpenArchive(control.HostPath("host", path), keeps_only_hits, may_release)
-        )
-        self.run_job_count = 0
-
-    def claim_wedge(self):
-        """Do the run jobs that come first, and return a wedge job or None."""
-        while isinstance(
-            job := self.client.wait_for_reply(control.ClaimArchiveJob(self._settings, 0.5)), control.RunJob
-        ):
-            self.commit_job(job, frames=[])
-            self.run_job_count += 1
-        return job if isinstance(job, control.WedgeJob) else None
-
-    def commit_job(self, job, frames=None, has_written_wedge=False):
-        directory = control.HostPath("host", self._path + b"/%d" % job.run_id)
-        data = job.frames if frames is None else BitMap(frames).serialize()
-        self.client.call(control.CommitArchiveJob(job.token, directory, data, True, has_written_wedge))
-
-    def complete_jobs(self):
-        """Return the frames of each wedge job."""
-        frame_lists = []
-        while job := self.claim_wedge():
-            self.commit_job(job)
-            frame_lists.append(list(decode_bitmap(job.frames)))
-        return frame_lists
+from wedgeline.registry.archive.scheduler import MAX_BACKOFF
 
 
 def set_free_bytes(harness, free_bytes):
@@ -91,7 +61,8 @@ def test_finished_work_is_not_repeated_after_a_takeover(harness, admin, run):
     assert (archiver.complete_jobs(), archiver.run_job_count) == ([], 0)
 
 
-def test_release_needs_the_option_a_lack_of_space_and_the_result(harness, admin, run):
+def test_release_needs_the_option_and_a_lack_of_space(harness, admin, run):
+    set_free_bytes(harness, 10**10)
     admin.save_frames(run, range(30))
     for _ in range(2):
         commit_hits(admin, None)
@@ -127,6 +98,16 @@ def test_frame_that_the_file_has_lost_is_not_released(harness, admin, run):
     assert list_held_frames(harness) == [9], "released without a verified copy"
 
 
+def test_slow_job_that_skipped_frames_is_repeated_soon(harness, admin, run):
+    admin.save_frames(run, range(10))
+    archiver = ModelArchiver(harness)
+    job = archiver.claim_wedge()
+    harness.advance_time(ARCHIVE_LEASE_DURATION / 2)
+    archiver.commit_job(job, frames=range(9), has_written_wedge=True, is_complete=False)
+    harness.advance_time(1)
+    assert archiver.claim_wedge().wedge_index == 0
+
+
 def test_paused_archiver_releases_nothing_when_it_wakes(harness, admin, run):
     admin.save_frames(run, range(10))
     admin.complete_wedges()
@@ -151,7 +132,7 @@ def test_reprocess_that_begins_during_a_release_keeps_the_frames(harness, admin,
     admin.create_run("second", wedge_size=5, source=run)
     archiver.commit_job(job)
     assert list_held_frames(harness) == list(range(10)), "released before every run had its result"
-    assert get_counts(admin, run)[2] == 0, "discarded before every run had judged"
+    assert get_counts(admin, run)[2] == 0, "discarded before every run had classified"
 
 
 def test_grant_of_a_later_reprocess_names_the_archive(harness, admin, run):
@@ -182,18 +163,26 @@ def test_gap_that_is_filled_after_archiving_is_archived_before_its_release(harne
     assert get_counts(admin, run) == (10, 10, 0)
 
 
-def test_only_frames_that_a_result_judged_are_discarded(harness, admin, run):
+def test_only_frames_that_a_result_classified_are_discarded(harness, admin, run):
     admin.save_frames(run, range(45))
     admin.finish_run(run, 50)
     admin.call(control.ExcludeFrames(run.run_id, BitMap([25]).serialize(), "it crashes the processor"))
     for hit_frames in (None, [], [21]):
         commit_hits(admin, hit_frames)
     frame_lists = ModelArchiver(harness, keeps_only_hits=True).complete_jobs()
-    assert frame_lists == [list(range(10)), [], [21, 25], list(range(40, 45))], "discarded without a judgment"
+    assert frame_lists == [list(range(10)), [], [21, 25], list(range(40, 45))], "discarded without a classification"
     assert get_counts(admin, run) == (17, 0, 18)
 
 
-def test_new_run_judges_discarded_frames_again_until_they_are_released(harness, admin, run):
+def test_incomplete_result_makes_no_frame_a_non_hit(harness, admin, run):
+    admin.save_frames(run, range(20))
+    for is_complete, hit_frame in ((False, 3), (True, 13)):
+        commit = admin.format_commit(admin.claim_wedge(wait_seconds=1))
+        admin.call(msgspec.structs.replace(commit, hit_frames=BitMap([hit_frame]).serialize(), is_complete=is_complete))
+    assert ModelArchiver(harness, keeps_only_hits=True).complete_jobs() == [list(range(10)), [13]]
+
+
+def test_new_run_classifies_discarded_frames_again_until_they_are_released(harness, admin, run):
     admin.save_frames(run, range(10))
     commit_hits(admin, [3])
     archiver = ModelArchiver(harness, keeps_only_hits=True)
@@ -293,3 +282,30 @@ def test_released_frame_that_is_sent_again_stays_until_its_file_is_verified_agai
     assert (list_held_frames(harness), admin.get_status(run).released_frame_count) == ([3], 9)
     assert ModelArchiver(harness).complete_jobs() == [[3]]
     assert (list_held_frames(harness), admin.get_status(run).released_frame_count) == ([], 10)
+
+
+@pytest.mark.parametrize("ending", ["commit", "incomplete commit", "takeover"])
+def test_run_is_not_archived_while_a_verification_replaces_its_file(ending):
+    harness = Harness(scrub_interval=100.0)
+    admin = harness.create_client()
+    run = admin.create_run("run")
+    admin.save_frames(run, range(10))
+    admin.finish_run(run)
+    commit_hits(admin, None)
+    archiver = ModelArchiver(harness)
+    archiver.complete_jobs()
+    harness.advance_time(101)
+    job = archiver.claim_job()
+    assert isinstance(job, control.RunJob) and job.generation != job.token
+    archiver.client.call(control.RenewArchiveJob(job.token))
+    assert admin.get_status(run).is_archived
+    archiver.client.call(control.RenewArchiveJob(job.token, replaces_file=True))
+    assert not admin.get_status(run).is_archived
+    if ending == "takeover":
+        harness.restart_coordinator()
+    else:
+        archiver.commit_job(job, is_complete=ending == "commit")
+    assert admin.get_status(run).is_archived == (ending == "commit")
+    harness.advance_time(MAX_BACKOFF)
+    archiver.complete_jobs()
+    assert admin.get_status(run).is_archived

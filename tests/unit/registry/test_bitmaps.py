@@ -5,7 +5,7 @@ from pyroaring import BitMap
 from wedgeline.protocol.placement import Partition
 from wedgeline.registry.bitmaps import find_overlapping_blocks, select_partition
 from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.frame_sets.frame_set import FrameSet
+from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.schema import FrameSetRecord
 
 

@@ -9,7 +9,7 @@ from tests.unit.registry.harness import PACK_DELAY, Harness, create_rows
 from wedgeline.errors import FrameConflictError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap, unpack_rows
-from wedgeline.registry import packed_parts
+from wedgeline.registry.model import packed_parts
 
 
 @pytest.fixture

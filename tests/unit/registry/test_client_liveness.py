@@ -3,8 +3,13 @@
 import pytest
 
 from tests.unit.registry.harness import ModelClient
+from wedgeline.config import Role
 from wedgeline.errors import PartitionHeldError, ProtocolError
 from wedgeline.protocol import control
+from wedgeline.protocol.codec import PREFIX_SIZE
+from wedgeline.protocol.messages import Failure, Position
+from wedgeline.registry.core import SendAnswer
+from wedgeline.rpc.control_channel import ControlChannel, OutgoingCall
 
 
 @pytest.mark.parametrize("is_disconnected", [False, True])
@@ -24,6 +29,22 @@ def test_session_stays_open_while_a_receiver_hears_from_its_sender(harness, admi
 
     harness.advance_time(1 if is_disconnected else 10)
     assert sessions.list_open_session_ids() == []
+
+
+def test_calls_that_are_delayed_across_a_takeover_are_refused(harness):
+    channel = ControlChannel(["node"], "user", None, Position())
+    channel.start_call(OutgoingCall(control.ReserveRun("delayed", 0), 0, lambda reply: None))
+    channel.take_actions(0)
+    pong = control.Pong(True, harness.active_node.core.head.position.epoch, active_name="node")
+    channel.receive_answers(0, [control.Answer(0, pong)], 0)
+    delayed_calls = [action.call for action in channel.take_actions(0)]
+    harness.restart_coordinator()
+    core, connection_id = harness.active_node.core, next(harness.identifiers)
+    for call in delayed_calls:
+        core.receive_call(connection_id, Role.ADMIN, call)
+    answers = [output.data for output in core.take_outputs() if isinstance(output, SendAnswer)]
+    replies = [control.answer_decoder.decode(data[PREFIX_SIZE:]).reply for data in answers]
+    assert [type(reply) for reply in replies] == [control.NotActive, Failure]
 
 
 def test_delayed_hello_of_a_replaced_route_is_refused(harness):

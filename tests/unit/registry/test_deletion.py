@@ -3,12 +3,19 @@ from pyroaring import BitMap
 
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
-from wedgeline.registry.exports.recording import MAX_LOCATION_COUNT
+from wedgeline.protocol.placement import Partition
+from wedgeline.registry.archive.destinations import MAX_LOCATION_COUNT
 
 
-def record_export(client, run, path, frames, absent_frames=()):
-    bitmaps = (BitMap(frames).serialize(), BitMap(absent_frames).serialize())
-    client.call(control.RecordExport(run.run_id, control.HostPath("host", path), *bitmaps))
+def record_export(client, run, path, frames):
+    """Do the jobs of an export whose files get `frames`."""
+    directory_id = client.call(control.OpenExport(run.run_id, control.HostPath("host", path), Partition())).directory_id
+    for is_final in (False, True):
+        settings = control.ExportSettings(run.run_id, directory_id, Partition(), 100_000, False, True, is_final)
+        while not isinstance(job := client.call(control.ClaimArchiveJob(settings, 0)), control.ExportEnded):
+            client.call(control.CommitArchiveJob(job.token, "", {}, BitMap(frames).serialize()))
+            if is_final:
+                return
 
 
 def test_recorded_export_permits_no_deletion_until_it_is_verified(admin, run):
@@ -52,6 +59,6 @@ def test_locations_are_bounded_and_survive_a_takeover(harness, admin, run):
     paths = [location.directory.path for location in admin.call(control.GetExports(run.run_id)).frame_locations]
     assert paths == [b"/%d" % index for index in range(MAX_LOCATION_COUNT, 0, -1)]
     assert admin.get_status(run).is_exported
-    record_export(admin, run, b"/1", [], absent_frames=[70_000])
+    record_export(admin, run, b"/1", [0, 1])
     harness.restart_coordinator()
     assert not admin.get_status(run).is_exported

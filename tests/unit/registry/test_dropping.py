@@ -78,13 +78,14 @@ def test_repeat_is_kept_until_its_report_and_then_replaces_the_old_copies(harnes
     assert harness.list_holders(old, 1) == [0, 1]
 
 
-def test_discarded_frames_are_dropped_at_every_address_and_from_a_receiver_that_returns(harness, admin, run):
+def test_released_frames_are_dropped_at_every_address_and_from_a_receiver_that_returns(harness, admin, run):
     old = Series(run.frame_set_id, admin.save_frames(run, range(2)))
     new = Series(run.frame_set_id, admin.open_session(run))
     harness.store_frames(run, new.origin, [0, 2])
     harness.advance_time(1)
     harness.receivers[0].stop()
-    harness.active_node.core.machine.state.locations.discard_frames(run.frame_set_id, BitMap([0]))
+    state = harness.active_node.core.machine.state
+    state.release_frames(state.frame_sets[run.frame_set_id], BitMap([0]))
     harness.advance_time(1)
     assert harness.list_holders(old, 0) == harness.list_holders(new, 0) == [0]
     harness.receivers[0].start()

@@ -1,8 +1,12 @@
 """Frames that the receivers hold and a recovered registry has forgotten."""
 
-from tests.unit.registry.harness import create_rows
+import pytest
+
+from tests.unit.registry.harness import REPAIR_DELAY, create_rows
+from tests.unit.registry.test_retention import release_frames
+from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
-from wedgeline.protocol.records import ObjectPointer, decode_bitmap, pack_rows
+from wedgeline.protocol.records import ObjectPointer, Series, decode_bitmap, pack_rows
 from wedgeline.registry.recovery import create_recovery
 from wedgeline.registry.schema import HEAD_KEY
 
@@ -41,6 +45,92 @@ def test_sender_that_opens_directly_after_a_recovery_is_told_of_the_forgotten_fr
     assert list(decode_bitmap(admin.wait_for_reply(admin.format_open(run)).saved_frames)) == list(range(10))
 
 
+@pytest.mark.parametrize("is_earlier_session_in_snapshot", [True, False])
+@pytest.mark.parametrize("later_holders", [(0, 1), (0,)])
+def test_later_session_has_precedence_over_unacknowledged_frames(
+    harness, admin, run, is_earlier_session_in_snapshot, later_holders
+):
+    empty_snapshot = dict(harness.store.values)
+    earlier_session_id = admin.open_session(run)
+    snapshot = dict(harness.store.values) if is_earlier_session_in_snapshot else empty_snapshot
+    admin.report_frames(earlier_session_id, is_final=True)
+    admin.save_frames(run, range(5), holders=later_holders)
+    harness.store_frames(run, earlier_session_id, range(10), salt=1)
+    recover_from(harness, snapshot)
+    admin.finish_run(run)
+    table = admin.wait_for_reply(control.GetFrameTable(run.run_id, 0, 10)).table
+    assert table == pack_rows(create_rows(range(5)) + create_rows(range(5, 10), salt=1))
+
+
+def forget_two_sessions(harness, admin, run, is_later_session_in_snapshot=False):
+    """Frame 3 was acknowledged in the first session. The second wrote other bytes for it, and the same for frame 4."""
+    snapshot = dict(harness.store.values)
+    first_series = Series(run.frame_set_id, admin.save_frames(run, range(10)))
+    second_series = Series(run.frame_set_id, admin.save_frames(run, []))
+    if is_later_session_in_snapshot:
+        snapshot = dict(harness.store.values)
+    harness.store_frames(run, second_series.origin, [3], holders=(0, 1), salt=1)
+    harness.store_frames(run, second_series.origin, [4], holders=(0, 1))
+    recover_from(harness, snapshot)
+    harness.advance_time(REPAIR_DELAY + 5)
+    return first_series, second_series
+
+
+@pytest.mark.parametrize("event", ["nothing", "takeover", "release", "drain"])
+def test_both_versions_of_a_frame_with_a_forgotten_acknowledgment_are_kept(harness, admin, run, event):
+    first_series, _ = forget_two_sessions(harness, admin, run)
+    admin.finish_run(run)
+    admin.complete_wedges()
+    if event == "takeover":
+        harness.restart_coordinator()
+    elif event == "release":
+        release_frames(harness)
+    elif event == "drain":
+        admin.wait_for_reply(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.advance_time(40)
+    status = admin.get_status(run)
+    assert status.released_frame_count == (10 if event == "release" else 0)
+    assert harness.list_holders(first_series, 3)[-2:] == ([1, 2] if event == "drain" else [0, 1])
+    assert not {1, 2}.intersection(harness.list_holders(first_series, 4)), "an identical copy was kept"
+    assert [(gap.first_frame, gap.last_frame) for gap in status.conflicting_frames] == [(3, 3)]
+    assert status.summary.startswith("Conflicting frames: frames 3 have two versions")
+    assert "frames 3 have two versions" in str(admin.get_cluster_status().problems)
+    assert admin.call(control.GetConflictingFrames(run.run_id, 0)).table == pack_rows(create_rows([3]))
+    assert admin.call(control.GetConflictingFrames(run.run_id, 4)).table == b""
+    with pytest.raises(PreconditionError, match="second version of frames 3;"):
+        admin.wait_for_reply(control.PlanDeletion(run.run_id))
+
+
+@pytest.mark.parametrize("is_released", [True, False])
+@pytest.mark.parametrize(("salt", "expected_holders"), [(0, []), (2, [0, 1])], ids=["same bytes", "other bytes"])
+def test_conflict_ends_only_if_another_run_has_saved_its_version(
+    harness, admin, run, is_released, salt, expected_holders
+):
+    first_series, _ = forget_two_sessions(harness, admin, run)
+    admin.finish_run(run)
+    admin.complete_wedges()
+    if is_released:
+        release_frames(harness)
+    copy_run = admin.create_run("copy", processor=None)
+    session_id = admin.open_session(copy_run)
+    harness.store_frames(copy_run, session_id, [3], salt=salt)
+    admin.report_frames(session_id, [3], salt=salt, is_final=True)
+    harness.restart_coordinator()
+    harness.advance_time(REPAIR_DELAY + 5)
+    admin.call(control.ResolveConflicts(run.run_id, copy_run.run_id))
+    for _ in range(2):
+        harness.advance_time(REPAIR_DELAY + 5)
+        assert harness.list_holders(first_series, 3) == expected_holders
+        assert bool(admin.get_status(run).conflicting_frames) == bool(expected_holders)
+        harness.restart_coordinator()
+
+
+def test_final_report_in_the_snapshot_shows_that_a_version_was_not_acknowledged(harness, admin, run):
+    _, second_series = forget_two_sessions(harness, admin, run, is_later_session_in_snapshot=True)
+    assert admin.wait_for_reply(control.GetFrameTable(run.run_id, 0, 10)).table == pack_rows(create_rows(range(10)))
+    assert (admin.get_status(run).conflicting_frames, harness.list_holders(second_series, 3)) == ([], [])
+
+
 def test_forgotten_runs_return_with_their_frames_and_attachments_and_can_be_deleted(harness, admin):
     snapshot = dict(harness.store.values)
     admin.save_frames(admin.create_run("plain"), range(3))
@@ -62,7 +152,10 @@ def test_forgotten_runs_return_with_their_frames_and_attachments_and_can_be_dele
         table = admin.wait_for_reply(control.GetFrameTable(info.run_id, 0, 100)).table
         assert table == pack_rows(create_rows(range(frame_count)))
         admin.call(control.DeleteRun(info.run_id, force=True))
-    harness.wait_until(lambda: not any(receiver.rows for receiver in harness.receivers))
+    harness.advance_time(70)
+    assert admin.call(control.ListRuns()).runs == []
+    # The attachment is stored under a guessed id, so it may be that of another run.
+    assert {series for receiver in harness.receivers for series in receiver.rows} == {pointer.series}
 
 
 def test_forgotten_result_is_not_an_orphan(harness, admin, run):

@@ -1,3 +1,4 @@
+import msgspec
 import pytest
 
 from tests.unit.registry.harness import PACK_DELAY, create_rows
@@ -131,3 +132,14 @@ def test_run_changes_while_its_parts_are_being_written(harness, admin, drained_r
     if change == "fill":
         assert unpack_rows(admin.claim_wedge().table) == create_rows(range(10, 20))
     harness.restart_coordinator()
+
+
+def test_status_counts_incomplete_results_before_and_after_packing(harness, admin, run):
+    admin.save_frames(run, range(30))
+    admin.finish_run(run)
+    for is_complete in (True, False, False):
+        admin.call(msgspec.structs.replace(admin.format_commit(admin.claim_wedge()), is_complete=is_complete))
+    assert "2 results not known to cover every frame" in admin.get_status(run).summary
+    harness.advance_time(PACK_DELAY + 1)
+    harness.restart_coordinator()
+    assert (admin.get_status(run).is_packed, admin.get_status(run).unverified_result_count) == (True, 2)

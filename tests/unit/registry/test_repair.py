@@ -261,6 +261,35 @@ def test_drain_keeps_a_receiver_whose_quarantined_copy_is_the_last(harness, admi
     assert harness.list_holders(series, 3) == [0, 1, 2]
 
 
+def test_drain_keeps_a_receiver_with_the_quarantined_last_copy_of_an_unreported_frame(harness, admin, run):
+    sender = harness.create_client()
+    series = Series(run.frame_set_id, sender.open_session(run))
+    harness.receivers[0].quarantined[series] = BitMap([3])  # The other copy was on a lost disk.
+    sender.disconnect()
+    admin.wait_for_reply(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.advance_time(60)
+    receiver = admin.get_cluster_status().receivers[0]
+    assert (receiver.state, receiver.remaining_record_count) == (ReceiverState.DRAINING, 1)
+    assert receiver.unreadable_frame_count == 1
+    harness.store_frames(run, series.origin, [3], holders=[0])
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
+    harness.wait_until(lambda: admin.get_status(run).saved_frame_count == 1)
+    assert harness.list_holders(series, 3) == [0, 1, 2]
+
+
+def test_drain_reports_the_quarantined_repeat_of_a_lost_frame(harness, admin, run, series):
+    for receiver in harness.receivers[:2]:
+        del receiver.rows[series][3]
+    sender = harness.create_client()
+    harness.receivers[0].quarantined[Series(run.frame_set_id, sender.open_session(run))] = BitMap([3])
+    sender.disconnect()
+    admin.wait_for_reply(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.advance_time(60)
+    receiver = admin.get_cluster_status().receivers[0]
+    assert (receiver.state, receiver.remaining_record_count) == (ReceiverState.DRAINING, 1)
+    assert receiver.unreadable_frame_count == 1
+
+
 @pytest.mark.parametrize(("salt", "expected_damage"), [(0, (0, 0)), (1, (0, 1))], ids=["same bytes", "other bytes"])
 def test_unreported_repeat_restores_a_lost_frame(harness, admin, run, series, salt, expected_damage):
     for receiver in harness.receivers[:2]:
@@ -312,6 +341,51 @@ def test_drain_does_not_trust_listed_copies_that_are_corrupt(harness, admin, run
     harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
     assert [receiver.corrupt for receiver in harness.receivers] == [{}] * 3
     assert harness.list_holders(series, 0) == [0, 1, 2]
+
+
+def test_drain_verifies_the_other_copies_of_a_record_that_is_reported_late(harness, admin, run):
+    series = Series(run.frame_set_id, admin.save_frames(run, [0], holders=(1, 2)))
+    harness.advance_time(1)
+    for receiver in harness.receivers[1:]:
+        receiver.corrupt[series] = BitMap([0])
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.store_frames(run, series.origin, [0], holders=[0])
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
+    assert [receiver.corrupt for receiver in harness.receivers] == [{}] * 3
+    assert harness.list_holders(series, 0) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("cause", ["cancelled drain", "late inventory", "late frame report"])
+def test_drain_verifies_other_copies_that_count_only_after_its_start(cause):
+    harness = Harness(domains="abcd")
+    admin = harness.create_client()
+    run = admin.create_run()
+    series = Series(run.frame_set_id, admin.open_session(run))
+    harness.store_frames(run, series.origin, [0], holders=(0, 1) if cause == "late inventory" else (0, 1, 2))
+    harness.store_frames(run, series.origin, [1], holders=(0, 1))  # It blocks the drain until repair resumes.
+    admin.report_frames(series.origin, [1] if cause == "late frame report" else [0, 1])
+    harness.advance_time(1)
+    for receiver in harness.receivers:
+        receiver.accepts_repair = False
+    if cause == "cancelled drain":
+        admin.call(control.DrainReceiver("receiver-2", is_dead=False))
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.advance_time(1)
+    for receiver in harness.receivers[1:3]:
+        receiver.corrupt[series] = BitMap([0])
+    if cause == "cancelled drain":
+        admin.call(control.DrainReceiver("receiver-2", is_dead=False, cancel=True))
+    elif cause == "late inventory":
+        harness.store_frames(run, series.origin, [0], holders=[2])
+    else:
+        admin.report_frames(series.origin, [0])
+    harness.advance_time(1)
+    for receiver in harness.receivers:
+        receiver.accepts_repair = True
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
+    holders = [harness.receivers[index] for index in harness.list_holders(series, 0) if index != 0]
+    valid_copy_count = sum(0 not in holder.corrupt.get(series, ()) for holder in holders)
+    assert valid_copy_count == 2
 
 
 def test_frame_that_its_open_sender_cannot_report_is_counted_and_repaired(harness, admin, run):

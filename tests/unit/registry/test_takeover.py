@@ -1,12 +1,12 @@
 import pytest
 
+from tests.support.registry_invariants import check_invariants
 from tests.unit.registry.harness import Harness
 from wedgeline.config import Role
 from wedgeline.errors import AuthenticationError, RegistryMismatchError, StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
 from wedgeline.registry.core import Phase
-from wedgeline.registry.invariants import check_invariants
 from wedgeline.registry.recovery import create_recovery
 from wedgeline.registry.schema import HEAD_KEY
 

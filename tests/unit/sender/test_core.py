@@ -13,6 +13,7 @@ from wedgeline.protocol.records import compute_checksum, pack_rows
 from wedgeline.sender import events, ledger
 from wedgeline.sender.core import SenderCore, SenderSettings, State
 from wedgeline.sender.intake import Intake
+from wedgeline.sender.remote import RemotePayload
 
 LARGE_FRAME = bytes(512 << 10)
 RECEIPT = control.ReportReceipt(Position(1, 1))
@@ -205,6 +206,22 @@ def test_frames_of_a_broken_wedge_are_sent_if_no_other_frame_needs_their_space()
     assert [future.exception(0) is None for future in futures] == [True] * 5 + [False]
 
 
+def test_broken_wedge_is_sent_at_the_full_rate_after_an_overflow():
+    harness = Harness(80 * len(LARGE_FRAME), wedge_size=100)
+    for number in range(80):
+        harness.send_frame(number)
+    harness.now += 1
+    assert isinstance(harness.send_frame(80).exception(0), errors.FrameRefusedError)
+    for number in range(100, 180):
+        harness.confirm_batch()
+        harness.send_frame(number)
+    assert (len(harness.sends), harness.core.queue.frame_count) == (41, 39)
+    harness.handle_event(events.GapsReported(BitMap([199]), "refused"))
+    for _ in range(39):
+        harness.confirm_batch()
+    assert (len(harness.sends), harness.core.queue.frame_count) == (41, 0)
+
+
 def test_reservations_of_a_broken_wedge_make_space_for_the_next():
     harness = Harness(300)
     reservations = [harness.intake.reserve_frame(number, 100) for number in (9, 10, 11, 12, 20)]
@@ -257,3 +274,51 @@ def test_abort_fixes_the_checksum_of_a_batch_that_a_stream_has_yet_to_send():
     assert future.done()
     buffer[:] = b"other"
     assert harness.sends[0].batch.get_table() == create_table({0: b"first"}).table
+
+
+class ScriptedHolder:
+    is_available, loss_reason = True, None
+
+
+def send_remote_frame(harness, number, holder):
+    future = harness.intake.add_remote_frame(number, RemotePayload(holder, number, len(LARGE_FRAME), 7))
+    harness.drain_intake()
+    return future
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_silent_holder_delays_only_its_own_frames(is_lost):
+    harness, silent_holder, other_holder = Harness(credit=1 << 20), ScriptedHolder(), ScriptedHolder()
+    futures = [send_remote_frame(harness, number, silent_holder) for number in range(6)]
+    assert len(harness.sends) < 6  # They have used up the credit.
+    silent_holder.is_available = False
+    harness.sends.clear()
+    harness.advance_time(0.01)
+    futures.append(send_remote_frame(harness, 6, silent_holder))
+    other_future = send_remote_frame(harness, 7, other_holder)
+    assert [send.batch.numbers for send in harness.sends] == [[7]]
+    harness.confirm_batches()
+    assert other_future.result(0) is None and not any(future.done() for future in futures)
+    assert "the process that holds the frames" in harness.core.describe_delay()
+    assert isinstance(harness.send_frame(6).exception(0), errors.FrameConflictError)
+    silent_holder.is_available, silent_holder.loss_reason = (False, "it was killed") if is_lost else (True, None)
+    harness.advance_time(0.01)
+    harness.confirm_batches()
+    assert {str(future.exception(0)) for future in futures} == {"it was killed" if is_lost else "None"}
+    assert harness.intake.usage.byte_count == 0
+    assert harness.core.ledger.create_report(1, None, is_final=True).needs_adoption == is_lost
+
+
+def test_lost_holder_leaves_no_receiver_waiting_for_its_answer():
+    harness, holder = Harness(), ScriptedHolder()
+    future = send_remote_frame(harness, 0, holder)
+    send = harness.sends.pop()
+    harness.handle_event(events.RepliesReceived(send.receiver, [data.CopyOutcome(send.batch_id, send.receiver)]))
+    while not harness.sends:
+        harness.advance_time(0.05)
+    harness.confirm_batches()
+    assert future.result(0) is None
+    holder.is_available, holder.loss_reason = False, "it was killed"
+    harness.advance_time(0.01)
+    harness.send_frame(6)  # It has the same preference list.
+    assert [(other.receiver, other.forward_to) for other in harness.sends] == [(send.receiver, send.forward_to)]

@@ -332,3 +332,33 @@ def test_tick_keeps_no_route_for_an_idle_pair_of_receivers():
             driver.deliver_outcome(pair[0], name, batch_id)
     driver.policy.on_tick(driver.now)
     assert [(via, target) for via, target in driver.policy._routes if via != target] == pairs[-1:]
+
+
+@pytest.fixture
+def measured_driver():
+    """Stalls no route, and has measured a latency of 0.05 s."""
+    driver = Driver("abcd", minimum_stall_timeout=60)
+    for name in "abcd":
+        driver.submit_batch(ord(name), [name, "b" if name == "a" else "a"])
+    driver.advance_time(0.05)
+    for name in "abcd":
+        driver.report_copy(ord(name), name)
+        driver.report_copy(ord(name), "b" if name == "a" else "a", via=name)
+    return driver
+
+
+def test_late_forwarded_copy_excludes_only_its_pair(measured_driver):
+    measured_driver.submit_batch(0, "ab")
+    measured_driver.report_copy(0, "a")
+    measured_driver.advance_time(0.5)
+    assert measured_driver.submit_batch(1, "abcd") == [Send(1, "a", "c")]
+    assert measured_driver.submit_batch(2, "bacd") == [Send(2, "b", "a")]
+
+
+def test_receiver_with_a_full_outbound_link_is_passed_over_only_as_a_primary(measured_driver):
+    for batch_id, name in enumerate("bcdbcd"):
+        measured_driver.submit_batch(batch_id, ["a", name])
+        measured_driver.report_copy(batch_id, "a")
+    measured_driver.advance_time(0.075)
+    assert measured_driver.submit_batch(6, "abcd") == [Send(6, "b", "c")]
+    assert measured_driver.submit_batch(7, "dabc") == [Send(7, "d", "a")]

@@ -8,6 +8,7 @@ import shutil
 import pytest
 from pyroaring import BitMap
 
+from tests.support.containers import count_entries
 from tests.unit.storage.harness import (
     FRAMES,
     OBJECTS,
@@ -91,14 +92,14 @@ def test_run_of_ten_times_the_capacity_fits_when_its_oldest_frames_are_dropped(t
         assert len(get_segment_paths(tmp_path)) <= 17
 
 
-def test_full_disk_gives_up_its_ballast_to_record_a_drop(store, monkeypatch):
+def test_full_disk_truncates_its_filler_file_to_record_a_drop(store, monkeypatch):
     store.write_records(FRAMES, create_records(range(4), SIZE))
-    ballast_path, pwritev, fail_call = store.directory / "ballast", os.pwritev, create_failing_call(errno.ENOSPC)
+    filler_path, pwritev, fail_call = store.directory / "ballast", os.pwritev, create_failing_call(errno.ENOSPC)
     with monkeypatch.context() as patch:
-        patch.setattr(os, "pwritev", lambda *call: (fail_call if ballast_path.stat().st_blocks else pwritev)(*call))
+        patch.setattr(os, "pwritev", lambda *call: (fail_call if filler_path.stat().st_blocks else pwritev)(*call))
         assert drop_numbers(store, FRAMES, [1, 2]) == {1, 2}
     store.close()
-    assert ballast_path.stat().st_blocks
+    assert filler_path.stat().st_blocks
     with RecordingStore(store.directory) as reopened:
         assert set(reopened.read_records(FRAMES)) == {0, 3}
 
@@ -188,3 +189,14 @@ def test_random_writes_drops_and_crashes_match_a_set(tmp_path, monkeypatch, seed
                     expected = {number: expected[number] for number in expected.keys() - numbers}
             if generator.random() < 0.5:
                 directory = store.copy_open_directory(tmp_path / str(restart_index))
+
+
+def test_dropped_records_leave_nothing_in_memory(store):
+    def write_and_drop_records(numbers):
+        for first in numbers[::500]:
+            store.write_records(FRAMES, create_records(range(first, first + 500), 10))
+            assert len(drop_numbers(store, FRAMES, range(first, first + 500))) == 500
+        return count_entries(store._catalog)
+
+    first_counts = write_and_drop_records(range(1000))
+    assert not write_and_drop_records(range(1000, 41_000)) - first_counts

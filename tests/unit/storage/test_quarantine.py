@@ -17,7 +17,7 @@ from tests.unit.storage.harness import (
 )
 from wedgeline.errors import ConfigurationError, StorageError
 from wedgeline.protocol.messages import Position
-from wedgeline.storage import directory, files
+from wedgeline.storage import files, mounts
 from wedgeline.storage.store import ReadPlan, Store
 
 RECORDS = create_records(range(5), 20_000)
@@ -94,15 +94,15 @@ def test_stale_bytes_in_the_buffer_do_not_hide_a_failed_read(store, monkeypatch)
     assert not store.read(plan, buffer)[1].any()
 
 
-@pytest.mark.parametrize("is_sealed", [False, True])
+@pytest.mark.parametrize("is_finalized", [False, True])
 @pytest.mark.parametrize("first_failure", range(6))
 def test_records_that_startup_could_not_read_return_without_a_restart(
-    store, tmp_path, monkeypatch, is_sealed, first_failure
+    store, tmp_path, monkeypatch, is_finalized, first_failure
 ):
     records = create_records(range(5), 100_000)
     for number, payload in records.items():
         store.write_records(OBJECTS, {number: payload})
-    if is_sealed:
+    if is_finalized:
         store.close()
     outcomes = iter([False] * first_failure)
     with monkeypatch.context() as patch:
@@ -131,11 +131,11 @@ def test_unreadable_list_of_drops_neither_hides_nor_invents_records(store, monke
         assert set(reopened.read_records(OBJECTS)) == {0, 2, 3, 4}
 
 
-@pytest.mark.parametrize("is_sealed", [False, True])
-def test_read_only_disk_serves_reads_and_refuses_writes(store, tmp_path, monkeypatch, is_sealed):
+@pytest.mark.parametrize("is_finalized", [False, True])
+def test_read_only_disk_serves_reads_and_refuses_writes(store, tmp_path, monkeypatch, is_finalized):
     store.save_registry_state("registry", Position(1, 1))
     store.write_records(OBJECTS, RECORDS)
-    if is_sealed:
+    if is_finalized:
         store.close()
     path = store.copy_open_directory(tmp_path / "copy")
     with monkeypatch.context() as patch:
@@ -173,12 +173,12 @@ def test_missing_directory_is_not_created(tmp_path):
 
 def test_empty_mount_point_is_refused_while_its_disk_is_not_mounted(tmp_path, monkeypatch):
     (mount_point := tmp_path / "nvme 0").mkdir()
-    monkeypatch.setattr(directory, "FSTAB_PATH", tmp_path / "fstab")
-    directory.FSTAB_PATH.write_text(f"# comment\nUUID=1 / ext4 defaults\nUUID=2\t{tmp_path}/nvme\\0400 ext4 nofail\n")
+    monkeypatch.setattr(mounts, "CONFIGURATION_DIRECTORY", tmp_path)
+    (tmp_path / "fstab").write_text(f"# comment\nUUID=1 / ext4 defaults\nUUID=2\t{tmp_path}/nvme\\0400 ext4 nofail\n")
     with pytest.raises(ConfigurationError, match="is not mounted"):
         open_store(mount_point)
     assert not list(mount_point.iterdir())
-    directory.FSTAB_PATH.write_text(f"#UUID=2 {tmp_path}/nvme\\0400 ext4 nofail\n")
+    (tmp_path / "fstab").write_text(f"#UUID=2 {tmp_path}/nvme\\0400 ext4 nofail\n")
     open_store(mount_point).close()
 
 
@@ -192,5 +192,22 @@ def test_nothing_is_written_to_the_mount_point_of_a_disk_that_vanishes(store, tm
     else:
         store.save_registry_state("registry", Position(1, 1))
     assert "unmounted or replaced" in store.get_space().problem
+    store.close()
+    assert not list(store.directory.iterdir())
+
+
+def test_mount_over_an_open_directory_stops_writes_and_hides_no_record(store, tmp_path, monkeypatch):
+    store.write_records(OBJECTS, RECORDS)
+    store.directory.rename(tmp_path / "hidden")
+    store.directory.mkdir()
+    monkeypatch.setattr(mounts, "MOUNTS_PATH", tmp_path / "mounts")
+    mounts.MOUNTS_PATH.write_text(f"/dev/sdb {store.directory} ext4 rw 0 0\n")
+    store.flush_changes()
+    assert f"the mount {store.directory} hides its files on /" in store.get_space().problem
+    with pytest.raises(StorageError, match="hides its files"):
+        store.write_records(OBJECTS, {9: b"for the open segment"})
+    list(store.retry_unreadable_records())
+    assert store.get_inventory() == {OBJECTS: BitMap(RECORDS)}
+    assert store.request_records(OBJECTS, RECORDS) == RECORDS
     store.close()
     assert not list(store.directory.iterdir())

@@ -32,11 +32,11 @@ FUZZ_TIMEOUT = 300
 
 
 class Sample(NamedTuple):
-    """One segment of BATCHES, before and after it was sealed."""
+    """One segment of BATCHES, before and after it was finalized."""
 
     path: Path
     open_data: bytes
-    sealed_data: bytes
+    finalized_data: bytes
     locations: dict
 
     @classmethod
@@ -76,9 +76,9 @@ def invert_byte(data, offset):
 @pytest.mark.parametrize("is_preallocated", [False, True])
 def test_torn_tail_keeps_exactly_the_complete_records(sample, is_preallocated):
     ends = {number: location.offset + location.size for number, location in sample.locations.items()}
-    boundaries = {*range(0, len(sample.sealed_data), 512), *ends.values(), *(end - 1 for end in ends.values())}
+    boundaries = {*range(0, len(sample.finalized_data), 512), *ends.values(), *(end - 1 for end in ends.values())}
     for size in sorted(boundaries):
-        data = sample.sealed_data[:size].ljust(len(sample.open_data) if is_preallocated else 0, b"\0")
+        data = sample.finalized_data[:size].ljust(len(sample.open_data) if is_preallocated else 0, b"\0")
         sample.path.write_bytes(data)
         with RecordingStore(sample.path.parent) as store:  # Without a scan: startup itself must reject torn records.
             assert store.read_records(OBJECTS) == {number: RECORDS[number] for number in ends if ends[number] <= size}
@@ -89,13 +89,13 @@ def test_corrupt_header_byte_loses_only_that_entry(sample):
         assert sample.recover_numbers(invert_byte(sample.open_data, offset)) == set(RECORDS) - set(BATCHES[1])
 
 
-def test_corrupt_header_in_sealed_segment_loses_nothing(sample):
-    assert sample.recover_numbers(invert_byte(sample.sealed_data, ENTRY_SIZE)) == set(RECORDS)
+def test_corrupt_header_in_finalized_segment_loses_nothing(sample):
+    assert sample.recover_numbers(invert_byte(sample.finalized_data, ENTRY_SIZE)) == set(RECORDS)
 
 
 def test_corrupt_index_loses_nothing_and_is_rewritten(sample):
-    for offset in range(len(sample.sealed_data) - 260, len(sample.sealed_data), 3):
-        assert sample.recover_numbers(invert_byte(sample.sealed_data, offset)) == set(RECORDS)
+    for offset in range(len(sample.finalized_data) - 260, len(sample.finalized_data), 3):
+        assert sample.recover_numbers(invert_byte(sample.finalized_data, offset)) == set(RECORDS)
         assert layout.INDEX_MAGIC in sample.path.read_bytes()[-layout.FOOTER_SIZE :]
 
 
@@ -138,12 +138,12 @@ def test_metadata_survives_one_corrupt_copy_but_not_two(sample):
     directory = sample.path.parent
     for offset in (4, ALIGNMENT + 30):
         flip_bit(directory / "metadata", offset)
-        assert sample.recover_numbers(sample.sealed_data) == set(RECORDS)
+        assert sample.recover_numbers(sample.finalized_data) == set(RECORDS)
     for offset in (4, ALIGNMENT + 30):
         flip_bit(directory / "metadata", offset)
     with RecordingStore(directory) as store:
         assert "corrupt" in store.get_space().problem
-    assert sample.path.read_bytes() == sample.sealed_data
+    assert sample.path.read_bytes() == sample.finalized_data
 
 
 def fuzz_recovery(directory):
@@ -151,13 +151,13 @@ def fuzz_recovery(directory):
     sample = Sample.create(directory)
     for seed in range(400):
         generator = random.Random(seed)
-        original = generator.choice([sample.open_data, sample.sealed_data])
+        original = generator.choice([sample.open_data, sample.finalized_data])
         data = bytearray(original)
         for _ in range(generator.randint(1, 4)):
-            block_offset = generator.randrange(0, len(sample.sealed_data) + 1, ALIGNMENT)
+            block_offset = generator.randrange(0, len(sample.finalized_data) + 1, ALIGNMENT)
             offset = max(0, block_offset + generator.randint(-200, 100))
             size = generator.choice([1, 4, 8, 512, ALIGNMENT])
-            source = generator.randrange(0, len(sample.sealed_data), ALIGNMENT)
+            source = generator.randrange(0, len(sample.finalized_data), ALIGNMENT)
             patches = [generator.randbytes(size), bytes(size), b"\xff" * size, original[source : source + size], b""]
             data[offset : offset + size if generator.random() < 0.9 else None] = generator.choice(patches)
         intact = {

@@ -24,6 +24,7 @@ from tests.unit.storage.harness import (
     get_segment_paths,
 )
 from wedgeline.errors import ConfigurationError, DiskFullError, StorageError
+from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series, pack_rows
@@ -155,6 +156,23 @@ def test_close_completes_pending_appends_and_refuses_later_ones(store):
         store.write_records(FRAMES, {0: b"a"})
 
 
+def test_archive_registration_survives_a_restart(store, tmp_path):
+    options = control.OpenArchive(control.HostPath("host", b"/archive/\xff"), "marker", True, True)
+    store.archive = registration = control.ArchiveRegistration(store.seen_position, options)
+    store.save_registry_state("registry", store.seen_position)
+    with RecordingStore(store.copy_open_directory(tmp_path / "copy")) as reopened:
+        assert reopened.archive == registration
+
+
+def test_other_threads_may_use_the_store_after_its_last_append(store):
+    store.write_records(FRAMES, {0: b"a", 1: b"b"})
+    store.finish_appends()
+    store.save_registry_state("registry", store.seen_position)
+    store.drop_records(FRAMES, BitMap([0]), store.disk_ids)
+    assert store.get_space().problem is None
+    assert store.read_records(FRAMES) == {1: b"b"}
+
+
 def test_reserve_is_for_results_only(tmp_path):
     with RecordingStore(tmp_path, capacity=1_000_000, result_reserve=500_000) as store:
         assert store.get_space() == (0, 500_000, None)
@@ -187,7 +205,7 @@ def test_many_collections_hold_few_descriptors_and_little_space(store, monkeypat
     for collection_id in range(40):
         store.write_records(Series(collection_id, 1), {0: b"tiny"})
     assert count_open_segments(store.directory) <= 5
-    monkeypatch.setattr(writer, "IDLE_SEAL_SECONDS", 0)
+    monkeypatch.setattr(writer, "IDLE_FINALIZE_SECONDS", 0)
     wait_until(lambda: count_open_segments(store.directory) == 0)
     assert {path.stat().st_size for path in get_segment_paths(store.directory)} == {2 * layout.ALIGNMENT}
     store.write_records(Series(0, 1), {1: b"later"})

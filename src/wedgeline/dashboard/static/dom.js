@@ -19,6 +19,12 @@ export const createSpan = (className, text) => createElement("span", { class: cl
 export const createNote = (text) => createElement("li", { class: "empty", "data-key": "note" }, text);
 export const createItem = (key, ...children) => createElement("li", { "data-key": key }, ...children);
 
+/** The server puts commands between backticks. Any other backtick is a user's, such as one in a fingerprint. */
+export function createSentence(text) {
+  const parts = text.split(/`(wedgeline [^`]*)`/);
+  return parts.map((part, index) => (index % 2 ? createElement("code", {}, part) : new Text(part)));
+}
+
 export function createRow({ label, value, detail, level }, tag = "div", attributes = {}) {
   const mark = createElement("span", { class: "mark", "aria-hidden": true });
   const cells = [mark, createSpan("label", label), createSpan("value", value)];
@@ -65,6 +71,20 @@ function patchChildren(parent, templates) {
 export const renderChildren = (id, children) => patchChildren(getElement(id), children);
 
 export const setText = (id, text) => renderChildren(id, [new Text(text)]);
+
+/** The first cell of a row is its header. On a narrow screen, each other cell shows its `data-column` as a label. */
+export function renderTable(id, columns, rows) {
+  const createTableRow = ([header, ...cells]) =>
+    createElement(
+      "tr",
+      {},
+      createElement("th", { scope: "row" }, header),
+      ...cells.map((cell, index) => createElement("td", { "data-column": columns[index + 1] }, cell)),
+    );
+  const headerRow = createElement("tr", {}, ...columns.map((column) => createElement("th", { scope: "col" }, column)));
+  const sections = [createElement("thead", {}, headerRow), createElement("tbody", {}, ...rows.map(createTableRow))];
+  renderChildren(id, rows.length ? sections : []);
+}
 
 /** Set text that must never be outdated, even while it is selected. */
 export function forceText(id, text) {

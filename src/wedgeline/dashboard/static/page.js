@@ -2,9 +2,10 @@
 
 import { fetchCurrent, fetchJson } from "./api.js";
 import {
-  addClickListener, createElement, createItem, createNote, createRow, createSpan, forceText, formatNumber, getElement,
-  renderChildren, setEnabled, setText,
+  addClickListener, createElement, createItem, createNote, createRow, createSentence, createSpan, forceText, formatNumber,
+  getElement, renderChildren, renderTable, setEnabled, setText,
 } from "./dom.js";
+import { updateMerge } from "./merge.js";
 import { updatePreview } from "./preview.js";
 import { updateRunList } from "./run_list.js";
 import { createTiles } from "./tiles.js";
@@ -15,8 +16,8 @@ const MAX_NOTICE_COUNT = 3; // Of other runs. The list of runs shows the state o
 const LEGEND_STATES = ["done", "leased", "ready", "filling", "failing", "gap", "expected"];
 const EVENT_LEVELS = { granted: "neutral", released: "neutral", revoked: "neutral", committed: "good" }; // Else a failure.
 const EMPTY_RUN = {
-  name: "", details: "", map_states: [], map_lengths: [], planned_wedge_count: 0, samples: [], failures: [],
-  gaps: { faults: [], next_frame: null },
+  name: "", details: "", map_states: [], map_lengths: [], planned_wedge_count: 0, samples: [], fault_counts: "",
+  parent: null, stages: [], groups: null,
 };
 
 // The address always names the run on screen. `history.state` survives a reload, but is not part of a copied link.
@@ -30,10 +31,9 @@ let nextGapFrame = null;
 
 const formatTime = (date) => date.toLocaleTimeString("en-GB");
 
-/** The registry puts commands between backticks. Any other backtick is a user's, such as one in a fingerprint. */
-function createSentence(text) {
-  const parts = text.split(/`(wedgeline [^`]*)`/);
-  return parts.map((part, index) => (index % 2 ? createElement("code", {}, part) : new Text(part)));
+function createRelatedRunLink(relation, name) {
+  const link = createElement("a", { href: `?${new URLSearchParams({ run: name })}` }, name);
+  return createElement("span", { "data-key": name }, `${relation} `, link);
 }
 
 function createNoticeItem({ label, value, detail, level }) {
@@ -43,7 +43,8 @@ function createNoticeItem({ label, value, detail, level }) {
 
 function createFaultItem({ wedge_index: wedgeIndex, state, label, reason }) {
   const cells = [createSymbol(state, 32), createSpan("label", label), createSpan("detail", reason)];
-  return createItem(label, createElement("button", { class: "row", type: "button", "data-wedge": wedgeIndex }, ...cells));
+  const attributes = { class: "row", type: "button", title: reason, "data-wedge": wedgeIndex };
+  return createItem(label, createElement("button", attributes, ...cells));
 }
 
 function createEventRow({ kind, event_time: eventTime, token, worker_id: workerId, detail }) {
@@ -74,23 +75,28 @@ async function updateHistory() {
   const wedge = await fetchCurrent("history", () => ({ run: run.name, wedge: wedgeMap.selectedIndex }));
   if (wedge === null) return;
   if (wedge instanceof Error) return renderHistoryNote(`The history is unavailable: ${wedge.message}`);
-  const { events, omitted_event_count: omittedCount, missing_frames: missingFrames } = wedge;
+  const { events, omitted_event_count: omittedCount, missing_frames: missingFrames, excluded_frames: excludedFrames } = wedge;
+  const createFrameItem = (className) => ({ label, reason }) =>
+    createItem(label, createElement("p", { class: className }, `${label}: ${reason}`));
   renderChildren("history", [
-    ...missingFrames.map(({ label, reason }) => createItem(label, createElement("p", { class: "missing" }, `${label}: ${reason}`))),
+    ...missingFrames.map(createFrameItem("missing")),
     ...events.map((event) => createItem(`${event.token} ${event.kind}`, createEventRow(event))).reverse(),
     ...(events.length ? [] : [createNote("This wedge has not been granted.")]),
     ...(omittedCount ? [createNote(`Events in between that are not kept: ${formatNumber(omittedCount)}`)] : []),
+    ...excludedFrames.map(createFrameItem("excluded")),
   ]);
 }
 
 async function updateFaults() {
   const isFirstPage = !gapPageStarts.length;
-  const page = isFirstPage ? run.gaps : await fetchCurrent("gaps", () => ({ run: run.name, first_frame: gapPageStarts.at(-1) }));
-  if (page === null) return;
-  if (page instanceof Error) return renderChildren("faults", [createNote(`The gaps are unavailable: ${page.message}`)]);
-  const faults = [...(isFirstPage ? run.failures : []), ...page.faults];
-  const note = (isFirstPage && run.unlisted_faults) || (faults.length ? "" : isFirstPage ? "None" : "No further gaps");
-  renderChildren("faults", [...faults.map(createFaultItem), ...(note ? [createNote(note)] : [])]);
+  setText("fault-counts", run.fault_counts);
+  const getParameters = () => ({ run: run.name, first_frame: gapPageStarts.at(-1) ?? 0 });
+  const page = run.name ? await fetchCurrent("gaps", getParameters) : { faults: [], next_frame: null };
+  if (page === null || page instanceof Error) return; // The banner reports an outage.
+  const note = isFirstPage ? "None" : "No further failures or gaps";
+  // The list can be newer than the snapshot, and a wedge that the map lacks cannot be selected.
+  const faults = page.faults.filter((fault) => fault.wedge_index < wedgeMap.wedgeCount);
+  renderChildren("faults", faults.length ? faults.map(createFaultItem) : [createNote(page.faults.length ? "Loading" : note)]);
   nextGapFrame = page.next_frame;
   getElement("gap-pages").hidden = isFirstPage && nextGapFrame === null;
   setEnabled("previous-gaps", !isFirstPage);
@@ -117,7 +123,20 @@ function selectWedge(wedgeIndex) {
   getElement("wedge-index").value = wedgeIndex;
   renderHistoryNote("Loading");
   renderMap();
-  updateHistory();
+  return updateHistory();
+}
+
+/** In the narrow layout, the history may be off the screen. */
+async function openWedge(wedgeIndex) {
+  await selectWedge(wedgeIndex);
+  if (wedgeIndex !== null && wedgeIndex === wedgeMap.selectedIndex) getElement("history-panel").scrollIntoView({ block: "nearest" });
+}
+
+function renderGroups(groups) {
+  getElement("groups-panel").hidden = groups === null;
+  if (groups === null) return;
+  setText("groups-note", groups.note);
+  renderTable("groups", groups.columns, groups.rows);
 }
 
 function renderRun(latestRun, space) {
@@ -126,7 +145,10 @@ function renderRun(latestRun, space) {
     wedgeMap.setZoom(false);
     getElement("wedge-index").value = "";
   }
-  if (latestRun.name !== run.name) gapPageStarts = [];
+  if (latestRun.name !== run.name) {
+    gapPageStarts = [];
+    renderChildren("faults", []);
+  }
   run = latestRun;
   wedgeMap.setRun(run);
   const counts = wedgeMap.countStates();
@@ -142,19 +164,24 @@ function renderRun(latestRun, space) {
   updateFaults();
   forceText("run-name", run.name);
   setText("run-details", run.details);
+  renderChildren("related-runs", [
+    ...(run.parent === null ? [] : [createRelatedRunLink("Stage of", run.parent)]),
+    ...run.stages.map((name) => createRelatedRunLink("Stage", name)),
+  ]);
+  renderGroups(run.groups);
   getElement("wedge-index").max = wedgeMap.wedgeCount - 1;
   renderMap();
   updateHistory();
 }
 
-function renderCluster({ notices, nodes, replication }) {
+function renderCluster({ notices, nodes, copies }) {
   const runNotices = notices.filter((notice) => notice.label);
   const items = [...notices.filter((notice) => !notice.label), ...runNotices.slice(0, MAX_NOTICE_COUNT)].map(createNoticeItem);
   if (items.length < notices.length) items.push(createNote(`${notices.length - items.length} more: see the list of runs`));
   getElement("problems").hidden = !items.length;
   renderChildren("problems", items);
   renderChildren("nodes", nodes.map((node) => createItem(node.label, createRow(node))));
-  renderChildren("replication", [createRow(replication)]);
+  renderChildren("replication", copies.map((indicator) => createRow(indicator)));
 }
 
 function renderSnapshot(snapshot) {
@@ -169,6 +196,7 @@ function renderSnapshot(snapshot) {
   renderRun(snapshot.run ?? EMPTY_RUN, snapshot.cluster.space);
   renderCluster(snapshot.cluster);
   updateRunList(run.name);
+  updateMerge(snapshot.run?.merged_run ?? "");
   updatePreview(snapshot.has_preview ? run.name : "");
 }
 
@@ -218,18 +246,17 @@ function moveSelection(event) {
 }
 
 const canvas = getElement("map");
-canvas.addEventListener("click", (event) => selectWedge(wedgeMap.findWedge(event)));
-canvas.addEventListener("mousemove", showTooltip);
+canvas.addEventListener("click", (event) => openWedge(wedgeMap.findWedge(event)));
+canvas.addEventListener("pointermove", (event) => event.pointerType === "mouse" && showTooltip(event));
 canvas.addEventListener("mouseleave", () => (getElement("tooltip").hidden = true));
 canvas.addEventListener("keydown", moveSelection);
-getElement("wedge-index").addEventListener("change", ({ target }) => {
-  if (target.reportValidity()) selectWedge(target.valueAsNumber);
-});
+getElement("wedge-index").addEventListener("input", ({ target }) => selectWedge(target.valueAsNumber));
+getElement("wedge-index").addEventListener("change", ({ target }) => target.reportValidity());
 getElement("zoom").addEventListener("click", () => {
   wedgeMap.setZoom(!wedgeMap.isZoomed);
   renderMap();
 });
-getElement("faults").addEventListener("click", ({ target }) => selectWedge(Number(target.closest("button")?.dataset.wedge)));
+getElement("faults").addEventListener("click", ({ target }) => openWedge(Number(target.closest("button")?.dataset.wedge)));
 getElement("gap-start").addEventListener("change", ({ target }) => {
   if (target.reportValidity()) showGapPage(target.valueAsNumber ? [target.valueAsNumber] : []);
 });

@@ -12,10 +12,11 @@ let shownRunName = "";
 
 const getParameters = () => ({ text: getElement("run-search").value.trim(), order: getElement("run-order").value, offset });
 
-function createRunItem({ state, hit_rate: hitRate }) {
+function createRunItem({ state, hit_rate: hitRate, is_archived: isArchived }) {
   const attributes = { href: `?${new URLSearchParams({ run: state.label })}` };
   if (state.label === shownRunName) attributes["aria-current"] = "page";
-  return createItem(`run ${state.label}`, createRow({ ...state, detail: hitRate }, "a", attributes));
+  const value = isArchived ? `${state.value}, archived` : state.value;
+  return createItem(`run ${state.label}`, createRow({ ...state, value, detail: hitRate }, "a", attributes));
 }
 
 export async function updateRunList(runName = shownRunName) {

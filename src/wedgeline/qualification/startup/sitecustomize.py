@@ -1,5 +1,8 @@
 """Python imports this at startup in each process that has this directory on PYTHONPATH, child processes included."""
 
+import sys
+
 from wedgeline.qualification.process_hooks import install_hooks
 
-install_hooks()
+if not sys.flags.isolated:  # The trial of a receiver's interpreter is no node.
+    install_hooks()

@@ -1,1 +1,1 @@
-"""Frame sets: their sender sessions, saved frames and gaps."""
+"""Sender sessions, their reports, and the sealing of a session that has ended without its last report."""

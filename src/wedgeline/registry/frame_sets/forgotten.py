@@ -8,9 +8,12 @@ stored. The nearest forgotten collection below the frame set is therefore taken 
 are kept as attachments.
 """
 
+from typing import Any
+
 from pyroaring import BitMap
 
-from wedgeline.protocol.control import RunInfo
+from wedgeline.errors import PreconditionError
+from wedgeline.protocol.control import CreateRun, RunInfo
 from wedgeline.protocol.limits import MAX_ATTACHMENT_COUNT
 from wedgeline.protocol.records import (
     ID_COUNTER_BITS,
@@ -21,11 +24,80 @@ from wedgeline.protocol.records import (
     unpack_rows,
 )
 from wedgeline.registry import bitmaps
-from wedgeline.registry.replicas.policy import Inventory
+from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.schema import FrameSetRecord, RunRecord
 from wedgeline.registry.state import State
 
 WEDGE_SIZE = 100
+
+
+def format_recovered_name(frame_set_id: int) -> str:
+    return "recovered-{}-{}".format(*split_object_id(frame_set_id))
+
+
+def has_recovered_files(run: RunInfo) -> bool:
+    """Whether `ForgottenRuns` created `run`, or the run that it reprocesses."""
+    return run.file_run_name.rstrip("+") == format_recovered_name(run.frame_set_id)
+
+
+def is_placeholder(run: RunInfo) -> bool:
+    return has_recovered_files(run) and run.original_run is None
+
+
+def has_guessed_id(run: RunInfo) -> bool:
+    """A placeholder without a guess gets a new id, which is higher than that of its frame set."""
+    return is_placeholder(run) and run.run_id < run.frame_set_id
+
+
+def validate_run_id(state: State, request: Any) -> None:
+    """Refuse a `RunRequest` whose run id and frame set a restore has separated.
+
+    `RunNotFoundError` would tell the client that the run is deleted, although its frames can still exist.
+    """
+    run_id = request.source_run_id if isinstance(request, CreateRun) else request.run_id
+    if run_id is None or request.frame_set_id is None:
+        return
+    if run := state.runs.get(run_id):
+        if run.info.frame_set_id == request.frame_set_id:
+            return
+        cause = f"belongs to run {run.info.name}, which has other frames"
+    elif successor := _find_successor(state, run_id, request.frame_set_id):
+        cause = f"names no run, and its frames belong to run {successor.name}"
+    elif _may_be_recovered(state, run_id, request.frame_set_id):
+        cause = "names no run yet, but receivers or the archive may still hold its frames"
+    else:
+        return
+    raise PreconditionError(
+        f"since a registry restore, run_id {run_id} {cause}; "
+        "get the run again by its name, which `wedgeline run list` shows"
+    )
+
+
+def _find_successor(state: State, run_id: int, frame_set_id: int) -> RunInfo | None:
+    """Return the run that a restore has given the frames of the absent run `run_id`."""
+    frame_set = state.frame_sets.get(frame_set_id)
+    if frame_set is None or frame_set_id >> ID_COUNTER_BITS >= state.head.recovery_epoch:
+        return None
+    if run_id in state.tombstones or run_id in state.damaged_records.collection_ids:
+        return None
+    # A deleted placeholder can lack a tombstone. A run that reprocesses it is not its successor.
+    infos = (run.info for run in state.list_runs(frame_set))
+    return next((info for info in infos if is_placeholder(info) or not has_recovered_files(info)), None)
+
+
+def _may_be_recovered(state: State, run_id: int, frame_set_id: int) -> bool:
+    """Whether the forgotten frame set of the absent run `run_id` can still get a run.
+
+    Tombstones expire, so the absence of one does not suffice: a receiver or the archive must be able to have frames.
+    """
+    locations, archive = state.locations, state.copies.archive
+    if not all(map(ForgottenRuns(state).is_forgotten, (run_id, frame_set_id))):
+        return False
+    if archive and archive.scanned_epoch < state.head.recovery_epoch and run_id > archive.deleted_id_bound:
+        return True
+    if not locations.has_all_inventories() or locations.list_absent_receivers():
+        return True
+    return any(series.holds_frames for series in locations.list_unclaimed_series(frame_set_id))
 
 
 class ForgottenRuns:
@@ -34,29 +106,34 @@ class ForgottenRuns:
         self.undescribed_attachments: Inventory = {}
         self._attachments: dict[Series, dict[int, ObjectPointer]] = {}  # The described ones, then by number.
 
-    def create_next_run(self) -> list[Series]:
-        """Return the series of the run that was created, if one was."""
+    def create_next_run(self) -> None:
         state = self._state
         self.undescribed_attachments = {}
         if not state.head.recovery_epoch or not state.locations.has_all_inventories():
-            return []
-        forgotten = sorted(series for series in state.locations.unclaimed if self._is_forgotten(series.collection_id))
+            return
+        forgotten = sorted(series for series in state.locations.unclaimed if self.is_forgotten(series.collection_id))
         run_id = None
         for series in forgotten:
             if not series.holds_frames:
                 run_id = series.collection_id if self._may_be_run(series.collection_id) else run_id
             else:
                 self._create_run(series.collection_id, run_id)
-                return state.locations.list_unclaimed_series(series.collection_id)
-        return []
+                return
 
-    def _is_forgotten(self, collection_id: int) -> bool:
+    def is_forgotten(self, collection_id: int) -> bool:
         state = self._state
         is_known = collection_id in state.frame_sets or collection_id in state.runs or collection_id in state.tombstones
+        is_known |= collection_id in state.damaged_records.collection_ids
         return not is_known and collection_id >> ID_COUNTER_BITS < state.head.recovery_epoch
 
     def _may_be_run(self, collection_id: int) -> bool:
-        return not any(series.holds_frames for series in self._state.locations.list_unclaimed_series(collection_id))
+        """A frame set has objects too, and its frames may be on receivers that are down. Its id must not be taken."""
+        locations = self._state.locations
+        if any(series.holds_frames for series in locations.list_unclaimed_series(collection_id)):
+            return False
+        origin, number = split_object_id(collection_id + 1)
+        has_attachment = number in locations.unclaimed.get(Series(collection_id, origin), ())
+        return has_attachment or all(receiver.is_up or receiver.is_retired for receiver in locations.receivers.values())
 
     def _create_run(self, frame_set_id: int, run_id: int | None) -> None:
         state = self._state
@@ -75,7 +152,7 @@ class ForgottenRuns:
             return
         pointers = self._attachments.pop(series, {})
         attachments = {f"attachment-{number - run_number}": pointers[number] for number in sorted(pointers)}
-        name = "recovered-{}-{}".format(*split_object_id(frame_set_id))
+        name = format_recovered_name(frame_set_id)
         while name in state.runs_by_name:
             name += "+"
         record = FrameSetRecord(frame_set_id, state.list_active_receivers())

@@ -9,7 +9,7 @@ report that returns the position of a call, or a later one, was thus built after
 repeated reports and across takeovers, because positions only rise.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
 import msgspec
 from pyroaring import BitMap
@@ -19,8 +19,8 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.records import ROW
 from wedgeline.protocol.status import Gap
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frame_sets.frame_set import FrameSet, ReportProgress
-from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.model.frame_set import FrameSet, ReportProgress
+from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.schema import SessionRecord
 from wedgeline.registry.state import State
 
@@ -70,7 +70,7 @@ def request_frame_reports(call: PendingCall, frame_set: FrameSet, numbers: BitMa
     )
 
 
-def find_unconfirmed_frames(state: State, call: PendingCall, frame_set: FrameSet) -> BitMap | Topic:
+def find_unconfirmed_frames(state: State, call: PendingCall, frame_set: FrameSet) -> BitMap:
     """Return the failed or lost frames that a silent sender may have saved since, or wait for a responsive sender.
 
     Status must answer while a sender is paused or cut off. It then lists such frames as pending.
@@ -87,7 +87,7 @@ def find_unconfirmed_frames(state: State, call: PendingCall, frame_set: FrameSet
             progress.report_time = state.clock.service
         is_responsive |= state.clock.service - progress.report_time < STATUS_REPORT_TIMEOUT
     if is_responsive:
-        return Topic(TopicKind.REPORT, frame_set.frame_set_id)
+        raise NotReadyError(Topic(TopicKind.REPORT, frame_set.frame_set_id))
     return bitmaps.compute_union(bitmaps.select_partition(frames, record.partition) for record in late_sessions)
 
 
@@ -96,24 +96,3 @@ def mark_pending_gaps(unconfirmed_frames: BitMap, *gap_lists: list[Gap]) -> None
         for index, gap in enumerate(gaps):
             if unconfirmed_frames.range_cardinality(gap.first_frame, gap.last_frame + 1):
                 gaps[index] = msgspec.structs.replace(gap, is_pending=True)
-
-
-def confirm_cluster_gaps(
-    state: State,
-    get_status: Callable[[PendingCall, control.GetClusterStatus], control.Reply],
-    call: PendingCall,
-    request: control.GetClusterStatus,
-) -> control.Reply | Topic:
-    """Answer `request` with `get_status`, under the rule of `find_unconfirmed_frames` for each run."""
-    unconfirmed_frames = {}
-    for frame_set in state.frame_sets.values():
-        if frame_set.active_sessions:
-            if isinstance(frames := find_unconfirmed_frames(state, call, frame_set), Topic):
-                return frames
-            unconfirmed_frames[frame_set] = frames
-    reply = get_status(call, request)
-    assert isinstance(reply, control.ClusterStatusReply)
-    for run in reply.status.runs:
-        if numbers := unconfirmed_frames.get(state.runs_by_name[run.name].frame_set):
-            mark_pending_gaps(numbers, run.gaps, run.lost_frames)
-    return reply

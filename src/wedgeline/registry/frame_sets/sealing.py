@@ -4,13 +4,21 @@ An acknowledged frame is in two failure domains. Once all domains but one refuse
 hold, the session can get no further acknowledgment, and each acknowledged frame is in some list, unless a disk was
 lost meanwhile. Every listed frame is adopted, because the sender may have had its acknowledgment.
 
-A frame is adopted only when it has two copies, never into the partition of another active session, and never at or past
-a fixed frame count. The series of a sealed session is examined again whenever a receiver shows more of it.
+A frame is adopted only when it has two copies, never into the partition of a later active session, and never at or past
+a fixed frame count. The series of a sealed session is examined again whenever a receiver shows more of it. If two
+sessions from before a recovery wrote one frame, the later one has precedence, even if the earlier one is active again.
 
 A saved frame that is lost at its address is *restored* from any other session that holds the same bytes: one whose
 sender repeated it and stopped before its report, or one that the repeat had superseded. One copy is enough for that.
-The unreported repeat of a released frame is restored in the same way.
+
+The unreported repeat of a released frame is restored too, also from a session that is still open, but only once it has
+two copies. A single copy may be stale, and receivers may still be executing the drops of the release, which no
+coordinator can cancel. If that copy is corrupt, restoring it would also turn a discard into a loss. One copy is enough
+for a frame that the archive has lost. It is also enough for an archived frame after `REPEAT_COPY_TIMEOUT`, because only
+a restoration and a further release can free the space of a stale copy.
 """
+
+import math
 
 import numpy as np
 from pyroaring import BitMap
@@ -20,16 +28,18 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, RecordTable, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.forgotten import ForgottenRuns
-from wedgeline.registry.frame_sets.frame_set import Rows, parse_rows, select_rows, sort_unique_rows
 from wedgeline.registry.frame_sets.sessions import ActiveSession, Sessions
-from wedgeline.registry.packed_parts import PartMissError
-from wedgeline.registry.replicas.inventory import Receiver, find_copies
-from wedgeline.registry.replicas.policy import Inventory
+from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.model.inventory import Receiver, find_copies
+from wedgeline.registry.model.packed_parts import PartMissError
+from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
 LAST_DOMAIN_TIMEOUT = 2.0  # How long sealing waits for a last failure domain that seems to be up.
 SECOND_COPY_TIMEOUT = 10.0  # How long it waits for second copies of frames that cannot have been acknowledged.
+REPEAT_COPY_TIMEOUT = 30.0  # How long the restoration of an archived frame waits for its second copy.
+COMPARISON_INTERVAL = 30.0  # A conflicting frame is compared again, because its saved row may have been unreadable.
 
 
 class Sealer:
@@ -38,9 +48,12 @@ class Sealer:
         self._sessions = sessions
         self._forgotten_runs = ForgottenRuns(state)
         self.single_copy_frames: Inventory = {}  # To be adopted after repair has copied them.
+        self.single_copy_repeats: Inventory = {}  # To be restored after repair has copied them.
+        self._repeat_deadlines: dict[Series, float] = {}  # Service times at which `REPEAT_COPY_TIMEOUT` expires.
         self._adoptable_frames: Inventory = {}  # To be adopted when a receiver has described them.
-        self._restorable_frames: Inventory = {}  # Likewise, to be restored.
+        self._restorable_frames: Inventory = {}  # To be restored when a receiver has described them.
         self._conflicting_frames: Inventory = {}  # They have the number of a lost frame, but other bytes.
+        self._comparison_time = 0.0
 
     def _list_readable_receivers(self) -> list[Receiver]:
         return [receiver for receiver in self._state.locations.receivers.values() if receiver.is_readable]
@@ -63,9 +76,26 @@ class Sealer:
         unsaved = bitmaps.create_range(0, MAX_FRAME_COUNT if frame_count is None else frame_count) - frame_set.saved
         once, twice = find_copies(series, unsaved, self._list_readable_receivers())
         for session_id, record in frame_set.active_sessions.items():
-            if session_id != series.origin:
+            if session_id > series.origin:
                 once -= bitmaps.select_partition(once, record.partition)
         return once - twice, once & twice
+
+    def _find_superseded_frames(self, series: Series) -> BitMap:
+        """Return the frames to adopt from a later session than that of `series`, whose reports a recovery discarded.
+
+        That session either repeated the saved bytes, or found the frame unsaved and may have had the acknowledgment.
+        Its single copies have precedence only until `FORGOTTEN_FRAMES_TIMEOUT`, because their repair can fail.
+        """
+        state, frames = self._state, BitMap()
+        frame_set = state.frame_sets.get(series.collection_id)
+        if frame_set is None or series.origin >> ID_COUNTER_BITS >= state.head.recovery_epoch:
+            return frames
+        awaits_repair = self._sessions.awaits_forgotten_frames(frame_set)
+        for other in self._sessions.adoption_series:
+            if other.collection_id == series.collection_id and other.origin > series.origin:
+                single_copy_frames, adoptable_frames = self._find_candidates(other)
+                frames |= adoptable_frames | single_copy_frames if awaits_repair else adoptable_frames
+        return frames
 
     def _find_restorable_frames(self) -> Inventory:
         locations = self._state.locations
@@ -74,17 +104,62 @@ class Sealer:
             if series.holds_frames:
                 bitmaps.add_numbers(lost_frames, series.collection_id, numbers)
         restorable: Inventory = {}
-        if not lost_frames and not locations.resendable:
-            self._conflicting_frames = {}
-            return restorable
         open_session_ids = set(self._sessions.list_open_session_ids())
         for series, numbers in locations.unclaimed.items():
-            if series.holds_frames and series.origin not in open_session_ids:
-                released = numbers & locations.resendable.get(series, BitMap())
-                released &= locations.get_discarded_frames(series.collection_id)
-                frames = released | (numbers & lost_frames.get(series.collection_id, BitMap()))
-                bitmaps.add_numbers(restorable, series, frames - self._conflicting_frames.get(series, BitMap()))
+            if series.holds_frames:
+                bitmaps.add_numbers(restorable, series, locations.find_repeated_frames(series))
+                if series.collection_id in lost_frames and series.origin not in open_session_ids:
+                    # An unreadable copy restores nothing, and must not hold up the release of its wedge.
+                    receivers = [receiver for receiver in locations.receivers.values() if receiver.is_up]
+                    frames = find_copies(series, numbers & lost_frames[series.collection_id], receivers, 1)[0]
+                    bitmaps.add_numbers(restorable, series, frames)
+        if self._state.clock.service >= self._comparison_time:
+            self._comparison_time = self._state.clock.service + COMPARISON_INTERVAL
+            self._conflicting_frames = {}
+        for series, numbers in self._conflicting_frames.items():
+            bitmaps.remove_numbers(restorable, series, numbers)
         return restorable
+
+    def _select_single_copy_repeats(self, series: Series, frames: BitMap) -> BitMap:
+        """Return the released `frames` whose restoration waits for a readable copy in a second failure domain."""
+        copies = self._state.copies.get_frame_copies(series.collection_id)
+        frames = frames & copies.released.numbers
+        if self._state.clock.service >= self._repeat_deadlines.get(series, math.inf):
+            frames &= copies.discarded.numbers
+        elif frames:
+            frames -= copies.find_lost_frames()
+        return frames - find_copies(series, frames, self._list_readable_receivers())[1]
+
+    def _update_single_copy_repeats(self) -> None:
+        previous_deadlines, new_deadline = self._repeat_deadlines, self._state.clock.service + REPEAT_COPY_TIMEOUT
+        self.single_copy_repeats, deadlines = {}, {}
+        for series, frames in self._restorable_frames.items():
+            bitmaps.add_numbers(self.single_copy_repeats, series, self._select_single_copy_repeats(series, frames))
+            if frames - self._state.copies.get_frame_copies(series.collection_id).discarded.numbers:
+                deadlines[series] = previous_deadlines.get(series, new_deadline)
+        self._repeat_deadlines = deadlines
+
+    def find_unadopted_frames(self, frame_set: FrameSet) -> BitMap:
+        """Return the frames that receivers hold, and that will be adopted or restored, or may be after a read error."""
+        retried_frames = bitmaps.compute_union(
+            numbers - frame_set.saved
+            for receiver in self._list_readable_receivers()
+            if receiver.is_retrying_reads
+            for series, numbers in receiver.quarantined.items()
+            if series.collection_id == frame_set.frame_set_id and self._is_adoptable(series)
+        )
+        return retried_frames | bitmaps.compute_union(
+            bitmaps.compute_union([*self._find_candidates(series), self._restorable_frames.get(series, BitMap())])
+            for series in self._sessions.adoption_series | self._restorable_frames
+            if series.collection_id == frame_set.frame_set_id
+        )
+
+    def may_have_unreported_frames(self, frame_set: FrameSet) -> bool:
+        """Whether a sender may have had an acknowledgment that the registry was never told of, or has forgotten."""
+        frame_set_id, reported_series = frame_set.frame_set_id, self._state.locations.reported_series
+        return frame_set_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch or any(
+            Series(frame_set_id, session_id) not in reported_series for session_id in frame_set.sessions
+        )
 
     def _has_quarantined_frames(self, session: ActiveSession) -> bool:
         """Whether a frame that may have been acknowledged has no readable copy, but one that is still being retried."""
@@ -105,7 +180,7 @@ class Sealer:
         ]
 
     def advance_sealing(self) -> None:
-        self._sessions.adoption_series |= dict.fromkeys(self._forgotten_runs.create_next_run())
+        self._forgotten_runs.create_next_run()
         sealing = [session for session in self._sessions.active.values() if session.record.state != SessionState.OPEN]
         examined_series = self._sessions.adoption_series | dict.fromkeys(session.series for session in sealing)
         self.single_copy_frames = {}
@@ -114,13 +189,35 @@ class Sealer:
             single_copy_frames, adoptable_frames = self._find_candidates(series)
             bitmaps.add_numbers(self.single_copy_frames, series, single_copy_frames)
             bitmaps.add_numbers(self._adoptable_frames, series, adoptable_frames)
-        self._sessions.adoption_series = dict.fromkeys([*self.single_copy_frames, *self._adoptable_frames])
+        # A forgotten frame set returns through `ForgottenRuns` or from the archive. Its series wait for that.
+        forgotten = [
+            series
+            for series in examined_series
+            if series.holds_frames and self._forgotten_runs.is_forgotten(series.collection_id)
+        ]
+        self._sessions.adoption_series = dict.fromkeys([*self.single_copy_frames, *self._adoptable_frames, *forgotten])
         self._restorable_frames = self._find_restorable_frames()
+        self._update_single_copy_repeats()
         for session in sealing:
             if self._is_sealing_complete(session):
                 self._sessions.end_session(session, SessionState.SEALED)
 
     def _is_sealing_complete(self, session: ActiveSession) -> bool:
+        """Return whether `session` can end without turning an acknowledged frame into a gap.
+
+        If the sender has listed its acknowledged frames, and they are saved, the inventories add nothing. Otherwise
+        the argument rests on the two copies of an acknowledged frame. A receiver has *answered* once it refuses the
+        session and has sent an inventory after that. A failure domain is *uncertain* if one of its receivers has not
+        answered, or may have lost records. With at most one uncertain domain, no write can get two confirmations any
+        more, and each acknowledged frame has a copy in some inventory. The session therefore ends once nothing in the
+        inventories is left to adopt. If every receiver has answered, no further copy can appear, so lost disks are no
+        reason to wait.
+
+        A listed frame with one copy may have its second in an uncertain domain, so it blocks the session until repair
+        has copied it. Without an uncertain domain it had no acknowledgment, and `SECOND_COPY_TIMEOUT` ends the wait.
+        `LAST_DOMAIN_TIMEOUT` is not needed for safety: it gives a slow domain time to list its frames, so that they
+        are saved before the session ends, and not afterwards.
+        """
         elapsed = self._state.clock.service - session.contact_time
         is_adopted = session.unreported_frames is not None and session.unreported_frames <= session.frame_set.saved
         if (session.record.has_final_report or is_adopted) and elapsed >= LAST_DOMAIN_TIMEOUT:
@@ -133,7 +230,7 @@ class Sealer:
         if session.series in self._restorable_frames and elapsed < LAST_DOMAIN_TIMEOUT:
             return False
         if session.series in self.single_copy_frames:
-            # Full disks must not block a run for ever. If no copy can be hidden or lost, these had no acknowledgment.
+            # Repair cannot make the second copies on full disks, which must not block a run for ever.
             return not uncertain_domains and elapsed >= SECOND_COPY_TIMEOUT
         if not unanswered:
             return True
@@ -143,9 +240,13 @@ class Sealer:
     def list_frames_to_describe(self, receiver: Receiver) -> list[RecordSet]:
         record_sets = []
         remaining_count = MAX_REPORT_ROW_COUNT
-        inventories = (self._forgotten_runs.undescribed_attachments, self._adoptable_frames, self._restorable_frames)
+        adoptable = {
+            series: frames - self._find_superseded_frames(series) for series, frames in self._adoptable_frames.items()
+        }
+        inventories = (self._forgotten_runs.undescribed_attachments, adoptable, self._restorable_frames)
         for series, frames in (item for inventory in inventories for item in inventory.items()):
-            if held := bitmaps.take_lowest(frames & receiver.inventory.get(series, BitMap()), remaining_count):
+            held = (frames & receiver.inventory.get(series, BitMap())) - self.single_copy_repeats.get(series, BitMap())
+            if held := bitmaps.take_lowest(held, remaining_count):
                 record_sets.append(RecordSet.create(series, held))
                 remaining_count -= len(held)
         return record_sets
@@ -158,7 +259,8 @@ class Sealer:
                 self._forgotten_runs.record_description(description)
                 continue
             rows = sort_unique_rows(parse_rows(description.table))[:MAX_REPORT_ROW_COUNT]
-            if frames := bitmaps.convert_to_bitmap(rows["number"]) & self._find_candidates(series)[1]:
+            adoptable_frames = self._find_candidates(series)[1] - self._find_superseded_frames(series)
+            if frames := bitmaps.convert_to_bitmap(rows["number"]) & adoptable_frames:
                 frame_set = self._state.frame_sets[series.collection_id]
                 self._state.save_frames(frame_set, series.origin, select_rows(rows, frames), [])
                 self._state.batches.end_group()
@@ -168,6 +270,8 @@ class Sealer:
 
     def _restore_frames(self, series: Series, rows: Rows) -> None:
         numbers = bitmaps.convert_to_bitmap(rows["number"]) & self._find_restorable_frames().get(series, BitMap())
+        if numbers:
+            numbers -= self._select_single_copy_repeats(series, numbers)
         if not numbers:
             return
         frame_set, rows = self._state.frame_sets[series.collection_id], select_rows(rows, numbers)

@@ -19,9 +19,11 @@ from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import ID_COUNTER_BITS, Series, decode_bitmap
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frame_sets.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.frame_sets.partitions import get_partition_extent
 from wedgeline.registry.frame_sets.report_barrier import record_report
-from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.model.inventory import find_copies
+from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
 from wedgeline.registry.schema import SessionRecord, SessionState
 from wedgeline.registry.state import State
 
@@ -31,7 +33,8 @@ CUT_OFF_TIMEOUT = 3.0  # A sender that is alive, and has not reported for this m
 MAX_REPORT_FAILURE_SIZE = 2 << 20
 # After this many reports over SENDER_SILENCE_TIMEOUT, a sender has reported each acknowledgment from before them.
 CATCH_UP_REPORT_COUNT = 10
-FORGOTTEN_FRAMES_TIMEOUT = 60.0  # From a takeover: how long a finish or a new session waits for their adoption.
+# How long a finish or a new session waits for their adoption, from a takeover or a receiver's first inventory after it.
+FORGOTTEN_FRAMES_TIMEOUT = 60.0
 
 
 @dataclass(eq=False, slots=True)
@@ -45,6 +48,7 @@ class ActiveSession:
     is_disconnected: bool = False  # Its client has had no connection for the grace period, and no report since.
     report_count: int = 0  # Since `disk_loss_time`.
     unreported_frames: BitMap | None = None  # From its sender's request for the next session.
+    is_sender_responsive: bool = False  # It was sealed directly after a report, or at its sender's request.
 
     @property
     def series(self) -> Series:
@@ -61,10 +65,13 @@ class Sessions:
 
     def finish_restore(self) -> None:
         """Seal the sessions from before `registry recover`. Their senders would not repeat a forgotten report."""
-        self._forgotten_frames_deadline = self._state.clock.service + FORGOTTEN_FRAMES_TIMEOUT
+        self.restart_adoption_timeout()
         for session_id, session in self.active.items():
             if session_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch:
                 self.start_sealing(session)
+
+    def restart_adoption_timeout(self) -> None:
+        self._forgotten_frames_deadline = self._state.clock.service + FORGOTTEN_FRAMES_TIMEOUT
 
     def awaits_forgotten_frames(self, frame_set: FrameSet) -> bool:
         """Whether frames that the registry has forgotten through `registry recover` may be about to be adopted."""
@@ -79,16 +86,46 @@ class Sessions:
         is_pending = is_adopting or not state.locations.has_all_inventories()
         return is_pending and state.clock.service < self._forgotten_frames_deadline
 
+    def awaits_adoption(self, frame_set: FrameSet) -> bool:
+        """As `awaits_forgotten_frames`, but also for quarantined frames and, without a timeout, for frames that only
+        the archive or absent receivers hold. A frame count or an exclusion is permanent. A new session must not wait.
+
+        Two absent failure domains can have both copies of a frame, and the only record of the archive that has it.
+        """
+        predates_recovery = frame_set.frame_set_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch
+        absent_domains = {receiver.info.failure_domain for receiver in self._state.locations.list_absent_receivers()}
+        return (
+            (predates_recovery and len(absent_domains) > 1)
+            or self.awaits_forgotten_frames(frame_set)
+            or self._has_quarantined_forgotten_frames(frame_set)
+            or self._state.awaits_adoption(frame_set)
+        )
+
+    def _has_quarantined_forgotten_frames(self, frame_set: FrameSet) -> bool:
+        """Whether a receiver is retrying the read of an unsaved frame of a session from before the recovery."""
+        return any(
+            not numbers <= frame_set.saved
+            for receiver in self._state.locations.receivers.values()
+            if receiver.is_retrying_reads
+            for series, numbers in receiver.quarantined.items()
+            if series.collection_id == frame_set.frame_set_id
+            and series.holds_frames
+            and series.origin >> ID_COUNTER_BITS < self._state.head.recovery_epoch
+        )
+
     def add_session(self, record: SessionRecord) -> None:
         frame_set = self._state.frame_sets[record.frame_set_id]
         self.records[record.session_id] = frame_set.sessions[record.session_id] = record
-        if resendable := self._state.copies.get_frame_copies(record.frame_set_id).stored_bitmaps.get(record.session_id):
-            series = Series(record.frame_set_id, record.session_id)
-            bitmaps.add_numbers(self._state.locations.resendable, series, resendable.numbers)
         if record.state in (SessionState.OPEN, SessionState.SEALING):
             now = self._state.clock.service
             frame_set.active_sessions[record.session_id] = record
             self.active[record.session_id] = ActiveSession(record, frame_set, now, now, self._state.head.position)
+        else:
+            self._record_final_report(record)
+
+    def _record_final_report(self, record: SessionRecord) -> None:
+        if (record.state == SessionState.ENDED or record.has_final_report) and not record.has_unconfirmed_repeats:
+            self._state.locations.mark_series_reported(Series(record.frame_set_id, record.session_id))
 
     def open_session(self, call: PendingCall, request: control.OpenSession) -> control.Reply | Topic:
         state = self._state
@@ -101,6 +138,7 @@ class Sessions:
             previous_session = self.active[request.previous_session_id]
             if request.unreported_frames is not None:
                 previous_session.unreported_frames = decode_bitmap(request.unreported_frames)
+            previous_session.is_sender_responsive = True
             self.start_sealing(previous_session)
         holders = [
             record for record in frame_set.active_sessions.values() if record.partition.overlaps(request.partition)
@@ -118,9 +156,10 @@ class Sessions:
         record = SessionRecord(
             frame_set.frame_set_id, state.allocate_id(), call.client_id, request.request_key, request.partition
         )
-        copies = state.copies.get_frame_copies(frame_set.frame_set_id)
-        if copies.released.numbers:
-            copies.get_bitmap(record.session_id).update_numbers(state.batches, copies.released.numbers)
+        previous = frame_set.sessions.get(request.previous_session_id or 0)
+        if previous and previous.uncertain_extent is not None:  # The sender is alive, and reports what it has lost.
+            previous.uncertain_extent = None
+            state.batches.put_record(previous)
         self.add_session(record)
         state.batches.put_record(record)
         state.notify_frame_set_waiters(frame_set)
@@ -134,20 +173,23 @@ class Sessions:
             frame_set.record.stripe_size,
         )
 
-    def report_frames(self, _: PendingCall, request: control.ReportFrames) -> control.Reply:
+    def report_frames(self, call: PendingCall, request: control.ReportFrames) -> control.Reply | Topic:
         record = self.records.get(request.session_id)
         if record and record.state == SessionState.ENDED and request.is_final:
             return control.ReportReceipt(self._state.batches.position)
         if record is None or record.state != SessionState.OPEN:
             raise SessionSealedError(f"sender session {request.session_id} has ended; open a new one")
         session = self.active[request.session_id]
-        reported_rows = parse_rows(request.table)
+        reported_rows = self._omit_dropped_rows(call, session, parse_rows(request.table))
+        if reported_rows is None:
+            return INVENTORY_TOPIC
         rows = self._select_new_rows(session, reported_rows)
         failures = self._normalize_failures(request.failures)
         self._fix_stripe_size(session.frame_set, request.stripe_size)
         if len(rows) < len(reported_rows):
             repeats = bitmaps.convert_to_bitmap(np.setdiff1d(reported_rows["number"], rows["number"]))
             self._state.locations.record_rewrite(session.series, repeats, self._state.batches.position)
+            self._state.retain_frames(session.frame_set, repeats)
         if len(rows) or failures:
             self._state.save_frames(session.frame_set, record.session_id, rows, failures)
         session.contact_time = self._state.clock.service
@@ -166,6 +208,29 @@ class Sessions:
             record.disk_loss_domains = []
             self._state.batches.put_record(record)
         return record_report(self._state, session.frame_set, request)
+
+    def _omit_dropped_rows(self, call: PendingCall, session: ActiveSession, rows: Rows) -> Rows | None:
+        """Omit the released frames that the inventories do not confirm as repeats. Return None until they are current.
+
+        The report of a released frame is usually that of a repeat, which makes the frame required again. But it can
+        also be late, or sent again after a lost receipt. The release has then followed the write, and stands.
+        As in sealing.py, only two readable copies confirm a repeat, unless the archive has lost the frame. If a copy of
+        an omitted frame may exist, the session keeps its copies after its final report, and sealing restores a repeat.
+        """
+        locations, record = self._state.locations, session.record
+        frames = bitmaps.convert_to_bitmap(rows["number"]) & locations.get_released_frames(record.frame_set_id)
+        if not frames:
+            return rows
+        if not locations.has_inventories_since(call.position) or locations.has_unresolved_drops(session.series, frames):
+            return None
+        receivers = [receiver for receiver in locations.receivers.values() if receiver.is_readable]
+        once, twice = find_copies(session.series, frames, receivers)
+        frames -= twice | (once & self._state.copies.get_frame_copies(record.frame_set_id).find_lost_frames())
+        has_copy = any(receiver.select_stored(session.series, frames) for receiver in receivers)
+        if frames and (has_copy or locations.list_absent_receivers()) and not record.has_unconfirmed_repeats:
+            record.has_unconfirmed_repeats = True
+            self._state.batches.put_record(record)
+        return rows[np.isin(rows["number"], frames.to_array(), invert=True)]
 
     def _fix_stripe_size(self, frame_set: FrameSet, stripe_size: int | None) -> None:
         if stripe_size is not None and frame_set.record.stripe_size is None and not frame_set.saved:
@@ -215,7 +280,11 @@ class Sessions:
     def end_session(self, session: ActiveSession, final_state: SessionState) -> None:
         record, frame_set = session.record, session.frame_set
         record.state = final_state
+        has_reported_all = final_state == SessionState.ENDED or record.has_final_report or session.is_sender_responsive
+        if len(record.disk_loss_domains) >= 2 and not has_reported_all:
+            record.uncertain_extent = get_partition_extent(frame_set, record.partition)
         del self.active[record.session_id], frame_set.active_sessions[record.session_id]
+        self._record_final_report(record)
         self._state.batches.put_record(record)
         self._state.batches.end_group()
         self._state.notify_frame_set_waiters(frame_set)
@@ -284,3 +353,4 @@ class Sessions:
         for session_id in frame_set.sessions:
             del self.records[session_id]
             self.active.pop(session_id, None)
+            self._state.locations.reported_series.discard(Series(frame_set.frame_set_id, session_id))

@@ -1,1 +1,1 @@
-"""Which copies of each record are needed, which exist, and the steps from one to the other."""
+"""Receivers, and the steps from the copies that exist to those that are needed."""

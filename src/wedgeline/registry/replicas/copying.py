@@ -10,13 +10,14 @@ from dataclasses import dataclass
 
 from pyroaring import BitMap
 
+from wedgeline.backoff import compute_backoff
 from wedgeline.protocol.control import Copy
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
 from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.replicas.inventory import Liveness, Receiver
-from wedgeline.registry.replicas.policy import Inventory
+from wedgeline.registry.model.inventory import Liveness, Receiver
+from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.replicas.space import SpaceBudget
 from wedgeline.registry.state import State
 
@@ -35,6 +36,7 @@ class Task:
     series: Series
     numbers: BitMap
     byte_count: int
+    repeats: BitMap  # The `numbers` that were already released when the task was planned.
 
 
 class CopyPlanner:
@@ -45,7 +47,7 @@ class CopyPlanner:
         self.tasks: dict[str, dict[int, Task]] = {}  # By target name, then by task id.
         self._assigned: Inventory = {}
         self._source_loads: Counter[str] = Counter()
-        self._backoffs: dict[tuple[str, str], tuple[float, float]] = {}  # End time and length, by source and target.
+        self._backoffs: dict[tuple[str, str], tuple[float, int]] = {}  # End time and failures, by source and target.
         self._scan_offsets: Counter[str] = Counter()
         self.byte_rate = RateMeter()
 
@@ -53,14 +55,18 @@ class CopyPlanner:
         clock = self._state.clock
         for task_id in sorted(self.tasks.get(target.info.name, {}).keys() - running_task_ids):
             task = self._remove_task(target.info.name, task_id)
+            if task.series.holds_frames:  # A release during the task also applies to the copies that the task made.
+                frames = task.numbers & self._state.locations.get_released_frames(task.series.collection_id)
+                repeats = task.repeats | task.source.select_repeats(task.series, frames)
+                bitmaps.add_numbers(target.released_copies, task.series, frames - repeats)
             pair = (task.source.info.name, target.info.name)
-            end_time, backoff = self._backoffs.get(pair, (0.0, INITIAL_BACKOFF / 2))
+            end_time, failure_count = self._backoffs.get(pair, (0.0, 0))
             if task.numbers <= target.inventory.get(task.series, BitMap()):
                 self.byte_rate.add_amount(clock.monotonic, task.byte_count)
                 self._backoffs.pop(pair, None)
             elif end_time <= clock.service:
-                backoff = min(2 * backoff, MAX_BACKOFF)
-                self._backoffs[pair] = (clock.service + backoff, backoff)
+                backoff = compute_backoff(failure_count + 1, INITIAL_BACKOFF, MAX_BACKOFF)
+                self._backoffs[pair] = (clock.service + backoff, failure_count + 1)
 
     def cancel_copies(self, receiver: Receiver) -> None:
         for target_name, tasks in self.tasks.items():
@@ -98,7 +104,7 @@ class CopyPlanner:
         for inventory in unclaimed_records:
             yield from inventory.items()
         locations = self._state.locations
-        if not (series_list := list(locations.repairable | locations.unspread_metadata)):
+        if not (series_list := list(locations.repairable | locations.metadata_below_target)):
             return
         for receiver in locations.receivers.values():
             if receiver.liveness == Liveness.SUSPECTED and not receiver.has_inventory:
@@ -109,7 +115,10 @@ class CopyPlanner:
         scan_count = max(SERIES_SCAN_BUDGET // len(locations.receivers), 1)
         for series in sorted(series_list[offset : offset + scan_count], key=lambda series: series.holds_frames):
             locations.assess_series(series)
-            yield series, locations.repairable.get(series, BitMap()) | locations.unspread_metadata.get(series, BitMap())
+            yield (
+                series,
+                locations.repairable.get(series, BitMap()) | locations.metadata_below_target.get(series, BitMap()),
+            )
         self._scan_offsets[target.info.name] += scan_count
 
     def _plan_series(self, target: Receiver, series: Series, numbers: BitMap, byte_limit: int) -> list[Copy]:
@@ -122,7 +131,7 @@ class CopyPlanner:
             holder
             for holder in holders
             if holder.is_up
-            and self._backoffs.get((holder.info.name, target.info.name), (0.0, 0.0))[0] <= state.clock.service
+            and self._backoffs.get((holder.info.name, target.info.name), (0.0, 0))[0] <= state.clock.service
         ]
         record_size = max(state.locations.get_mean_size(series), 1) if series in state.locations.required else None
         usable_bytes = self._compute_usable_bytes(target, series, numbers)
@@ -143,7 +152,8 @@ class CopyPlanner:
             bitmaps.add_numbers(self._assigned, series, selected)
             self._source_loads[source.info.name] += 1
             task_id = next(self._task_ids)
-            tasks[task_id] = Task(source, series, selected, len(selected) * (record_size or 1))
+            repeats = selected & state.locations.get_released_frames(series.collection_id)
+            tasks[task_id] = Task(source, series, selected, len(selected) * (record_size or 1), repeats)
             planned.append(Copy(task_id, source.info.name, RecordSet.create(series, selected)))
         return planned
 
@@ -151,8 +161,16 @@ class CopyPlanner:
         """Objects, and the frames that a seal or a drain waits for, are few, so they do not yield to open senders."""
         locations = self._state.locations
         is_required = numbers.intersect(locations.required.get(series, BitMap()))
-        if not is_required and series not in locations.unreported_single_copies:
+        is_unreported = series in locations.unreported_single_copies or self._has_archived_frames(series, numbers)
+        if not (is_required or is_unreported):
             return target.health.free_bytes if target.health else 0
         receiver_count = len(locations.list_writable_receivers())
         ingest_bytes = self._space.estimate_ingest_bytes(receiver_count) if series.holds_frames else 0
         return self._space.compute_spare_bytes(target, ingest_bytes)
+
+    def _has_archived_frames(self, series: Series, numbers: BitMap) -> bool:
+        """Return whether one of `numbers` is a released frame that was not discarded."""
+        frames = numbers & self._state.locations.get_released_frames(series.collection_id)
+        if not (frames and series.holds_frames):
+            return False
+        return not frames <= self._state.copies.get_frame_copies(series.collection_id).discarded.numbers

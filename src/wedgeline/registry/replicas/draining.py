@@ -10,43 +10,90 @@ Retiring a receiver gives up its copies. Where repair makes no new copy, because
 others are read from disk first, as before a `Drop`.
 """
 
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass, field
+
 from pyroaring import BitMap
 
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol.placement import ReceiverState
-from wedgeline.protocol.records import Series
+from wedgeline.protocol.records import Series, count_overlaps
 from wedgeline.registry import bitmaps
-from wedgeline.registry.replicas.inventory import Locations, Receiver, find_copies
-from wedgeline.registry.replicas.policy import COPY_COUNT, Inventory
+from wedgeline.registry.model.inventory import Receiver, find_copies
+from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory
+from wedgeline.registry.replicas.copying import Task
 from wedgeline.registry.replicas.space import SpaceBudget
+from wedgeline.registry.state import State
 from wedgeline.units import format_size
 
 
+@dataclass(slots=True)
+class Drain:
+    requested: Inventory = field(default_factory=dict)  # The records that it has added to `Drainer.unverified`.
+    # The repair copies that were made or are running since its start, by target.
+    repair_copies: dict[Receiver, Inventory] = field(default_factory=dict)
+
+
 class Drainer:
-    def __init__(self, locations: Locations, space: SpaceBudget) -> None:
-        self._locations = locations
+    def __init__(self, state: State, space: SpaceBudget) -> None:
+        self._state = state
+        self._locations = state.locations
         self._space = space
-        self._examined_receivers: set[Receiver] = set()
+        self._drains: dict[Receiver, Drain] = {}  # By draining receiver.
         self.unverified: Inventory = {}  # Required records whose copies elsewhere `trimming` has yet to confirm.
 
     def request_verifications(self) -> None:
         locations = self._locations
         draining = locations.list_draining_receivers()
-        self._examined_receivers.intersection_update(draining)
+        self._drains = {receiver: self._drains.get(receiver) or Drain() for receiver in draining}
         if not draining:
             self.unverified.clear()
         for series, numbers in list(self.unverified.items()):
             needed = (numbers & locations.required.get(series, BitMap())) - locations.lost.get(series, BitMap())
-            bitmaps.remove_numbers(self.unverified, series, numbers - needed)
-        for receiver in draining:
-            if receiver.is_up and receiver not in self._examined_receivers and locations.has_all_inventories():
-                self._examined_receivers.add(receiver)
-                replicas = [other for other in locations.receivers.values() if other.counts_as_replica]
-                for series, numbers in receiver.inventory.items():
-                    required = series, numbers & locations.required.get(series, BitMap())
-                    for current_series, held in (required, *locations.iter_current_addresses(series, numbers)):
-                        replicated = find_copies(current_series, held, replicas)[1]
-                        bitmaps.add_numbers(self.unverified, current_series, replicated)
+            if abandoned := numbers - needed:
+                bitmaps.remove_numbers(self.unverified, series, abandoned)
+                for drain in self._drains.values():
+                    bitmaps.remove_numbers(drain.requested, series, abandoned)
+        for receiver, drain in self._drains.items():
+            if receiver.is_up and locations.has_all_inventories():
+                for series, numbers in self._iter_records_to_verify(receiver, drain):
+                    bitmaps.add_numbers(drain.requested, series, numbers)
+                    bitmaps.add_numbers(self.unverified, series, numbers)
+
+    def record_repair_copies(self, target: Receiver, running_tasks: Collection[Task]) -> None:
+        """Add the records of `running_tasks`, and remove those that an ended task has not stored on `target`."""
+        for drain in self._drains.values():
+            copies = drain.repair_copies[target] = {
+                series: numbers & target.inventory.get(series, BitMap())
+                for series, numbers in drain.repair_copies.get(target, {}).items()
+            }
+            for task in running_tasks:
+                bitmaps.add_numbers(copies, task.series, task.numbers)
+
+    def _iter_records_to_verify(self, receiver: Receiver, drain: Drain) -> Iterator[tuple[Series, BitMap]]:
+        """Yield the required addresses of the records on `receiver` that have two other copies without a repair.
+
+        Every input can change during a drain: either inventory, the state of another holder, and what is required.
+        """
+        locations = self._locations
+        for series, numbers in receiver.inventory.items():
+            required = numbers & locations.required.get(series, BitMap())
+            superseded = locations.iter_current_addresses(series, numbers - required)
+            for current_series, held in ((series, required), *superseded):
+                unrequested = held - drain.requested.get(current_series, BitMap())
+                if unrequested and (replicated := self._select_replicated(current_series, unrequested, drain)):
+                    yield current_series, replicated
+
+    def _select_replicated(self, series: Series, numbers: BitMap, drain: Drain) -> BitMap:
+        """Return the `numbers` that are in `COPY_COUNT` failure domains without `drain.repair_copies`."""
+        by_domain: dict[str, BitMap] = {}
+        for holder in self._locations.receivers.values():
+            if holder.counts_as_replica and series in holder.inventory:
+                repaired = drain.repair_copies.get(holder, {}).get(series, BitMap())
+                bitmaps.add_numbers(
+                    by_domain, holder.info.failure_domain, (numbers & holder.inventory[series]) - repaired
+                )
+        return count_overlaps(by_domain.values(), COPY_COUNT)[-1]
 
     def validate_drain(self, receiver: Receiver) -> None:
         locations, name = self._locations, receiver.info.name
@@ -76,16 +123,17 @@ class Drainer:
         return {
             series: needed
             for series, numbers in self._locations.unclaimed.items()
-            if series in receiver.inventory
-            and (needed := self._select_needed(series, numbers & receiver.inventory[series], targets))
+            if (held := receiver.select_stored(series, numbers))
+            and (needed := self._select_needed(series, held, targets))
         }
 
     def _select_needed(self, series: Series, numbers: BitMap, targets: list[Receiver]) -> BitMap:
         """Return the `numbers` whose content has a target, or may get one, and lacks two copies on `targets`."""
         locations = self._locations
-        numbers = numbers - locations.get_discarded_records(series)
+        numbers = numbers - locations.get_droppable_records(series)
         numbers -= find_copies(series, numbers, targets)[1]
-        for current_series, superseded in locations.iter_current_addresses(series, numbers):
+        identical_frames = numbers - locations.select_possible_conflicts(series, numbers)
+        for current_series, superseded in locations.iter_current_addresses(series, identical_frames):
             numbers = numbers - find_copies(current_series, superseded, targets)[1]
         return numbers
 
@@ -93,11 +141,13 @@ class Drainer:
         if receiver.disk_ids is None:
             return True
         refuses_writes = receiver.is_up and receiver.applied_position > receiver.drain_position
-        is_verified = receiver in self._examined_receivers and not self.unverified
-        return refuses_writes and is_verified and not self._holds_needed_copy(receiver)
+        if not (refuses_writes and self._locations.has_all_inventories()) or self.unverified:
+            return False
+        records_to_verify = self._iter_records_to_verify(receiver, self._drains.get(receiver) or Drain())
+        return not self._holds_needed_copy(receiver) and not any(records_to_verify)
 
     def _holds_needed_copy(self, receiver: Receiver) -> bool:
-        """A quarantined copy may become readable again, so it counts too. An unclaimed one does not count for ever."""
+        """A quarantined copy may become readable again. It counts without a timeout if it may be acknowledged."""
         targets, required = self._locations.list_writable_receivers(), self._locations.required
         quarantined = receiver.quarantined
         if not receiver.is_retrying_reads:
@@ -108,9 +158,29 @@ class Drainer:
             for series, numbers in inventory.items()
         )
 
+    def _iter_quarantined_frames(self, receiver: Receiver) -> Iterator[tuple[Series, BitMap]]:
+        """Yield the needed unclaimed frames that `receiver` cannot read, and that may have been acknowledged."""
+        locations, targets = self._locations, self._locations.list_writable_receivers()
+        for series, numbers in receiver.quarantined.items():
+            if series.holds_frames and series not in locations.reported_series:
+                yield series, self._select_needed(series, numbers & locations.unclaimed.get(series, BitMap()), targets)
+
+    def count_unreadable_frames(self, receiver: Receiver) -> int:
+        """Count the unclaimed quarantined frames on `receiver` that no receiver and no archive file can supply."""
+        locations, frame_count = self._locations, 0
+        for series, frames in self._iter_quarantined_frames(receiver):
+            frames -= find_copies(series, frames, locations.receivers.values(), 1)[0]
+            for current_series, saved_frames in list(locations.iter_current_addresses(series, frames)):
+                frames -= saved_frames - locations.lost.get(current_series, BitMap())
+            if released_frames := frames & locations.get_released_frames(series.collection_id):
+                copies = self._state.copies.get_frame_copies(series.collection_id)
+                frames -= released_frames - copies.find_lost_frames() - copies.discarded.numbers
+            frame_count += len(frames)
+        return frame_count
+
     def count_remaining_records(self, receiver: Receiver) -> int:
         locations = self._locations
-        return sum(
+        return sum(len(frames) for _, frames in self._iter_quarantined_frames(receiver)) + sum(
             numbers.intersection_cardinality(held[series])
             for records, held in (
                 (locations.repairable, receiver.inventory),

@@ -6,6 +6,10 @@ of its own, so one that stays unused is ended by a tombstone, which also refuses
 
 The decision is persisted, and a `Drop` follows only from the persisted record. Nothing is decided for an id from before
 `registry recover`, because the registry may have forgotten the commit or the run that refers to it.
+
+A tombstone is removed once it has outlasted every late request, and every receiver has shown that it holds nothing of
+the collection. The archives keep the files of a deleted run, so each records the highest such id. Every lower id was
+issued `TOMBSTONE_SECONDS` earlier, so a restore of any later state forgets no run that has one.
 """
 
 from pyroaring import BitMap
@@ -18,6 +22,7 @@ from wedgeline.registry.schema import OrphanRecord, TombstoneRecord
 from wedgeline.registry.state import State
 
 SCAN_INTERVAL = 1.0
+TOMBSTONE_SECONDS = 600.0  # The least time for which a tombstone is kept.
 MAX_DECISION_COUNT = 4096  # Objects of one series in one scan.
 
 
@@ -27,12 +32,12 @@ class OrphanCollector:
         self._scheduler = scheduler
         self._packer = packer
         self._scan_time = 0.0
+        self._tombstone_scan_time = 0.0
+        self._scanned_tombstones: set[int] = set()
         self._reservations: dict[int, tuple[int, float]] = {}  # Attachment count and deadline, by run id.
 
     def restore_record(self, record: OrphanRecord) -> None:
-        self._state.locations.discard_objects(
-            Series(record.collection_id, record.origin), decode_bitmap(record.numbers)
-        )
+        self._state.locations.add_orphans(Series(record.collection_id, record.origin), decode_bitmap(record.numbers))
 
     def collect_orphans(self) -> None:
         state, locations = self._state, self._state.locations
@@ -40,18 +45,21 @@ class OrphanCollector:
             return
         self._scan_time = state.clock.service + SCAN_INTERVAL
         self._forget_dropped_orphans()
+        self._remove_tombstones()
         issued_ids = range(max(state.head.recovery_epoch, 1) << ID_COUNTER_BITS, state.next_id)
         attachment_counts: dict[int, int] = {}
         for series in [series for series in locations.unclaimed if not series.holds_frames]:
             collection_id = series.collection_id
+            if collection_id in state.damaged_records.collection_ids:
+                continue
             if collection_id in state.runs or collection_id in state.frame_sets:
-                self._discard_objects(series, issued_ids)
+                self._decide_orphans(series, issued_ids)
             elif collection_id in issued_ids and collection_id not in state.tombstones:
                 count = len(locations.unclaimed[series])
                 attachment_counts[collection_id] = attachment_counts.get(collection_id, 0) + count
         self._expire_reservations(attachment_counts)
 
-    def _discard_objects(self, series: Series, issued_ids: range) -> None:
+    def _decide_orphans(self, series: Series, issued_ids: range) -> None:
         state, locations = self._state, self._state.locations
         locations.assess_series(series)
         numbers = bitmaps.take_lowest(locations.unclaimed.get(series, BitMap()), MAX_DECISION_COUNT)
@@ -61,7 +69,7 @@ class OrphanCollector:
             for number in numbers
             if first_id + number in issued_ids and not self._is_in_use(series.collection_id, first_id + number)
         ):
-            locations.discard_objects(series, orphans)
+            locations.add_orphans(series, orphans)
             state.batches.put_record(OrphanRecord(*series, bitmaps.serialize_bitmap(locations.orphans[series])))
             state.batches.end_group()
 
@@ -82,6 +90,25 @@ class OrphanCollector:
                 state.locations.mark_dirty(series, numbers)
                 state.batches.delete_key(OrphanRecord.format_key(*series))
                 state.batches.end_group()
+
+    def _remove_tombstones(self) -> None:
+        state, locations = self._state, self._state.locations
+        if state.clock.service < self._tombstone_scan_time or locations.list_absent_receivers():
+            return
+        if state.copies.archive and state.copies.archive.scanned_epoch < state.head.recovery_epoch:
+            return
+        self._tombstone_scan_time = state.clock.service + TOMBSTONE_SECONDS
+        held_ids = (receiver.list_collection_ids() for receiver in locations.receivers.values() if receiver.is_up)
+        collection_ids = sorted(self._scanned_tombstones.difference(*held_ids))
+        for archive in state.copies.archives.values() if collection_ids else ():
+            if archive.scanned_epoch >= state.head.recovery_epoch:
+                archive.deleted_id_bound = max(archive.deleted_id_bound, collection_ids[-1])
+                state.batches.put_record(archive)
+        for collection_id in collection_ids:
+            state.tombstones.remove(collection_id)
+            state.batches.delete_key(TombstoneRecord.format_key(collection_id))
+            state.batches.end_group()
+        self._scanned_tombstones = state.tombstones.copy()
 
     def _expire_reservations(self, attachment_counts: dict[int, int]) -> None:
         state, now = self._state, self._state.clock.service

@@ -1,23 +1,29 @@
 """Receivers: membership, liveness, and their inventory streams."""
 
+from collections.abc import Callable
+from typing import TypeVar
+
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.errors import InvalidRequestError, PreconditionError
+from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError, WedgelineError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import Series
+from wedgeline.protocol.placement import Membership, ReceiverState
+from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frame_sets.frame_set import parse_rows
+from wedgeline.registry.frame_sets.conflicts import compare_frames, list_frames_to_compare
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
-from wedgeline.registry.parking import PendingCall, Topic, TopicKind
-from wedgeline.registry.replicas.inventory import Liveness, Receiver
-from wedgeline.registry.replicas.policy import Inventory
+from wedgeline.registry.model.frame_set import parse_rows
+from wedgeline.registry.model.inventory import Liveness, Receiver
+from wedgeline.registry.model.replica_policy import Inventory
+from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic
+from wedgeline.registry.replicas.identity import choose_failure_domain, review_disks
 from wedgeline.registry.replicas.reconciler import Reconciler
 from wedgeline.registry.schema import MembershipRecord
 from wedgeline.registry.state import State
+from wedgeline.registry.timer_failures import TimerFailures
 
 RECEIVER_SILENCE_TIMEOUT = 2.0
 RECONNECT_TIMEOUT = 3.0  # For finding the active coordinator after a takeover or an outage.
@@ -27,10 +33,14 @@ MAX_RECEIVER_COUNT = 512
 MAX_DISK_COUNT = 64
 
 Changes = list[tuple[Series, BitMap]]
+_Result = TypeVar("_Result")
 
 
 class Receivers:
-    def __init__(self, state: State, sessions: Sessions, sealer: Sealer, reconciler: Reconciler) -> None:
+    def __init__(
+        self, state: State, sessions: Sessions, sealer: Sealer, reconciler: Reconciler, failures: TimerFailures
+    ) -> None:
+        self._failures = failures
         self._state = state
         self._sessions = sessions
         self._sealer = sealer
@@ -43,9 +53,51 @@ class Receivers:
         for info, disk_ids in record.receivers:
             liveness = Liveness.DOWN if disk_ids is None else Liveness.AWAITED
             receiver = Receiver(info, disk_ids, liveness=liveness, drain_position=state.head.position)
+            identity = record.identities.get(info.name, ("", dict.fromkeys(disk_ids or [], "")))
+            receiver.boot_id, receiver.known_disks = identity
             self._locations.receivers[info.name] = receiver
 
+    def finish_restore(self) -> None:
+        """A recovered registry may have forgotten the first sync of any configured receiver, and so awaits each."""
+        state, receivers = self._state, self._locations.receivers
+        is_changed = not state.membership.version
+        for info in state.settings.receivers if is_changed or state.head.recovery_epoch else ():
+            receiver = receivers.setdefault(info.name, Receiver(info))
+            if state.head.recovery_epoch and receiver.disk_ids is None and not receiver.is_retired:
+                receiver.disk_ids, receiver.liveness, is_changed = [], Liveness.AWAITED, True
+        if is_changed:
+            state.save_membership()
+
     def sync_receiver(self, call: PendingCall, request: control.SyncReceiver) -> control.Reply:
+        """The receiver repeats a message for ever, so an exception suspends its step. The other steps proceed."""
+        name = request.receiver.name
+
+        def run_step(title: str, step: Callable[[], _Result]) -> _Result | None:
+            now = self._state.clock.monotonic
+            return self._failures.run_task(f"{title} of {name:.200}", step, now, (WedgelineError, NotReadyError))
+
+        progress = run_step("the inventory stream", lambda: self._apply_message(call, request))
+        if progress is None:
+            raise UnavailableError(f"the inventory stream of {name:.200} is suspended; see `wedgeline status`")
+        (is_in_stream, is_next), receiver = progress, self._locations.receivers[name]
+        frames = run_step("the adoption of frames", lambda: self._apply_descriptions(receiver, request))
+        tasks = None
+        if is_next and request.is_complete:
+            tasks = run_step("the planning of tasks", lambda: self._reconciler.plan_tasks(receiver, request))
+        return control.ReceiverDirective(
+            self._state.membership,
+            self._sessions.list_open_session_ids(),
+            self._state.next_id,
+            needs_full_inventory=not is_in_stream,
+            deleted_collection_ids=self._reconciler.list_deleted_collections(receiver),
+            describe=frames or [],
+            tasks=tasks or [],
+            disk_refusal=receiver.disk_refusal,
+            archive=self._state.copies.get_registration(),
+        )
+
+    def _apply_message(self, call: PendingCall, request: control.SyncReceiver) -> tuple[bool, bool]:
+        """Return whether `request` belongs to the receiver's present stream, and whether it was the next message."""
         added = [(records.series, records.decode_numbers()) for records in request.added]
         removed = [(records.series, records.decode_numbers()) for records in request.removed]
         quarantined = {records.series: records.decode_numbers() for records in request.quarantined}
@@ -53,7 +105,7 @@ class Receivers:
             parse_rows(description.table)
         self._sessions.record_receiver_contact(request.heard_session_ids)
         self._suspect_unreported_loss(request)
-        receiver = self._register_receiver(request.receiver, request.health.disk_ids)
+        receiver = self._register_receiver(request)
         if receiver.health:
             written_bytes = max(request.health.written_bytes - receiver.health.written_bytes, 0)
             receiver.write_rate.add_amount(self._state.clock.monotonic, written_bytes)
@@ -78,18 +130,17 @@ class Receivers:
                 receiver.awaited_message_count = max(receiver.awaited_message_count - 1, 0)
                 self._restore_undropped_copies(receiver)
                 self._mark_up(receiver)
+        return is_in_stream, is_next
+
+    def _apply_descriptions(self, receiver: Receiver, request: control.SyncReceiver) -> list[RecordSet]:
+        """Return the frames to describe next."""
         self._sealer.adopt_frames(request.descriptions)
         self._state.save_recovered_rows(request.descriptions)
-        collection_ids = receiver.collection_ids.union(series.collection_id for series in quarantined)
-        return control.ReceiverDirective(
-            self._state.membership,
-            self._sessions.list_open_session_ids(),
-            self._state.next_id,
-            needs_full_inventory=not is_in_stream,
-            deleted_collection_ids=sorted(self._state.tombstones & collection_ids),
-            describe=self._sealer.list_frames_to_describe(receiver)
-            or self._state.row_recovery.list_frames_to_describe(receiver),
-            tasks=self._reconciler.plan_tasks(receiver, request) if is_next and request.is_complete else [],
+        compare_frames(self._state, request.descriptions)
+        return (
+            self._sealer.list_frames_to_describe(receiver)
+            or self._state.row_recovery.list_frames_to_describe(receiver)
+            or list_frames_to_compare(self._state, receiver)
         )
 
     def _suspect_unreported_loss(self, request: control.SyncReceiver) -> None:
@@ -104,26 +155,59 @@ class Receivers:
         if request.applied_position == Position() or request.health.corrupt_record_count:
             self._sessions.record_disk_loss(receiver.info.failure_domain)
 
-    def _register_receiver(self, info: ReceiverInfo, disk_ids: list[str]) -> Receiver:
-        receiver = self._locations.receivers.get(info.name)
-        info = msgspec.structs.replace(info, state=receiver.info.state if receiver else ReceiverState.ACTIVE)
-        if receiver and (info, disk_ids) == (receiver.info, receiver.disk_ids):
+    def _register_receiver(self, request: control.SyncReceiver) -> Receiver:
+        receivers, disk_ids = self._locations.receivers, request.health.disk_ids
+        receiver = receivers.get(request.receiver.name)
+        info = msgspec.structs.replace(
+            request.receiver,
+            failure_domain=choose_failure_domain(request, receivers.values()),
+            state=receiver.info.state if receiver else ReceiverState.ACTIVE,
+        )
+        disks = {disk_id: request.mount_points.get(disk_id, "") for disk_id in disk_ids}
+        is_changed = not receiver or (info, disk_ids, request.boot_id) != (
+            receiver.info,
+            receiver.disk_ids,
+            receiver.boot_id,
+        )
+        if receiver and not is_changed and disks.items() <= receiver.known_disks.items():
             return receiver
         limits.validate_name("receiver name", info.name)
         limits.validate_range("receiver port", info.port, 1, 65535)
         limits.validate_range("disk count", len(disk_ids), 0, MAX_DISK_COUNT)
-        text_size = len("".join([info.host, info.failure_domain, *disk_ids]).encode())
-        limits.validate_range("the size of the host, failure domain and disk ids", text_size, 1, limits.MAX_TEXT_LENGTH)
+        text_size = len("".join([info.host, info.failure_domain, request.boot_id, *disk_ids, *disks.values()]).encode())
+        limits.validate_range("the size of the host, failure domain and disks", text_size, 1, limits.MAX_TEXT_LENGTH)
         if receiver is None:
-            limits.validate_range("receiver count", len(self._locations.receivers) + 1, 1, MAX_RECEIVER_COUNT)
-            receiver = self._locations.receivers[info.name] = Receiver(info)
-        if not set(receiver.disk_ids or []) <= set(disk_ids) and not receiver.is_retired:
-            self._sessions.record_disk_loss(receiver.info.failure_domain)
-        receiver.info = info
-        receiver.disk_ids = disk_ids
-        self._locations.mark_receiver_dirty(receiver)
-        self._state.save_membership()
+            limits.validate_range("receiver count", len(receivers) + 1, 1, MAX_RECEIVER_COUNT)
+            receiver = receivers[info.name] = Receiver(info)
+        if receiver.disk_ids is not None and not receiver.is_retired:
+            has_lost_disk = not set(receiver.disk_ids) <= set(disk_ids)
+            if has_lost_disk or info.failure_domain != receiver.info.failure_domain:  # Losses are recorded by domain.
+                self._sessions.record_disk_loss(receiver.info.failure_domain)
+                self._sessions.record_disk_loss(info.failure_domain)
+        receiver.info, receiver.disk_ids, receiver.boot_id = info, disk_ids, request.boot_id
+        known_disks = receiver.known_disks
+        review_disks(receiver, disks, receivers.values())
+        if is_changed or receiver.known_disks != known_disks:
+            self._locations.mark_receiver_dirty(receiver)
+            self._state.save_membership()
         return receiver
+
+    def accept_disks(self, _: PendingCall, request: control.AcceptDisks) -> control.Reply:
+        receiver = self._get_receiver(request.name)
+        if not receiver.is_up:
+            raise PreconditionError(f"{request.name} is down; start it on its new disks first")
+        if receiver.disk_refusal:
+            receiver.known_disks = dict.fromkeys(receiver.disk_ids or [], "")  # Its next message has the mount points.
+            receiver.disk_refusal = None
+            self._locations.mark_receiver_dirty(receiver)
+            self._state.save_membership()
+        return control.Done()
+
+    def _get_receiver(self, name: str) -> Receiver:
+        if name not in self._locations.receivers:
+            names = ", ".join(self._locations.receivers)
+            raise InvalidRequestError(f"no receiver is named {name!r:.200}; the names are {names}")
+        return self._locations.receivers[name]
 
     def _apply_changes(self, receiver: Receiver, added: Changes, removed: Changes) -> None:
         inventory = receiver.inventory if receiver.staged_inventory is None else receiver.staged_inventory
@@ -153,6 +237,7 @@ class Receivers:
         for series in receiver.quarantined | quarantined:
             numbers, previous = quarantined.get(series, BitMap()), receiver.quarantined.get(series, BitMap())
             self._locations.mark_dirty(series, numbers ^ previous)
+            bitmaps.remove_numbers(receiver.droppable_quarantined, series, previous - numbers)
             if numbers - previous:
                 receiver.quarantine_deadline = self._state.clock.service + QUARANTINE_TIMEOUT
         receiver.quarantined = quarantined
@@ -173,6 +258,8 @@ class Receivers:
             receiver.staged_inventory = None
             self._detect_lost_frames(receiver, previous)
             receiver.collection_ids = {series.collection_id for series in receiver.inventory}
+            if not receiver.has_inventory:
+                self._sessions.restart_adoption_timeout()
             receiver.has_inventory = True
         if not receiver.is_up:
             receiver.liveness = Liveness.UP
@@ -214,10 +301,7 @@ class Receivers:
                 receiver.stream_key = ""  # If it returns, it must send its whole inventory.
 
     def drain_receiver(self, _: PendingCall, request: control.DrainReceiver) -> control.Reply | Topic:
-        receiver = self._locations.receivers.get(request.name)
-        if receiver is None:
-            names = ", ".join(self._locations.receivers)
-            raise InvalidRequestError(f"no receiver is named {request.name!r:.200}; the names are {names}")
+        receiver = self._get_receiver(request.name)
         if request.is_dead and request.cancel:
             raise InvalidRequestError("a drain cannot be cancelled with `dead`; pass only one of them")
         if request.cancel:
@@ -231,7 +315,7 @@ class Receivers:
             self._set_state(receiver, ReceiverState.RETIRED)
         elif receiver.info.state == ReceiverState.ACTIVE:
             if not self._locations.has_all_inventories():
-                return Topic(TopicKind.SESSION)  # The machine notifies this topic at each tick.
+                return INVENTORY_TOPIC
             self._reconciler.drainer.validate_drain(receiver)
             receiver.drain_position = self._state.batches.position
             self._set_state(receiver, ReceiverState.DRAINING)

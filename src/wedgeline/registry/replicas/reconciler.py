@@ -1,11 +1,12 @@
-"""Compares the targets of `policy` with the inventories, and tells each receiver what to copy, verify and drop.
+"""Compares the targets of `replica_policy` with the inventories, and tells receivers what to copy, verify and drop.
 
 Repair, draining and sealing only state which records need a copy; trimming, orphan collection and the release of
-archived frames only state which copies are not needed. Every `Copy` and every `Drop` is issued here.
+archived frames only state which copies are not needed. Every `Copy`, `Drop` and deletion is issued here.
 
-A `Drop` can race a loss, so it is the dangerous half. It is issued for a record with the target none, or for a copy of
-a required record whose other copies have just been read from disk (`trimming`). Both follow from durable state, and
-like every answer, a directive leaves only when the writes before it are confirmed. A deposed coordinator issues none.
+A `Drop` can race a loss, so it is the dangerous half. It is issued for a record with the target none, for a copy that
+was listed at the release of its frame, or for a copy of a required record whose other copies have just been read from
+disk (`trimming`). Each follows from durable state, and like every answer, a directive leaves only when the writes
+before it are confirmed. A deposed coordinator issues none.
 
 From the moment of a `Drop`, no coordinator counts that copy, however long the receiver takes to execute it. This one
 moves it from `Receiver.inventory` to `Receiver.dropping` until the receiver's next message. That message, like each
@@ -23,11 +24,11 @@ from wedgeline.protocol.records import RecordSet
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.model.inventory import Receiver
+from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.replicas.copying import CopyPlanner
 from wedgeline.registry.replicas.draining import Drainer
-from wedgeline.registry.replicas.inventory import Receiver
 from wedgeline.registry.replicas.orphans import OrphanCollector
-from wedgeline.registry.replicas.policy import Inventory
 from wedgeline.registry.replicas.space import SpaceBudget
 from wedgeline.registry.replicas.trimming import Trimmer
 from wedgeline.registry.replicas.unreported import UnreportedFrames
@@ -46,7 +47,7 @@ class Reconciler:
         self._space = SpaceBudget(state, sessions)
         self.orphans = orphans
         self.copier = CopyPlanner(state, self._space, task_ids)
-        self.drainer = Drainer(state.locations, self._space)
+        self.drainer = Drainer(state, self._space)
         self.trimmer = Trimmer(state, sessions, task_ids, self.drainer.unverified)
         self._unreported = UnreportedFrames(state, sessions)
         self._draining_records: list[Inventory] = []  # Unclaimed records that need a copy.
@@ -69,14 +70,21 @@ class Reconciler:
         self.trimmer.collect_confirmations(receiver, request.running_task_ids, request.confirmed_task_ids)
         unclaimed_records = [
             self._sealer.single_copy_frames,
+            self._sealer.single_copy_repeats,
             self._unreported.find_repairable_frames(),
             *self._draining_records,
         ]
-        return [
+        tasks: list[ReplicaTask] = [
             *self._issue_drops(receiver),
             *self.trimmer.take_verifications(receiver),
             *self.copier.plan_copies(receiver, unclaimed_records),
         ]
+        self.drainer.record_repair_copies(receiver, self.copier.tasks.get(receiver.info.name, {}).values())
+        return tasks
+
+    def list_deleted_collections(self, receiver: Receiver) -> list[int]:
+        """Return the collections with a tombstone of which `receiver` still holds a record."""
+        return sorted(self._state.tombstones & receiver.list_collection_ids())
 
     def cancel_tasks(self, receiver: Receiver) -> None:
         """Forget the tasks that involve `receiver`, so that their records are planned again."""
@@ -85,10 +93,19 @@ class Reconciler:
 
     def _issue_drops(self, receiver: Receiver) -> list[Drop]:
         locations, records = self._locations, self.trimmer.take_drops(receiver)
-        for series in locations.discardable:
+        for series, frames in receiver.droppable_quarantined.items():
+            bitmaps.add_numbers(receiver.released_copies, series, frames)
+        for series in list(itertools.islice(receiver.released_copies, MAX_DROP_SERIES_COUNT)):
+            numbers = receiver.released_copies.pop(series) & locations.get_released_frames(series.collection_id)
+            numbers = receiver.select_stored(series, numbers)
+            identical_frames = numbers - locations.select_possible_conflicts(series, numbers)
+            bitmaps.add_numbers(records, series, bitmaps.take_lowest(identical_frames, MAX_DROP_RECORD_COUNT))
+            bitmaps.add_numbers(receiver.released_copies, series, numbers - records.get(series, BitMap()))
+        for series in locations.droppable:
             if len(records) < MAX_DROP_SERIES_COUNT:
-                numbers = receiver.select_stored(series, locations.get_discarded_records(series))
+                numbers = receiver.select_stored(series, locations.get_droppable_records(series))
                 bitmaps.add_numbers(records, series, bitmaps.take_lowest(numbers, MAX_DROP_RECORD_COUNT))
+        receiver.issued_drops = records
         for series, numbers in records.items():
             locations.withdraw_copies(receiver, series, numbers & receiver.inventory.get(series, BitMap()))
         epoch, disk_ids = self._state.head.position.epoch, receiver.disk_ids or []

@@ -3,8 +3,8 @@
 from collections import Counter
 
 from wedgeline.registry.frame_sets.sessions import Sessions
-from wedgeline.registry.replicas.inventory import Receiver, group_by_domain
-from wedgeline.registry.replicas.policy import COPY_COUNT, Inventory
+from wedgeline.registry.model.inventory import Receiver, group_by_domain
+from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory
 from wedgeline.registry.state import State
 
 HEADROOM_SHARE = 0.1  # Of a receiver's size. It stays free for the next run, also while no sender is open.

@@ -18,11 +18,11 @@ from pyroaring import BitMap
 
 from wedgeline.protocol.control import Verify
 from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE, Placement, choose_stripe_size
-from wedgeline.protocol.records import RecordSet, Series
+from wedgeline.protocol.records import RecordSet, Series, count_overlaps
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.sessions import Sessions
-from wedgeline.registry.replicas.inventory import Receiver, count_overlaps
-from wedgeline.registry.replicas.policy import COPY_COUNT, Inventory
+from wedgeline.registry.model.inventory import Receiver
+from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory
 from wedgeline.registry.state import State
 
 TRIM_SIZE = 128_000_000
@@ -89,9 +89,9 @@ class Trimmer:
         if series in locations.surplus:
             yield series, locations.surplus[series]
         if series.origin not in self._sessions.active:  # Its sender may be counting a repeat that it has not reported.
-            for current_series, numbers in locations.iter_current_addresses(
-                series, locations.unclaimed.get(series, BitMap())
-            ):
+            unclaimed = locations.unclaimed.get(series, BitMap())
+            unclaimed = unclaimed - locations.select_possible_conflicts(series, unclaimed)
+            for current_series, numbers in locations.iter_current_addresses(series, unclaimed):
                 deficient = (locations.unsettled, locations.lost, locations.under_replicated, locations.repairable)
                 yield current_series, numbers.difference(*(entry.get(current_series, BitMap()) for entry in deficient))
 

@@ -8,8 +8,8 @@ from pyroaring import BitMap
 
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.sessions import Sessions
-from wedgeline.registry.replicas.inventory import find_copies
-from wedgeline.registry.replicas.policy import Inventory
+from wedgeline.registry.model.inventory import find_copies
+from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 

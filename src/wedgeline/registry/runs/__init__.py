@@ -1,1 +1,1 @@
-"""Runs: the wedges of a frame set, their leases and their results."""
+"""The requests that change a run: creation, exclusion, finishing, and the leases and results of its wedges."""

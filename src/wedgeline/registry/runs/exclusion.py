@@ -1,47 +1,128 @@
 """Excludes frames from a run, so that their wedges are processed without them.
 
 Rules:
-- An exclusion is permanent, and belongs to one run. Other runs over the same frames are not affected.
+- An exclusion is permanent. That of a saved frame belongs to one run.
 - The frames of a wedge never change once it has a result. The frames that a result lacks are therefore exactly the
   excluded frames in its range, and are not stored with it.
 - The lease of a wedge is revoked before its frames change, so an accepted result covers exactly its grant.
 - A wedge whose frames are all excluded is *skipped*: it gets no grant and no result, and the watermark passes it.
+- A gap is excluded only when no sender is expected to save it. If one saves it nevertheless, the frame is *late*.
+- A reprocessed run inherits the exclusions of frames that are still missing, and those that the oldest run over its
+  frames makes afterwards. It processes the frames that were late for its source.
+- A stage gets each exclusion of its parent, after the parent. A takeover between the two repeats the second.
+- With `on_gap="exclude"`, a gap is excluded when its sender reports it, or when the run is finished after that sender
+  has closed. A gap that a crashed sender leaves is excluded only on request, or by a finish with `stopped_early`.
+  So is a gap of a sender from before a recovery, which may have forgotten its crash, or that of a later sender.
 """
 
 from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.records import decode_bitmap, format_ranges, iter_ranges
+from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap, format_numbers
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import MAX_GROUP_SIZE
-from wedgeline.registry.frame_sets.frame_set import MAX_REASON_COUNT
+from wedgeline.registry.frame_sets import partitions
 from wedgeline.registry.frame_sets.report_barrier import request_frame_reports
+from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.model.frame_set import MAX_REASON_COUNT, UNREPORTED_REASON, FrameSet
+from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
-from wedgeline.registry.runs.run import Run
 from wedgeline.registry.runs.scheduler import Scheduler
-from wedgeline.registry.schema import ExclusionRecord
+from wedgeline.registry.schema import ExclusionRecord, PendingFinish
 from wedgeline.registry.state import State
 
 OTHER_REASON = "excluded"  # Replaces a new reason once a run has `MAX_REASON_COUNT` of them.
+BLOCK_SIZE = 1 << 18  # Frame numbers in one record. It bounds the bytes that one further gap writes.
+BLOCK_COUNT = limits.MAX_FRAME_COUNT // BLOCK_SIZE
+REOPEN_TIMEOUT = 3.0  # Seconds after its last report within which a sealed sender with buffered frames has reopened.
+
+
+def split_into_blocks(frames: BitMap) -> dict[int, BitMap]:
+    indexes = bitmaps.find_overlapping_blocks(frames, BLOCK_SIZE)
+    return {index: frames & bitmaps.create_range(index * BLOCK_SIZE, (index + 1) * BLOCK_SIZE) for index in indexes}
 
 
 class Excluder:
-    def __init__(self, state: State, scheduler: Scheduler) -> None:
+    def __init__(self, state: State, scheduler: Scheduler, sessions: Sessions) -> None:
         self._state = state
         self._scheduler = scheduler
+        self._sessions = sessions
 
     def exclude_frames(self, call: PendingCall, request: control.ExcludeFrames) -> control.Reply | Topic:
         run = self._state.get_run(request.run_id)
         frame_set = run.frame_set
         if request.frames is None:
-            frames = frame_set.find_final_gaps()
-            if request_frame_reports(call, frame_set, frames - run.excluded):
+            frames = self._find_excludable_gaps(frame_set)
+            if self._awaits_frames(call, frame_set, frames - run.excluded):
                 return Topic(TopicKind.REPORT, frame_set.frame_set_id)
+            self._exclude_gaps(run, frames, request.reason)
         else:
             frames = decode_bitmap(request.frames)
-        self.add_exclusion(run, frames, request.reason)
+            self.add_exclusion(run, frames, request.reason)
+        if run.run_id == min(frame_set.run_ids):
+            for run_id in frame_set.run_ids:
+                self.inherit_exclusions(self._state.runs[run_id], run)
         return control.ExcludedFrames(bitmaps.serialize_bitmap(frames))
+
+    @staticmethod
+    def _find_excludable_gaps(frame_set: FrameSet) -> BitMap:
+        """Omit the unreported gaps of each partition whose sender may still start or return."""
+        gaps, record = frame_set.find_final_gaps(), frame_set.record
+        if not partitions.is_partitioned(frame_set) or not (record.frame_count is None or record.expects_partitions):
+            return gaps
+        client_ids = record.pending_finish.client_ids if record.pending_finish else ()
+        reported_gaps = gaps & bitmaps.compute_union(frame_set.failures.values())
+        return reported_gaps | partitions.select_closed_partitions(frame_set, gaps, client_ids)
+
+    def _awaits_frames(self, call: PendingCall, frame_set: FrameSet, gaps: BitMap) -> bool:
+        """Whether one of `gaps` may be about to be reported, adopted, or sent from the buffer of a sealed sender."""
+        if not gaps:
+            return False
+        is_adopting = self._sessions.awaits_adoption(frame_set)
+        return bool(request_frame_reports(call, frame_set, gaps)) or is_adopting or self._may_reopen_session(frame_set)
+
+    def _may_reopen_session(self, frame_set: FrameSet) -> bool:
+        return any(
+            self._state.connection_counts[record.client_id]
+            and (progress := frame_set.report_progress.get(record.session_id))
+            and progress.report_time is not None
+            and self._state.clock.service - progress.report_time < REOPEN_TIMEOUT
+            for record in partitions.list_unclosed_sessions(frame_set)
+        )
+
+    def inherit_exclusions(self, run: Run, source: Run) -> None:
+        gaps = source.excluded_gaps | (source.excluded & source.frame_set.find_final_gaps())
+        for reason, frames in list(source.exclusions.items()):
+            self._exclude_gaps(run, frames & gaps, reason)
+        self.exclude_reported_gaps(run.frame_set)
+
+    def exclude_reported_gaps(self, frame_set: FrameSet) -> None:
+        """Call after a report with failures, and after a takeover, which may have lost the writes that followed one."""
+        for run in self._list_excluding_runs(frame_set):
+            for reason, frames in frame_set.failures.items():
+                self._exclude_gaps(run, frames, reason)
+
+    def exclude_unsent_frames(self, frame_set: FrameSet, frame_count: int, finish: PendingFinish) -> None:
+        """Call before `frame_count` is stored, so that a finished run never lacks these exclusions."""
+        for run in self._list_excluding_runs(frame_set):
+            frames = bitmaps.create_range(0, frame_count)
+            frames -= self._state.locations.find_quarantined_frames(frame_set.frame_set_id)
+            if not finish.stopped_early or self._may_reopen_session(frame_set):
+                first_session_id = self._state.head.recovery_epoch << ID_COUNTER_BITS
+                frames = partitions.select_closed_partitions(frame_set, frames, finish.client_ids, first_session_id)
+            self._exclude_gaps(run, frames, UNREPORTED_REASON)
+
+    def _list_excluding_runs(self, frame_set: FrameSet) -> list[Run]:
+        return [run for run_id in frame_set.run_ids if (run := self._state.runs[run_id]).info.on_gap == "exclude"]
+
+    def _exclude_gaps(self, run: Run, frames: BitMap, reason: str) -> None:
+        """Exclude the `frames` that are not saved. This is never refused, because their wedges have had no grant."""
+        gaps = frames - run.frame_set.saved - run.excluded
+        if (frame_count := run.frame_set.record.frame_count) is not None:
+            gaps &= bitmaps.create_range(0, frame_count)
+        for block in split_into_blocks(gaps).values():
+            self._store_exclusion(run, block, reason, is_gap=True)
 
     def add_exclusion(self, run: Run, frames: BitMap, reason: str) -> None:
         """Frames that are excluded already keep their reason."""
@@ -52,22 +133,60 @@ class Excluder:
         wedge_indexes = bitmaps.find_overlapping_blocks(frames, run.info.wedge_size)
         if completed := wedge_indexes & run.completed:
             raise PreconditionError(
-                f"no frame was excluded, because wedges {format_ranges(iter_ranges(completed))} of run {run.info.name} "
+                f"no frame was excluded, because wedges {format_numbers(completed)} of run {run.info.name} "
                 "already have a result; use `wedgeline run reprocess`, and exclude the frames from the new run"
             )
+        self._store_exclusion(run, frames, reason, is_gap=False)
+
+    def _store_exclusion(self, run: Run, frames: BitMap, reason: str, is_gap: bool) -> None:
         if reason not in run.exclusions and len(run.exclusions) >= MAX_REASON_COUNT:
             reason = OTHER_REASON
-        data = bitmaps.serialize_bitmap(frames | run.exclusions.get(reason, BitMap()))
-        limits.validate_range("the size of the bitmap of excluded frames", len(data), 0, MAX_GROUP_SIZE)
+        first_index = ([*run.exclusions, reason].index(reason) + 1) * BLOCK_COUNT
+        gaps = frames if is_gap else BitMap()
+        blocks = split_into_blocks(frames | run.exclusions.get(reason, BitMap()))
+        records = [
+            ExclusionRecord(
+                run.run_id,
+                first_index + index,
+                reason,
+                bitmaps.serialize_bitmap(blocks[index]),
+                bitmaps.serialize_bitmap(blocks[index] & (run.excluded_gaps | gaps)),
+            )
+            for index in split_into_blocks(frames)
+        ]
+        size = sum(len(record.frames) + len(record.gaps or b"") + len(reason.encode()) for record in records)
+        limits.validate_range("the size of the bitmap of excluded frames", size, 0, MAX_GROUP_SIZE)
+        wedge_indexes = bitmaps.find_overlapping_blocks(frames, run.info.wedge_size)
         skipped = run.find_empty_wedges(run.excluded | frames)
         self._scheduler.reset_wedges(run, wedge_indexes, skipped, f"frames were excluded: {reason}")
-        reason_index = [*run.exclusions, reason].index(reason)
-        self._state.batches.put_record(ExclusionRecord(run.run_id, reason_index, reason, data))
+        for record in records:
+            self._state.batches.put_record(record)
         self._state.batches.end_group()
         if not run.backlog_wedge_count:
             run.idle_start_time = self._state.clock.service
-        run.add_exclusion(frames, reason)
+        if wedge_count := run.add_exclusion(frames, gaps, reason):
+            run.full_rate.add_amount(self._state.clock.monotonic, wedge_count)
         self._state.notify_run_waiters(run)
+        for stage in run.stages:
+            self._copy_exclusion(run, stage, frames, reason)
+
+    def attach_stages(self, frame_set: FrameSet) -> None:
+        """Call after a takeover, and when a run returns from the archive."""
+        self._state.attach_stages(frame_set)
+        for stage in self._state.list_runs(frame_set):
+            if parent := stage.parent:
+                for reason, frames in parent.exclusions.items():
+                    self._copy_exclusion(parent, stage, frames, reason)
+
+    def _copy_exclusion(self, parent: Run, stage: Run, frames: BitMap, reason: str) -> None:
+        """Each call of `_store_exclusion` has one block, so that none is refused for its size."""
+        for block in split_into_blocks(frames - stage.excluded).values():
+            wedge_indexes = bitmaps.find_overlapping_blocks(block, stage.info.wedge_size)
+            block -= bitmaps.expand_blocks(wedge_indexes & stage.completed, stage.info.wedge_size)
+            if gaps := block & parent.excluded_gaps:
+                self._store_exclusion(stage, gaps, reason, is_gap=True)
+            if others := block - gaps:
+                self._store_exclusion(stage, others, reason, is_gap=False)
 
     @staticmethod
     def _validate_frame_number(run: Run, number: int) -> None:
@@ -75,3 +194,7 @@ class Excluder:
         frame_count = run.frame_set.record.frame_count
         if frame_count is not None and number >= frame_count:
             raise InvalidRequestError(f"run {run.info.name} has {frame_count} frames, so it has no frame {number}")
+
+    def restore_exclusion(self, record: ExclusionRecord) -> None:
+        gaps = decode_bitmap(record.gaps) if record.gaps else BitMap()
+        self._state.runs[record.run_id].add_exclusion(decode_bitmap(record.frames), gaps, record.reason)

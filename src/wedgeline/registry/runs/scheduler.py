@@ -9,22 +9,35 @@ Rules:
   took. Wedges that hang therefore take at most half of a lone worker's time while other work waits.
 - A worker is *suspect* while its last attempt is a failure. It waits out the full backoff of a failing wedge, and its
   failures do not lengthen the backoff for other workers.
+- A worker that cannot read the archive files of a run gets none of its released wedges, and so delays none of them.
+- A worker that has the archive passes over a wedge that an archiver is fetching, for a limited time.
+- After a recovery, a wedge is not granted while an archive file may replace one of its frames.
 """
 
+import itertools
 import math
 from dataclasses import dataclass
 
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.backoff import compute_backoff
 from wedgeline.errors import InvalidRequestError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps
-from wedgeline.registry.exports.retention import locate_archived_frames
-from wedgeline.registry.packed_parts import PartMissError
+from wedgeline.registry.model.packed_parts import PartMissError
+from wedgeline.registry.model.run import COUNTER_LIMIT, Run
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
-from wedgeline.registry.runs.run import COUNTER_LIMIT, Run
+from wedgeline.registry.runs.archived_records import (
+    create_archive_offer,
+    find_archived_wedges,
+    find_released_attachments,
+    locate_archived_frames,
+    locate_archived_objects,
+)
+from wedgeline.registry.runs.groups import count_groups
+from wedgeline.registry.runs.stages import pass_result_to_stages
 from wedgeline.registry.schema import StoredLease, StoredResult, WedgeRecord
 from wedgeline.registry.state import State
 
@@ -46,10 +59,7 @@ class Lease:
     terms: StoredLease
     start_time: float
     deadline: float
-
-
-def compute_backoff(failure_count: int) -> float:
-    return min(INITIAL_BACKOFF * 2.0 ** (min(failure_count, 32) - 1), MAX_BACKOFF)
+    unreadable_run_ids: tuple[int, ...] = ()  # From the claim. Not persisted.
 
 
 def select_weighted(weights: dict[int, int], credits: dict[int, int]) -> int:
@@ -94,19 +104,24 @@ class Scheduler:
             return self._grant_wedge(call.client_id, request, *selection)
         if self._state.clock.monotonic >= call.deadline + TABLE_WAIT_SECONDS * self._is_table_awaited:
             return self.describe_no_work(request)
-        return Topic(TopicKind.CLAIM, request.processor, is_suspect, request.fingerprint)
+        return Topic(TopicKind.CLAIM, request.processor, is_suspect, request.fingerprint, request.unreadable_run_ids)
 
     def _select_wedge(
         self, request: control.ClaimWedge, is_suspect: bool, allows_repeated_failure: bool
     ) -> tuple[Run, int, bytes] | None:
         runs, now = self._state.runs, self._state.clock.service
-        wedge_indexes = {
-            run.run_id: wedge_index
-            for run in self._state.list_undrained_runs(request.processor)
-            if run.record.fingerprint in (None, request.fingerprint)
-            and not run.record.is_paused
-            and (wedge_index := run.find_next_wedge(now, is_suspect, allows_repeated_failure)) is not None
-        }
+        wedge_indexes = {}
+        for run in self._state.list_undrained_runs(request.processor):
+            if run.record.fingerprint in (None, request.fingerprint) and not run.record.is_paused:
+                omitted_wedges = self._find_unreadable_wedges(request, run)
+                if request.writes_drafts and run.archiving:
+                    archiving_wedges = BitMap(index for index, deadline in run.archiving.items() if deadline > now)
+                    omitted_wedges = archiving_wedges | (omitted_wedges or BitMap())
+                if withheld_frames := self._state.find_withheld_frames(run.frame_set):
+                    withheld_wedges = bitmaps.find_overlapping_blocks(withheld_frames, run.info.wedge_size)
+                    omitted_wedges = withheld_wedges | (omitted_wedges or BitMap())
+                if (index := run.find_next_wedge(now, is_suspect, allows_repeated_failure, omitted_wedges)) is not None:
+                    wedge_indexes[run.run_id] = index
         while wedge_indexes:
             run = self._select_run(request.processor, [runs[run_id] for run_id in wedge_indexes])
             wedge_index = wedge_indexes.pop(run.run_id)
@@ -117,6 +132,9 @@ class Scheduler:
             except UnavailableError:
                 continue  # Other runs may still be readable.
         return None
+
+    def _find_unreadable_wedges(self, request: control.ClaimWedge, run: Run) -> BitMap | None:
+        return find_archived_wedges(self._state, run) if run.run_id in request.unreadable_run_ids else None
 
     def _select_run(self, processor: str, runs: list[Run]) -> Run:
         if len(runs) == 1:
@@ -141,11 +159,16 @@ class Scheduler:
             token, client_id, request.request_key, request.worker_id, request.lease_duration, fingerprint
         )
         lease = self._open_lease(run, wedge, wedge.lease)
+        lease.unreadable_run_ids = request.unreadable_run_ids
         self._save_event(lease, "granted")
         return self._describe_grant(request, lease, table)
 
     def _describe_grant(self, request: control.ClaimWedge, lease: Lease, table: bytes) -> control.Grant:
-        wedge = lease.wedge
+        wedge, attachments = lease.wedge, find_released_attachments(self._state, lease.run)
+        # The archive may be why an earlier attempt failed.
+        offer = None if wedge.failure_count else create_archive_offer(self._state, lease.run, wedge.wedge_index, table)
+        if offer and not offer.has_wedge and request.writes_drafts:
+            lease.run.drafting.add(wedge.wedge_index)
         return control.Grant(
             wedge.run_id,
             wedge.wedge_index,
@@ -156,6 +179,8 @@ class Scheduler:
             lease.run.encode_excluded_frames(wedge.wedge_index),
             locate_archived_frames(self._state, lease.run.frame_set, lease.run.get_wedge_frames(wedge.wedge_index)),
             run_info=lease.run.info if request.needs_run_info else None,
+            archived_attachments=locate_archived_objects(self._state, lease.run, attachments) if attachments else None,
+            archive_offer=offer,
         )
 
     def describe_no_work(self, request: control.ClaimWedge) -> control.NoWork:
@@ -168,14 +193,33 @@ class Scheduler:
                 if run.backlog_wedge_count:
                     reason = f"run {run.info.name} is paused; `wedgeline run resume {run.info.name}` resumes it"
             elif has_same_fingerprint:
-                wedge_count += run.backlog_wedge_count
-                open_run_count += not run.frame_set.is_closed
+                unreadable_count = len(self._find_unreadable_wedges(request, run) or ())
+                wedge_count += run.backlog_wedge_count - unreadable_count
+                if unreadable_count:
+                    reason = f"run {run.info.name} has wedges that are only in the archive; mount it on this host"
+                open_run_count += not run.frame_set.is_closed or run.expects_parent_result
             elif run.backlog_wedge_count:
                 reason = (
                     f"run {run.info.name} is pinned to the fingerprint {run.record.fingerprint!r}, and this worker has "
                     f"{request.fingerprint!r}; start the same program, or use `wedgeline run reprocess`"
                 )
         return control.NoWork(wedge_count, open_run_count, reason)
+
+    def count_unreadable_wedges(self, run: Run) -> int:
+        """Count the released wedges that wait, if `run` has workers and each has said that it cannot read them."""
+        if not run.backlog_wedge_count:
+            return 0
+        processor, fingerprint = run.info.processor, run.record.fingerprint
+        claims = (
+            claim for claim in self._state.parked.list_claims(processor) if fingerprint in (None, claim.fingerprint)
+        )
+        leases = (lease for lease in self.leases.values() if lease.run.info.processor == processor)
+        worker_count = 0
+        for worker in itertools.chain[control.ClaimWedge | Lease](leases, claims):
+            if run.run_id not in worker.unreadable_run_ids:
+                return 0
+            worker_count += 1
+        return len(find_archived_wedges(self._state, run)) if worker_count else 0
 
     def cancel_claim(self, call: PendingCall, request: control.CancelClaim) -> control.Reply:
         if lease := self._leases_by_client.get(call.client_id, {}).get(request.request_key):
@@ -211,18 +255,28 @@ class Scheduler:
             limits.validate_range(f"counter {name}", value, -COUNTER_LIMIT, COUNTER_LIMIT)
         run, wedge = lease.run, lease.wedge
         hit_frames = None if request.hit_frames is None else normalize_hit_frames(lease, request.hit_frames)
+        groups = count_groups(run, request)
         if run.record.fingerprint is None:
             self._pin_fingerprint(run, lease.terms.fingerprint)
         self._close_lease(lease)
         self._suspect_worker_ids.pop(lease.terms.worker_id, None)
         wedge.result = StoredResult(
-            len(run.completed) + 1, lease.terms.worker_id, pointer, request.counters, hit_frames
+            len(run.completed) + 1,
+            lease.terms.worker_id,
+            pointer,
+            request.counters,
+            hit_frames,
+            request.is_complete,
+            groups,
         )
         wedge.failure_reason = ""
         self._save_event(lease, "committed")
         run.add_result(wedge, wedge.result)
+        if run.stages:
+            pass_result_to_stages(self._state, run, wedge.wedge_index, wedge.result.decode_hit_frames())
         self._state.locations.require_object(pointer, self._state.batches.position)
         self._state.change_times[run.run_id] = self._state.clock.service
+        run.activity.record_result(self._state.clock.service - lease.start_time, request.read_seconds)
         run.completion_rate.add_amount(self._state.clock.monotonic, 1)
         self._state.notify_run_waiters(run)
         return control.Done()
@@ -310,6 +364,8 @@ class Scheduler:
     def _end_attempt(self, lease: Lease, kind: str, failure_reason: str | None) -> None:
         wedge, worker_id = lease.wedge, lease.terms.worker_id
         self._close_lease(lease)
+        if kind == "failed":
+            lease.run.activity.record_failure(worker_id, lease.terms.client_id, self._state.clock.service)
         if failure_reason is not None:
             wedge.failure_count += 1
             wedge.healthy_failure_count += worker_id not in self._suspect_worker_ids
@@ -338,8 +394,9 @@ class Scheduler:
         elif last_kind in ("released", "revoked") or (wedge.failure_count == 1 and last_kind != "failed"):
             run.schedule_retry(wedge, 0.0, 0.0)  # One lost worker says nothing about the wedge.
         else:
-            healthy_time = now + compute_backoff(max(wedge.healthy_failure_count, 1))
-            run.schedule_retry(wedge, healthy_time, now + compute_backoff(wedge.failure_count))
+            healthy_time = now + compute_backoff(max(wedge.healthy_failure_count, 1), INITIAL_BACKOFF, MAX_BACKOFF)
+            suspect_time = now + compute_backoff(wedge.failure_count, INITIAL_BACKOFF, MAX_BACKOFF)
+            run.schedule_retry(wedge, healthy_time, suspect_time)
 
     def _save_event(self, lease: Lease, kind: str, detail: str = "") -> None:
         wedge, terms = lease.wedge, lease.terms

@@ -1,0 +1,60 @@
+"""The requests of `RecordClient` on an event loop, without its threads and its failover.
+
+With `RecordClient`, 10,000 lightweight workers need more cores than the cluster that they are to load.
+"""
+
+import asyncio
+from collections import defaultdict
+
+from wedgeline.protocol import data
+from wedgeline.protocol.codec import encode_message
+from wedgeline.protocol.columns import list_sizes, split_payloads
+from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE, Placement
+from wedgeline.protocol.records import ObjectPointer, pack_rows, unpack_rows
+from wedgeline.rpc.framing import open_stream, read_message
+
+
+class RecordStreams:
+    def __init__(self, run, membership, credential):
+        self._run = run
+        self._credential = credential
+        self._frame_placement = Placement(run.frame_set_id, run.primaries, membership)
+        self._object_placement = Placement(run.run_id, run.primaries, membership)
+        self._idle_streams = defaultdict(list)  # By receiver name.
+
+    async def _send_request(self, receiver, request, payload=b""):
+        """Return the reply and its payload."""
+        idle_streams = self._idle_streams[receiver.name]
+        reader, writer = idle_streams.pop() if idle_streams else await open_stream(receiver, self._credential)
+        writer.write(encode_message(request) + payload)
+        while isinstance(reply := await read_message(reader.read, data.data_reply_decoder), data.Queued):
+            pass
+        body = await reader.readexactly(sum(list_sizes(reply.table))) if isinstance(reply, data.Records) else b""
+        idle_streams.append((reader, writer))
+        return reply, body
+
+    async def read_frames(self, grant):
+        """Return the payloads of the wedge, in order."""
+        rows, payloads = unpack_rows(grant.table), {}
+        while missing_rows := [row for row in rows if row[0] not in payloads]:
+            stripe_index = missing_rows[0][0] // grant.stripe_size
+            table = pack_rows(row for row in missing_rows if row[0] // grant.stripe_size == stripe_index)
+            for receiver in self._frame_placement.get_preference_list(stripe_index):
+                request = data.ReadRecords(self._run.frame_set_id, None, table, grant.token)
+                reply, body = await self._send_request(receiver, request)
+                if reply.table:
+                    numbers = (row[0] for row in unpack_rows(reply.table))
+                    payloads.update(zip(numbers, split_payloads(reply.table, body), strict=True))
+                    break
+            else:
+                raise AssertionError(f"no receiver holds frame {missing_rows[0][0]}")
+        return [payloads[row[0]] for row in rows]
+
+    async def write_result(self, grant, payload):
+        """Return the pointer of `payload`, once two receivers have synced it."""
+        pointer = ObjectPointer.create(grant.run_id, grant.token, payload)
+        receivers = self._object_placement.get_preference_list(pointer.row[0] // OBJECT_STRIPE_SIZE)[:2]
+        writes = (self._send_request(receiver, data.WriteObject(pointer), payload) for receiver in receivers)
+        for outcome, _ in await asyncio.gather(*writes):
+            assert isinstance(outcome, data.CopyOutcome) and not outcome.failure, outcome
+        return pointer

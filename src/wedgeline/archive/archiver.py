@@ -1,0 +1,55 @@
+"""Keeps a number of slots working on the archive."""
+
+import logging
+import time
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+from wedgeline.archive.destination import Destination, open_archive
+from wedgeline.archive.earlier_archives import scrub_earlier_archives
+from wedgeline.archive.jobs import Slot
+from wedgeline.archive.pool import SlotPool
+from wedgeline.client.client import Client
+from wedgeline.config import ClusterConfig
+from wedgeline.errors import UnavailableError
+from wedgeline.observability import configure_logging
+from wedgeline.protocol import control
+
+RESTART_DELAY = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+def run_archiver(
+    config: ClusterConfig, name: str, directory: Path, slot_count: int, keeps_only_hits: bool, may_release: bool
+) -> None:
+    """Work until `PreconditionError` says that the archive's settings have changed."""
+    with Client(config) as client:
+        while True:
+            try:
+                settings = open_archive(client, directory, keeps_only_hits, may_release)
+                break
+            except UnavailableError as error:
+                logger.warning("waiting for the registry", extra={"reason": str(error)})
+    logger.info("archiving", extra={"event": "started", "slot_count": slot_count})
+    with (
+        SlotPool[None](partial(scrub_earlier_archives, config, name)) as scrub_pool,
+        SlotPool(partial(_iter_outcomes, config, name, directory, settings)) as pool,
+    ):
+        scrub_pool.start_slots(1 if settings.has_earlier_archives else 0)
+        pool.start_slots(slot_count)
+        for slot_exit in filter(None, pool.iter_events()):
+            logger.error("a slot has died, and is replaced", extra=slot_exit._asdict())
+            time.sleep(RESTART_DELAY)
+            pool.start_slots(1)
+
+
+def _iter_outcomes(
+    config: ClusterConfig, name: str, directory: Path, settings: control.ArchiveSettings
+) -> Iterator[None]:
+    configure_logging(name)
+    slot = Slot(
+        Client(config), settings, Destination(directory, settings.options.marker_id, settings.options.mount_point)
+    )
+    return (None for _ in slot.iter_outcomes())

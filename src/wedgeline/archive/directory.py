@@ -1,0 +1,129 @@
+"""The directory of one run in an export or in the archive: its claim for that run, and the run's attachments."""
+
+import os
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from wedgeline.archive.losses import iter_readable
+from wedgeline.client.client import Client
+from wedgeline.client.export_audit import read_attachment
+from wedgeline.client.run import Run
+from wedgeline.errors import PreconditionError, StorageError
+from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.protocol import control
+from wedgeline.protocol.limits import validate_name
+from wedgeline.storage.disk_reader import evict_file
+from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
+from wedgeline.storage.files import sync_directory
+
+
+class RunDescription(msgspec.Struct, frozen=True):
+    """`run_id` and `creation_time` tell a run from a deleted one of the same name, and from one of another cluster.
+
+    With the last two fields, which version 0.2.0 did not write, a restored registry can adopt the run.
+    """
+
+    name: str
+    run_id: int
+    creation_time: float
+    processor: str | None
+    wedge_size: int
+    metadata: dict[str, Any]
+    registry_id: str | None = None
+    info: control.RunInfo | None = None
+
+    @classmethod
+    def fetch(cls, client: Client, run: Run) -> "RunDescription":
+        creation_time, registry_id = run.get_status(0).creation_time, client.registry.registry_id
+        return cls(
+            run.name, run.info.run_id, creation_time, run.processor, run.wedge_size, run.metadata, registry_id, run.info
+        )
+
+
+def read_description(path: Path) -> RunDescription | None:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=RunDescription)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
+class ExportDirectory(ExportLayout):
+    def prepare(self, client: Client, run: Run, description: RunDescription) -> list[str]:
+        """Claim the run's file names, and write its metadata and attachments. Return the names of lost attachments."""
+        with name_path_in_errors("write to", self.path):
+            if read_description(self.description_path) != description:
+                update_file(self.description_path, partial(self._claim_names, description))
+            lost_names = self._write_attachments(client, run.info)
+            _sync_ancestors(self.path)
+        return lost_names
+
+    def is_claimed_by(self, description: RunDescription) -> bool:
+        stored = read_description(self.description_path)
+        return bool(stored and (stored.run_id, stored.creation_time) == (description.run_id, description.creation_time))
+
+    def has_foreign_files(self, description: RunDescription) -> bool:
+        """Tell whether the run's names belong to files that it did not write, which can be the last copy of others."""
+        if self.is_claimed_by(description) or not self.path.is_dir():
+            return False
+        paths = (self.description_path, self.master_path, self.attachment_directory)
+        has_files = any(map(Path.exists, paths)) or bool(self.list_wedge_indexes())
+        return has_files and not self.is_claimed_by(description)  # Another slot can have claimed it meanwhile.
+
+    def read_attachments(self, run: control.RunInfo) -> dict[str, bytes]:
+        """Return the attachments of which the directory has an intact copy."""
+        for name in run.attachments:
+            validate_name("attachment name", name)
+        with name_path_in_errors("read", self.attachment_directory):
+            return {
+                name: payload
+                for name, pointer in run.attachments.items()
+                if (payload := read_attachment(self.attachment_directory / name, pointer)) is not None
+            }
+
+    def _claim_names(self, description: RunDescription, staging: Staging) -> None:
+        if self.has_foreign_files(description):
+            raise PreconditionError(
+                f"{self.path} has files named {self.run_name}_* that are not an export of this run; "
+                "choose another directory"
+            )
+        _write_verified_file(self.description_path, msgspec.json.encode(description) + b"\n", staging)
+
+    def _write_attachments(self, client: Client, run: control.RunInfo) -> list[str]:
+        reader = Run(client.registry, client.records, run).objects
+        absent_names = sorted(run.attachments.keys() - self.read_attachments(run).keys())
+        for name, payload in iter_readable(
+            client,
+            run.run_id,
+            absent_names.copy(),
+            lambda names, timeout: (reader.read_attachment(name, timeout) for name in names),
+            lambda lost_records, name: lost_records.has_object(run.attachments[name]),
+        ):
+            self.attachment_directory.mkdir(exist_ok=True)
+            path = self.attachment_directory / name
+            update_file(path, partial(_write_verified_file, path, payload))
+            absent_names.remove(name)
+        return absent_names
+
+
+def create_directory(path: Path) -> None:
+    with name_path_in_errors("create", path):
+        path.mkdir(parents=True, exist_ok=True)
+        _sync_ancestors(path)
+
+
+def _sync_ancestors(path: Path) -> None:
+    for directory in (path, *path.resolve().parents):  # Any of them can be new.
+        if os.access(directory, os.R_OK | os.W_OK):
+            sync_directory(directory)
+
+
+def _write_verified_file(path: Path, payload: bytes, staging: Staging) -> None:
+    temporary_path = staging.get_temporary_path(path)
+    temporary_path.write_bytes(payload)
+    evict_file(temporary_path)
+    if temporary_path.read_bytes() != payload:
+        raise StorageError(f"{path} differs from what was written to it; check the file system")
+    staging.publish_file(path)

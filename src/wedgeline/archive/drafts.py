@@ -1,0 +1,67 @@
+"""Turns the draft that a worker wrote into a wedge file, which saves fetching its frames. See journal/transfers.md.
+
+Rules:
+- A draft only ever becomes a first file, in the fenced update of an archiver. It replaces nothing.
+- The archiver takes it out of the worker's reach before it reads it. It must have no other name, and belong to the
+  archiver's account, since an owner can change a file at any time.
+- Its frames must have the pinned checksums, and all else must be what the archiver would write for them.
+- Any other draft is removed, and the frames are fetched. So a draft is never a last copy.
+"""
+
+import contextlib
+import io
+import logging
+import os
+import stat
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from wedgeline.errors import WedgelineError
+from wedgeline.formats.export_layout import DRAFT_SUFFIX, ExportLayout, get_draft_path
+from wedgeline.formats.wedge_comparison import find_difference
+from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, WedgeContents, iter_intact_views
+from wedgeline.protocol.records import Row
+from wedgeline.storage.disk_reader import DiskReader, limit_page_cache
+
+logger = logging.getLogger(__name__)
+
+
+def take_draft(
+    path: Path,
+    temporary_path: Path,
+    expected_rows: list[Row],
+    write_outline: Callable[[io.BytesIO, Iterable[tuple[int, bytes]]], WedgeContents],
+) -> WedgeContents | None:
+    """Move the draft of `path` to `temporary_path`. Return its contents, or None if there is no valid draft.
+
+    `write_outline` writes the wedge file of some frames without their payloads.
+    """
+    try:
+        get_draft_path(path).rename(temporary_path)
+    except FileNotFoundError:
+        return None
+    problem: str | None = "it is not a regular file of the archiver's account with one name"
+    status, outline = temporary_path.lstat(), io.BytesIO()
+    if stat.S_ISREG(status.st_mode) and (status.st_uid, status.st_nlink) == (os.geteuid(), 1):
+        try:
+            with DiskReader(temporary_path) as reader:
+                views = limit_page_cache(iter_intact_views(reader), reader.fileno())
+                contents = write_outline(outline, ((row[0], bytes(view)) for row, view in views))
+            problem = (
+                find_difference(temporary_path, outline) if contents.rows == expected_rows else "its frames differ"
+            )
+        except (*CORRUPTION_ERRORS, WedgelineError) as error:
+            problem = str(error)
+        if problem is None:
+            return contents
+    logger.warning("the draft of %s is not used: %s", path, problem, extra={"event": "draft_refused"})
+    temporary_path.rename(f"{temporary_path}.refused")  # It is removed with the staging directory.
+    return None
+
+
+def remove_unneeded_drafts(directory: ExportLayout) -> None:
+    """Remove the drafts, complete or not, of the wedge files that exist."""
+    for draft_path in directory.path.glob(f"*{DRAFT_SUFFIX}"):
+        if (directory.path / f"{draft_path.name.rpartition('.h5.')[0]}.h5").exists():
+            with contextlib.suppress(OSError):  # Its worker can have renamed it.
+                draft_path.unlink()

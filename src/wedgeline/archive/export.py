@@ -1,0 +1,157 @@
+"""Exports the frames of a run: opens a destination for it, runs slots until it has no job, and reports on it."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from wedgeline.archive.destination import ExportDestination
+from wedgeline.archive.directory import ExportDirectory, RunDescription, create_directory
+from wedgeline.archive.jobs import Slot
+from wedgeline.archive.master import get_frame_extent
+from wedgeline.archive.pool import SlotExit, SlotPool, resolve_process_count
+from wedgeline.archive.run_files import UNREADABLE_REASON
+from wedgeline.archive.wedges import WedgeOutcome
+from wedgeline.client.client import Client
+from wedgeline.client.export_audit import create_host_path
+from wedgeline.client.run import Run
+from wedgeline.config import ClusterConfig
+from wedgeline.errors import IncompleteRunError, WedgelineError
+from wedgeline.formats.nxmx import list_missing_fields
+from wedgeline.protocol import control
+from wedgeline.protocol.gaps import format_gaps, list_intervals, list_unexcluded_gaps
+from wedgeline.protocol.placement import Partition
+from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, Gap, RunStatus
+
+
+class FrameExport(msgspec.Struct, kw_only=True):
+    """`verified_*` and `written_*` cover this process's partition. The other fields cover the whole directory."""
+
+    master_file: str
+    is_finished: bool
+    frame_count: int
+    wedge_file_count: int
+    has_images: bool
+    verified_wedge_count: int
+    verified_frame_count: int
+    written_wedge_count: int
+    written_bytes: int
+    gaps: list[Gap]
+    unexported_frames: list[tuple[int, int]]  # First and last, inclusive.
+    other_format_frames: list[tuple[int, int]]
+    excluded_frames: list[Gap]  # Exported like any other if they are saved.
+    discarded_frames: list[tuple[int, int]]
+    lost_attachments: list[str]
+    missing_start_fields: list[str]
+    warnings: list[str]
+
+
+def export_attachments(client: Client, run: Run, output_directory: Path) -> tuple[ExportDirectory, list[str]]:
+    """Prepare `output_directory` for `run` and record it. Return it with the names of the lost attachments."""
+    directory = ExportDirectory(output_directory.resolve(), run.name)
+    create_directory(directory.path)
+    lost_names = directory.prepare(client, run, RunDescription.fetch(client, run))
+    request = control.OpenExport(run.info.run_id, create_host_path(directory.path), frame_set_id=run.info.frame_set_id)
+    client.registry.call(request, control.ExportOpened)
+    return directory, lost_names
+
+
+def export_frames(
+    client: Client,
+    run_name: str,
+    output_directory: Path,
+    follow: bool = False,
+    allow_incomplete: bool = False,
+    partition: Partition | None = None,
+    job_count: int | None = None,
+    report_progress: Callable[[int, int], None] = lambda completed_count, total_count: None,
+) -> FrameExport:
+    """Write or verify the file of each wedge whose index is in `partition`, then write the master file.
+
+    With `follow`, export each wedge once its frames are all saved, until the run is finished, through any outage.
+    The work is done in spawned processes, so a calling script needs an `if __name__ == "__main__"` guard.
+    """
+    job_count, partition = resolve_process_count("the number of jobs", job_count), partition or Partition()
+    run = client.get_run(run_name)
+    status = run.get_status()
+    if not (follow or allow_incomplete):
+        _require_complete(status, [])
+    destination = ExportDestination(export_attachments(client, run, output_directory)[0].path)
+    request = control.OpenExport(
+        run.info.run_id, create_host_path(destination.path), partition, frame_set_id=run.info.frame_set_id
+    )
+    settings = control.ExportSettings(
+        run.info.run_id,
+        client.registry.call(request, control.ExportOpened).directory_id,
+        partition,
+        get_frame_extent(status),
+        follow,
+        allow_incomplete,
+    )
+    final_slot = Slot(client, msgspec.structs.replace(settings, is_final=True), destination)
+    files = final_slot.open_run_files(run.info.run_id)
+    frame_counts: dict[int, int] = {}  # This and the next are by wedge index, because a job can be repeated.
+    written_sizes: dict[int, int] = {}
+    with SlotPool(partial(_iter_outcomes, client.config, settings, destination)) as pool:
+        pool.start_slots(job_count if follow else min(job_count, status.wedge_count))
+        for event in pool.iter_events():
+            if isinstance(event, SlotExit) and event.exit_status:
+                raise WedgelineError(
+                    f"a process of the export to {destination.path} was killed; repeat the command to resume"
+                )
+            if isinstance(event, WedgeOutcome):
+                files.add_outcome(event)
+                frame_counts[event.wedge_index] = len(event.verified_frames)
+                if event.written_bytes:
+                    written_sizes[event.wedge_index] = event.written_bytes
+                report_progress(len(frame_counts), max(len(frame_counts), status.wedge_count // partition.count))
+    next(final_slot.iter_outcomes())
+    assert final_slot.last_master is not None
+    master, status = final_slot.last_master
+    if not allow_incomplete:
+        _require_complete(status, master.gaps)
+    return FrameExport(
+        master_file=str(files.directory.master_path),
+        is_finished=status.is_finished,
+        frame_count=master.frame_count,
+        wedge_file_count=master.wedge_file_count,
+        has_images=bool(master.channels),
+        verified_wedge_count=len(frame_counts),
+        verified_frame_count=sum(frame_counts.values()),
+        written_wedge_count=len(written_sizes),
+        written_bytes=sum(written_sizes.values()),
+        gaps=master.gaps,
+        unexported_frames=list_intervals(master.unexported_frames),
+        other_format_frames=list_intervals(master.other_format_frames),
+        excluded_frames=status.excluded_frames,
+        discarded_frames=list_intervals(master.discarded_frames),
+        lost_attachments=files.lost_attachments,
+        missing_start_fields=list_missing_fields(files.exporter.start) if master.channels else [],
+        warnings=master.warnings,
+    )
+
+
+def _iter_outcomes(
+    config: ClusterConfig, settings: control.ExportSettings, destination: ExportDestination
+) -> Iterator[WedgeOutcome | None]:
+    return Slot(Client(config), settings, destination).iter_outcomes()
+
+
+def _require_complete(status: RunStatus, master_gaps: list[Gap]) -> None:
+    """A frame whose archive file could not be read is missing only if the export could not read it either."""
+    gaps, archive_reasons = (
+        list_unexcluded_gaps(status.gaps, status.excluded_frames),
+        (ARCHIVE_LOSS_REASON, UNREADABLE_REASON),
+    )
+    lost_frames = [gap for gap in status.lost_frames if gap.reason not in archive_reasons]
+    lost_frames += [gap for gap in master_gaps if gap.reason in archive_reasons]
+    phrases = [
+        "" if status.is_finished else "it is not finished (--follow waits for that)",
+        f"frames {format_gaps(gaps)} are missing" if gaps else "",
+        f"frames {format_gaps(lost_frames)} have no reachable copy" if lost_frames else "",
+    ]
+    if missing := "; ".join(filter(None, phrases)):
+        raise IncompleteRunError(
+            f"run {status.name} is incomplete: {missing}. Pass --allow-incomplete to export what exists"
+        )

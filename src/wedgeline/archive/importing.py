@@ -1,0 +1,122 @@
+"""Creates a run from the directory of a run in an archive or an export, and only reads that directory.
+
+The run gets new ids, and its frames go through a sender. So this needs no identity in the files, which version 0.2.0
+did not write, and cannot change a run that the registry has.
+"""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from pyroaring import BitMap
+
+from wedgeline.archive.directory import ExportDirectory, RunDescription, read_description
+from wedgeline.client.client import Client
+from wedgeline.client.run import Run
+from wedgeline.errors import InvalidRequestError, StorageError
+from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.hdf5 import h5py
+from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, FRAMES_PATH, iter_intact_frames, read_contents
+from wedgeline.protocol.records import format_numbers
+from wedgeline.storage.fenced_file import name_path_in_errors
+
+
+@dataclass
+class _FrameLists:
+    """What the master file knows, and the wedge files do not."""
+
+    frame_count: int = 0
+    exported_frames: BitMap = field(default_factory=BitMap)
+    excluded_frames: dict[str, BitMap] = field(default_factory=dict)  # By reason.
+
+
+def import_run(client: Client, directory: Path, name: str | None) -> Run:
+    """Return the new run, which is open. An absent or damaged file raises `StorageError` after the rest is imported."""
+    with name_path_in_errors("read", directory):
+        description = _find_description(directory)
+        layout = ExportLayout(directory, description.name)
+        if (info := description.info) and any(directory.glob(f"{info.file_run_name}_data_*.h5")):
+            layout = ExportLayout(directory, description.name, info.file_run_name)
+        paths = _list_wedge_paths(layout)
+        attachments = _read_attachments(layout, description)
+    omissions = [f"attachment {key}" for key in (info.attachments if info else ()) if key not in attachments]
+    try:
+        lists = _read_frame_lists(layout.master_path)
+    except CORRUPTION_ERRORS:
+        lists = _FrameLists()
+        omissions.append(f"the frame count and the exclusions of {layout.master_path.name}")
+    run = client.create_run(
+        name or description.name,
+        description.processor,
+        description.wedge_size,
+        description.metadata,
+        attachments,
+        expected_frame_count=lists.frame_count or None,
+        group_by=info.group_by if info else None,
+    )
+    run.pause()  # A wedge that has a result can no longer get an exclusion.
+    omissions += _send_frames(run, paths, lists.exported_frames)
+    for reason, frames in lists.excluded_frames.items():
+        run.exclude_frames(frames, reason)
+    run.resume()
+    if omissions:
+        raise StorageError(
+            f"run {run.name} is imported without {', '.join(omissions):.1000}; "
+            "repair or restore those files, delete the run and import it again"
+        )
+    return run
+
+
+def _send_frames(run: Run, paths: list[Path], exported_frames: BitMap) -> list[str]:
+    """Return a description of each set of frames that could not be read."""
+    omissions, sent_frames = [], BitMap()
+    with run.open_sender() as sender:
+        for path in paths:
+            contents, previous_count = read_contents(path), len(sent_frames)
+            for number, payload in iter_intact_frames(path):
+                sender.send_frame(number, payload)
+                sent_frames.add(number)
+            if contents is None or len(sent_frames) - previous_count < len(contents.rows):
+                omissions.append(f"the unreadable frames of {path.name}")
+    if absent_frames := exported_frames - sent_frames:
+        omissions.append(f"frames {format_numbers(absent_frames)} of the master file")
+    return omissions
+
+
+def _read_frame_lists(master_path: Path) -> _FrameLists:
+    with h5py.File(master_path, "r", locking=False) as file:
+        group = file[FRAMES_PATH]
+        frame_count = int(group["frame_count"][()])
+        lists = _FrameLists(frame_count, BitMap(range(frame_count)))
+        for first_frame, last_frame, _ in group["gaps"][()].tolist():
+            lists.exported_frames.remove_range(first_frame, last_frame + 1)
+        for first_frame, last_frame, reason in group["excluded"][()].tolist():
+            lists.excluded_frames.setdefault(reason.decode(), BitMap()).add_range(first_frame, last_frame + 1)
+    return lists
+
+
+def _read_attachments(layout: ExportLayout, description: RunDescription) -> dict[str, bytes]:
+    if description.info:
+        return ExportDirectory(layout.path, layout.run_name).read_attachments(description.info)
+    # Version 0.2.0 wrote neither their names nor their checksums.
+    return {path.name: path.read_bytes() for path in layout.attachment_directory.glob("[!.]*") if path.is_file()}
+
+
+def _find_description(directory: Path) -> RunDescription:
+    descriptions = list(filter(None, map(read_description, directory.glob("*_run.json"))))
+    if len(descriptions) != 1:
+        raise InvalidRequestError(
+            f"{directory} has {len(descriptions)} readable files *_run.json, expected 1; name the directory of one run"
+        )
+    return descriptions[0]
+
+
+def _list_wedge_paths(layout: ExportLayout) -> list[Path]:
+    paths = list(map(layout.get_wedge_path, layout.list_wedge_indexes()))
+    if not paths:
+        raise InvalidRequestError(f"{layout.path} has no wedge files of run {layout.run_name}")
+    if link := next(filter(Path.is_symlink, paths), None):  # Its target can be a later run of the same name.
+        raise InvalidRequestError(
+            f"{link} is a symbolic link to {link.readlink()}, so run {layout.run_name} reprocessed another; "
+            "import that one, and use `wedgeline run reprocess`"
+        )
+    return paths

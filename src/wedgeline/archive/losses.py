@@ -1,0 +1,58 @@
+"""Reads the records that can be read, and skips those that are lost, without waiting for each to time out."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import TypeVar
+
+from wedgeline.client.archive_reader import ArchiveReadError
+from wedgeline.client.client import Client
+from wedgeline.errors import UnavailableError
+from wedgeline.protocol import control
+from wedgeline.protocol.records import ObjectPointer, decode_bitmap
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+
+# A read that finds the last copy corrupt is what tells the registry of the loss, so the first attempts are short.
+READ_TIMEOUTS = (2.0, 4.0, DEFAULT_TIMEOUT - 6.0)
+
+_Key = TypeVar("_Key")
+_Value = TypeVar("_Value")
+
+
+class LostRecords:
+    """The frames and objects of a run that no read can return."""
+
+    def __init__(self, client: Client, run_id: int) -> None:
+        reply = client.registry.call(control.GetLostRecords(run_id), control.LostRecordList, DEFAULT_TIMEOUT)
+        self._numbers = {records.series: records.decode_numbers() for records in reply.objects}
+        self.frames = decode_bitmap(reply.frames)
+
+    def has_object(self, pointer: ObjectPointer) -> bool:
+        return pointer.row[0] in self._numbers.get(pointer.series, ())
+
+
+def iter_readable(
+    client: Client,
+    run_id: int,
+    keys: Sequence[_Key],
+    read_values: Callable[[list[_Key], float], Iterable[_Value]],
+    is_lost: Callable[[LostRecords, _Key], bool],
+) -> Iterator[tuple[_Key, _Value]]:
+    """Yield each of `keys` that is not lost, in order, with its value from `read_values(keys, timeout)`."""
+    failure_count = 0
+    while keys:
+        lost_records = LostRecords(client, run_id)
+        keys = [key for key in keys if not is_lost(lost_records, key)]
+        if not keys:
+            return
+        read_count = 0
+        try:
+            for pair in zip(keys, read_values(keys, READ_TIMEOUTS[failure_count]), strict=True):
+                read_count += 1
+                failure_count = 0
+                yield pair
+        except ArchiveReadError:
+            read_count += 1  # No file has the next value, so a retry is of no use.
+        except UnavailableError:
+            failure_count += 1
+            if failure_count == len(READ_TIMEOUTS):
+                raise
+        keys = keys[read_count:]

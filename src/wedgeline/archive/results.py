@@ -1,0 +1,418 @@
+"""Writes the accepted results of a run to one file.
+
+Rules:
+- A replacement takes each result that is intact in the old file from there, because it can be the last copy.
+- A result that the cluster cannot supply again is never removed. An export refuses to replace its file, and the archive
+  keeps that file under another name.
+- The results of a lost packed table are *unlisted*: they are accepted, but the registry cannot describe them. They
+  count as lost, and the archive does not replace a file that holds them unless it has a listed result to add.
+- The export of one group holds no whole result. It is not recorded as a copy, and no result is taken from it.
+- The index never describes bytes that the file lacks: it is removed before a replacement, and written after an append.
+  During a replacement the old pair has a backup name, at which readers and the next writer find it.
+"""
+
+import contextlib
+import glob
+import heapq
+import logging
+import os
+import secrets
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.archive import group_selection
+from wedgeline.archive.losses import LostRecords, iter_readable
+from wedgeline.client.client import Client
+from wedgeline.client.export_audit import create_host_path
+from wedgeline.client.lease import decode_frame_numbers
+from wedgeline.client.run import Run
+from wedgeline.errors import (
+    IncompleteRunError,
+    InvalidRequestError,
+    PreconditionError,
+    RunNotFoundError,
+    StorageError,
+    UnavailableError,
+)
+from wedgeline.formats.crystfel import BEGIN_CHUNK, InvalidStreamError, StreamJoiner
+from wedgeline.formats.dials import InvalidDialsOutputError, validate_archive
+from wedgeline.formats.result_file import (
+    ExportedResult,
+    ResultFile,
+    ResultFormat,
+    ResultIndex,
+    format_checksum,
+    get_backup_path,
+    get_index_path,
+    read_index,
+)
+from wedgeline.protocol import control
+from wedgeline.protocol.control import AcceptedResult
+from wedgeline.protocol.gaps import format_gaps, format_intervals, get_gap_frames, list_intervals, list_unexcluded_gaps
+from wedgeline.protocol.records import find_wedges, format_numbers
+from wedgeline.protocol.status import RunStatus
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+from wedgeline.storage.disk_reader import evict_file
+from wedgeline.storage.fenced_file import Staging, update_file
+from wedgeline.storage.files import sync_file
+
+logger = logging.getLogger(__name__)
+
+MIN_POLL_INTERVAL = 0.25  # Between these two, a following export pauses for as long as its last update took.
+MAX_POLL_INTERVAL = 5.0
+SUPERSEDED_INFIX = ".superseded-"
+
+
+def describe_missing(index: ResultIndex) -> list[str]:
+    """Return one phrase for each reason why the export is incomplete."""
+    gaps = list_unexcluded_gaps(index.gaps, index.excluded_frames)
+    phrases = [
+        "" if index.is_finished else "it is not finished",
+        f"wedges {format_intervals(index.missing_wedges)} have no result" if index.missing_wedges else "",
+        f"the results of wedges {format_intervals(index.lost_wedges)} are lost" if index.lost_wedges else "",
+        f"frames {format_gaps(gaps)} are missing" if gaps else "",
+    ]
+    return [phrase for phrase in phrases if phrase]
+
+
+def _require_complete(index: ResultIndex) -> None:
+    if missing := describe_missing(index):
+        raise IncompleteRunError(
+            f"run {index.run_name} is incomplete: {'; '.join(missing)}. Pass --allow-incomplete to export what exists"
+        )
+
+
+def _find_expected_wedges(status: RunStatus) -> BitMap:
+    """A run without a processor gets no result, and nor does a wedge whose frames are all excluded."""
+    frame_count = status.wedge_count * status.wedge_size if status.frame_count is None else status.frame_count
+    frames = BitMap(range(frame_count if status.processor else 0)) - get_gap_frames(status.excluded_frames)
+    return find_wedges(frames, status.wedge_size)
+
+
+def _resolve_output_path(path: Path) -> Path:
+    is_descriptor = path.parent.resolve() in (Path("/dev"), Path("/dev/fd").resolve())
+    if is_descriptor or (path.exists() and not path.is_file()):
+        raise InvalidRequestError(f"{path} is not a regular file; name a file to create or replace")
+    if not path.resolve().parent.is_dir():
+        raise InvalidRequestError(f"the directory of {path} does not exist; create it first")
+    return path.resolve()
+
+
+def _link_index(requested_path: Path, resolved_path: Path) -> None:
+    """If `requested_path` is a symbolic link, give its index path a link to the index beside `resolved_path`."""
+    link_path, index_path = get_index_path(requested_path), get_index_path(resolved_path)
+    if requested_path.resolve() == resolved_path and link_path.resolve() != index_path.resolve():
+        link_path.unlink(missing_ok=True)
+        with contextlib.suppress(FileExistsError):  # A concurrent export has created the same link.
+            link_path.symlink_to(os.path.relpath(index_path, link_path.parent.resolve()))
+
+
+def _link_files(source: Path, path: Path, staging: Staging) -> None:
+    """Give the result file `source`, and its index if it has one, the further name `path`."""
+    staging.remove_file(get_index_path(path))
+    staging.link_file(source, path)
+    if get_index_path(source).exists():
+        staging.link_file(get_index_path(source), get_index_path(path))
+
+
+class ResultExporter:
+    def __init__(
+        self,
+        client: Client,
+        run: Run,
+        output_path: Path,
+        output_format: ResultFormat = "raw",
+        report_progress: Callable[[int, int], None] = lambda completed_count, total_count: None,
+        group: str | None = None,
+    ) -> None:
+        if group is not None:
+            group_selection.validate_group(run.info, group)
+        self._group = group
+        self._client = client
+        self._run = run
+        self._requested_path = output_path
+        self._path = _resolve_output_path(output_path)
+        self._format = output_format
+        self._report_progress = report_progress
+        self._joiner = StreamJoiner()
+        self._index = ResultIndex(run_name=run.name)  # Of the file that this exporter wrote last.
+        self._generation: int | None = None  # Set in the archive.
+        self._inode = 0  # Of that file.
+        self._entries: list[AcceptedResult] = []  # In commit order.
+        self._unlisted_wedges = BitMap()
+
+    def replace_file(self, allow_incomplete: bool = True) -> ResultIndex:
+        """Replace the file with the results in wedge order, and record its location."""
+        if self._group is not None:
+            self._refresh_entries()
+            group_selection.require_group(self._run.info, self._entries, self._group)
+        update_file(self._path, partial(self._replace_file, allow_incomplete))
+        self._record_location()
+        return self._index
+
+    def update_archive(self, generation: int, validate_lease: Callable[[], None]) -> ResultIndex:
+        """Verify the file from the disk, and replace it unless it is intact and has `generation`."""
+
+        def replace_file(staging: Staging) -> None:
+            validate_lease()
+            self._replace_file(True, staging)
+
+        file = ResultFile(self._path, self._refresh_entries().creation_time)
+        if file.index and file.path == self._path:
+            is_current = file.index.generation == generation and len(file.index.results) == len(self._entries)
+            if is_current or self._unlisted_wedges.intersect(file.wedge_indexes):
+                evict_file(self._path)
+                if all(file.read_part(entry) is not None for entry in self._entries):
+                    return self._omit_unlisted_results(file.index)
+        self._generation = generation
+        update_file(self._path, replace_file)
+        return self._index
+
+    def _omit_unlisted_results(self, index: ResultIndex) -> ResultIndex:
+        """Return `index` with only the results that were verified, and with the unlisted wedges as lost."""
+        listed_wedges = BitMap(entry.wedge_index for entry in self._entries)
+        results = [part for part in index.results if part.wedge_index in listed_wedges]
+        return msgspec.structs.replace(index, results=results, lost_wedges=list_intervals(self._unlisted_wedges))
+
+    def follow_run(self, allow_incomplete: bool) -> ResultIndex:
+        """Append results as they arrive, through any outage. Once the run is drained, sort the file by wedge."""
+        while True:
+            start_time = time.monotonic()
+            try:
+                status = self._run.get_status(0)
+                if status.is_drained and not status.completed_wedge_count:
+                    self.replace_file()
+                elif status.is_drained or status.completed_wedge_count > len(self._index.results):
+                    update_file(self._path, self._append_results)
+                    self._record_location()
+                elif self._format != "crystfel" and self._group is None and not self._inode:
+                    self.replace_file()
+                if status.is_drained:
+                    wedge_indexes = [part.wedge_index for part in self._index.results]
+                    if wedge_indexes != sorted(wedge_indexes):
+                        self.replace_file()
+                    break
+            except UnavailableError as error:
+                logger.warning("the export to %s waits for the cluster: %s", self._path, error)
+                continue
+            time.sleep(max(MIN_POLL_INTERVAL, min(time.monotonic() - start_time, MAX_POLL_INTERVAL)))
+        if self._group is not None:
+            group_selection.require_group(self._run.info, self._entries, self._group)
+        if not allow_incomplete:
+            _require_complete(self._index)
+        return self._index
+
+    def _record_location(self) -> None:
+        """Tell the registry where the file is, and the readers of `_requested_path` where its index is."""
+        _link_index(self._requested_path, self._path)
+        if self._group is not None:
+            return
+        request = control.RecordResultExport(self._run.info.run_id, create_host_path(self._path))
+        self._client.registry.call(request, control.Done, DEFAULT_TIMEOUT)
+
+    def _refresh_entries(self) -> RunStatus:
+        status = self._run.get_status()
+        self._entries += self._run.list_accepted_results(after=self._entries[-1].cursor if self._entries else 0)
+        if len(self._entries) < status.completed_wedge_count:  # The listing may be what has revealed the loss.
+            listed_wedges = BitMap(entry.wedge_index for entry in self._entries)
+            self._unlisted_wedges = BitMap(self._run.get_status().lost_result_wedges) - listed_wedges
+        else:
+            self._unlisted_wedges = BitMap()
+        return status
+
+    def _replace_file(self, allow_incomplete: bool, staging: Staging) -> None:
+        status = self._refresh_entries()
+        old_file = ResultFile(self._path, status.creation_time)
+        lost_records = LostRecords(self._client, self._run.info.run_id)
+        read_old_result = self._create_old_result_reader(old_file)
+        if self._generation is not None:
+            read_old_result = self._create_archive_reader(old_file, status.creation_time)
+        elif old_file.index and old_file.index.generation is not None:
+            raise PreconditionError(f"{self._path} belongs to the archive, and may be a last copy; choose another file")
+        entries = sorted(self._entries, key=lambda entry: entry.wedge_index)
+        kept_wedges = BitMap(entry.wedge_index for entry in entries if read_old_result(entry) is not None)
+        self._joiner = StreamJoiner()
+        self._index = ResultIndex(
+            run_name=self._run.name, creation_time=status.creation_time, generation=self._generation, group=self._group
+        )
+        readable_wedges = BitMap(entry.wedge_index for entry in entries if not lost_records.has_object(entry.pointer))
+        self._describe_run(status, kept_wedges | readable_wedges, allow_incomplete)
+        results = heapq.merge(
+            (
+                (entry, payload)
+                for entry in entries
+                if entry.wedge_index in kept_wedges and (payload := read_old_result(entry)) is not None
+            ),
+            self._fetch_results([entry for entry in entries if entry.wedge_index not in kept_wedges]),
+            key=lambda result: result[0].wedge_index,
+        )
+        temporary_path = staging.get_temporary_path(self._path)
+        with temporary_path.open("xb") as output_file:
+            self._write_results(output_file, results)
+            self._inode = os.fstat(output_file.fileno()).st_ino
+        if self._format == "crystfel" and not self._index.results:
+            raise InvalidStreamError(
+                f"run {self._run.name} has no result, so there is no geometry for the CrystFEL stream {self._path}"
+            )
+        written_wedges = self._write_index(status, allow_incomplete, staging)
+        evict_file(temporary_path)
+        new_file = ResultFile(temporary_path, status.creation_time, self._group)
+        if any(new_file.read_part(entry) is None for entry in entries if entry.wedge_index in written_wedges):
+            raise StorageError(f"{self._path} differs from what was written to it; check the file system")
+        self._publish_files(old_file, staging)
+
+    def _publish_files(self, old_file: ResultFile, staging: Staging) -> None:
+        path, backup_path = self._path, get_backup_path(self._path)
+        old_path = old_file.path if old_file.index else path
+        if problem := self._describe_last_copies(old_file.index):
+            if self._generation is None:
+                raise PreconditionError(f"{path} {problem}; choose another file, or remove this one")
+            _link_files(old_path, path.with_name(f"{path.name}{SUPERSEDED_INFIX}{secrets.token_hex(4)}"), staging)
+        if old_file.index and old_path == path:
+            _link_files(path, backup_path, staging)
+        staging.remove_file(get_index_path(path))
+        staging.publish_file(path)
+        staging.publish_file(get_index_path(path))
+        staging.remove_file(get_index_path(backup_path))
+        staging.remove_file(backup_path)
+
+    def _append_results(self, staging: Staging) -> None:
+        """Replace the file instead unless it is exactly as this exporter left it."""
+        if read_index(self._path) == self._index:
+            with self._path.open("ab") as output_file:
+                file_status = os.fstat(output_file.fileno())
+                if (file_status.st_ino, file_status.st_size) == (self._inode, self._index.size):
+                    status = self._refresh_entries()
+                    written_wedges = {part.wedge_index for part in self._index.results}
+                    entries = [entry for entry in self._entries if entry.wedge_index not in written_wedges]
+                    entries.sort(key=lambda entry: entry.wedge_index)
+                    self._write_results(output_file, self._fetch_results(entries))
+                    self._write_index(status, True, staging)
+                    staging.publish_file(get_index_path(self._path))
+                    return
+        self._replace_file(True, staging)
+
+    def _create_archive_reader(
+        self, old_file: ResultFile, creation_time: float
+    ) -> Callable[[AcceptedResult], bytes | None]:
+        """After the restore of an older dump and then of a newer one, a superseded file has the released results."""
+        paths = self._path.parent.glob(f"{glob.escape(self._path.name)}{SUPERSEDED_INFIX}*")
+        files = [old_file, *(ResultFile(path, creation_time) for path in paths)]
+        raw_files = [file for file in files if file.index and file.index.format == "raw"]
+        return lambda entry: next((part for file in raw_files if (part := file.read_part(entry)) is not None), None)
+
+    def _create_old_result_reader(self, old_file: ResultFile) -> Callable[[AcceptedResult], bytes | None]:
+        if not old_file.index or old_file.index.format == "raw":
+            return old_file.read_part
+        # Only the first part of a stream has a header, so the stream cannot give back the bytes of a raw result.
+        first_wedges = [part.wedge_index for part in old_file.index.results[:1]]
+        first_parts = [old_file.read_part(entry) for entry in self._entries if entry.wedge_index in first_wedges]
+        if self._format != "crystfel" or not (first_parts and first_parts[0]):
+            return lambda _: None
+        header = first_parts[0].partition(BEGIN_CHUNK)[0]
+        return lambda entry: None if (part := old_file.read_part(entry)) is None else header + part.removeprefix(header)
+
+    def _fetch_results(self, entries: list[AcceptedResult]) -> Iterator[tuple[AcceptedResult, bytes]]:
+        return iter_readable(
+            self._client,
+            self._run.info.run_id,
+            entries,
+            lambda entries, timeout: (result.payload for result in self._run.read_results(entries, timeout)),
+            lambda lost_records, entry: lost_records.has_object(entry.pointer),
+        )
+
+    def _write_results(self, output_file: BinaryIO, results: Iterator[tuple[AcceptedResult, bytes]]) -> None:
+        index = self._index
+        for entry, payload in results:
+            try:
+                if self._group is not None:
+                    if self._format == "raw":
+                        self._format = group_selection.detect_format(payload)
+                    payload = group_selection.select_group(self._run.info, entry, payload, self._group, self._format)
+                elif self._format == "dials":
+                    validate_archive(payload)
+                data = self._joiner.add_stream(payload) if self._format == "crystfel" else payload
+            except (InvalidStreamError, InvalidDialsOutputError) as error:
+                kind = "DIALS archive" if self._format == "dials" else "CrystFEL stream"
+                remedy = "" if self._group is None else " and without --group"
+                raise type(error)(
+                    f"the result of wedge {entry.wedge_index} cannot be part of the {kind} {self._path}: "
+                    f"{error}; reprocess the run, or export it with --format raw{remedy}"
+                ) from None
+            index.results.append(
+                ExportedResult(
+                    entry.wedge_index,
+                    index.size,
+                    len(data),
+                    entry.pointer.object_id,
+                    entry.worker_id,
+                    entry.counters,
+                    format_checksum(data),
+                    None if entry.hit_frames is None else decode_frame_numbers(entry.hit_frames),
+                    decode_frame_numbers(entry.excluded_frames),
+                    entry.is_complete,
+                )
+            )
+            index.size += output_file.write(data)
+            self._report_progress(len(index.results), len(self._entries))
+        output_file.flush()
+        sync_file(output_file.fileno())
+
+    def _describe_run(self, status: RunStatus, exported_wedges: BitMap, allow_incomplete: bool) -> None:
+        index = self._index
+        accepted_wedges = BitMap(entry.wedge_index for entry in self._entries) | self._unlisted_wedges
+        index.is_finished = status.is_finished
+        index.wedge_count = status.wedge_count
+        index.missing_wedges = list_intervals(_find_expected_wedges(status) - accepted_wedges)
+        index.lost_wedges = list_intervals(accepted_wedges - exported_wedges)
+        index.gaps = status.gaps
+        index.excluded_frames = status.excluded_frames
+        if not allow_incomplete:
+            _require_complete(index)
+
+    def _write_index(self, status: RunStatus, allow_incomplete: bool, staging: Staging) -> BitMap:
+        """Write the temporary file of the index, and return the wedges that it lists."""
+        written_wedges = BitMap(part.wedge_index for part in self._index.results)
+        self._describe_run(status, written_wedges, allow_incomplete)
+        self._index.chunk_count = self._joiner.chunk_count if self._format == "crystfel" else None
+        staging.get_temporary_path(get_index_path(self._path)).write_bytes(msgspec.json.encode(self._index) + b"\n")
+        return written_wedges
+
+    def _describe_last_copies(self, old_index: ResultIndex | None) -> str | None:
+        """Return None unless the old file may hold a result that neither the new one nor the cluster has."""
+        if old_index is None:
+            if self._index.lost_wedges and self._path.exists() and self._path.stat().st_size:
+                wedges = format_intervals(self._index.lost_wedges)
+                return f"has no valid index, and may hold the lost results of wedges {wedges}"
+            return None
+        results = {(part.wedge_index, part.token) for part in old_index.results}
+        is_same_run = old_index.run_name == self._run.name and old_index.creation_time in (
+            None,
+            self._index.creation_time,
+        )
+        if is_same_run and self._group in (None, old_index.group):
+            results -= {(part.wedge_index, part.token) for part in self._index.results}
+        else:
+            results -= self._list_readable_results(old_index)
+        if not results:
+            return None
+        wedges = format_numbers(wedge_index for wedge_index, _ in results)
+        return f"holds results of run {old_index.run_name} (wedges {wedges}) that the cluster cannot supply again"
+
+    def _list_readable_results(self, index: ResultIndex) -> set[tuple[int, int]]:
+        """Return the wedge index and token of each result that the cluster holds for the run of `index`."""
+        try:
+            run = self._client.get_run(index.run_name)
+            if index.creation_time not in (None, run.get_status(0).creation_time):
+                return set()
+            lost_records = LostRecords(self._client, run.info.run_id)
+            entries = [entry for entry in run.list_accepted_results() if not lost_records.has_object(entry.pointer)]
+        except (RunNotFoundError, InvalidRequestError):
+            return set()
+        return {(entry.wedge_index, entry.pointer.object_id) for entry in entries}

@@ -1,0 +1,49 @@
+"""What the master file needs to know about one wedge file."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from pyroaring import BitMap
+
+from wedgeline.formats.frame_metadata import MetadataTable
+from wedgeline.formats.nxmx import Channel
+from wedgeline.formats.wedge_file import FileOrigin, WedgeContents, read_contents
+
+FileVersion = tuple[int, int]
+
+
+@dataclass(frozen=True)
+class WedgeSummary:
+    file_version: FileVersion
+    frame_numbers: range
+    channels: list[Channel]
+    frames: BitMap
+    image_frames: BitMap
+    metadata: MetadataTable
+    origin: FileOrigin | None
+    stub_frames: BitMap
+
+
+def get_file_version(path: Path) -> FileVersion:
+    status = path.stat()
+    return status.st_ino, status.st_mtime_ns
+
+
+def create_summary(file_version: FileVersion, contents: WedgeContents) -> WedgeSummary:
+    return WedgeSummary(
+        file_version,
+        range(contents.first_frame, contents.first_frame + contents.frame_count),
+        contents.channels,
+        BitMap(contents.index["number"].tolist()),
+        BitMap(contents.image_frame_numbers),
+        contents.metadata,
+        contents.origin,
+        BitMap(contents.stubs),
+    )
+
+
+def read_summary(path: Path) -> WedgeSummary | None:
+    """Return None if `path` is not a readable wedge file."""
+    file_version = get_file_version(path)  # First, so that a concurrent replacement makes the summary out of date.
+    contents = read_contents(path)
+    return create_summary(file_version, contents) if contents else None

@@ -1,0 +1,75 @@
+"""Finds out which runs have released records that this host cannot read, so that its claims leave them to others."""
+
+import os
+import socket
+import threading
+import time
+from concurrent.futures import Future
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from wedgeline.client.archive_reader import get_layout, is_mounted
+from wedgeline.protocol import control
+
+PROBE_TIMEOUT = 5.0  # A file system that hangs for this long counts as unreadable.
+PROBE_INTERVAL = 2.0
+
+
+class MountProbe:
+    """Runs on a daemon thread, because a hung mount must block neither a claim nor the exit of the process."""
+
+    def __init__(self, locations: list[control.FrameLocation]) -> None:
+        self.locations = locations
+        self.start_time = time.monotonic()
+        self.outcome: Future[control.FrameLocation | None] = Future()
+        threading.Thread(target=self._run_probe, name="archive-probe", daemon=True).start()
+
+    def _run_probe(self) -> None:
+        self.outcome.set_result(next(filter(is_mounted, self.locations), None))
+
+    def wait_for_location(self, timeout: float) -> control.FrameLocation | None:
+        try:
+            return self.outcome.result(timeout)
+        except TimeoutError:
+            return None
+
+
+class ArchiveAccess:
+    """Thread-safe. `directory` is the archive's path on this host, if no archiver has it at that path."""
+
+    def __init__(self, directory: Path | None = None) -> None:
+        self._directory = directory and control.HostPath(socket.gethostname(), os.fsencode(directory))
+        self._lock = threading.Lock()
+        self._failed_probes: dict[int, MountProbe] = {}  # By run id.
+
+    def add_local_paths(self, grant: control.Grant) -> None:
+        for source in (grant.archived, grant.archived_attachments, grant.archive_offer):
+            if source and self._directory:
+                source.locations[:0] = dict.fromkeys(
+                    replace(location, directory=self._directory.join_name(get_layout(location).path.name))
+                    for location in source.locations
+                    if location.marker_id
+                )
+
+    def check_grant(self, grant: control.Grant) -> bool:
+        """Return whether this host can read what `grant` needs from the archive. Remember the run if it cannot."""
+        if (source := grant.archived or grant.archived_attachments) is None:
+            return True
+        # An export need not hold the wedge. An archive of version 0.2.0 has no id until an archiver has opened it.
+        probe = MountProbe([location for location in source.locations if location.marker_id] or source.locations)
+        if probe.wait_for_location(PROBE_TIMEOUT):
+            return True
+        with self._lock:
+            self._failed_probes[grant.run_id] = probe
+        return False
+
+    def list_unreadable_run_ids(self) -> tuple[int, ...]:
+        """Probe each of them again in the background, so that a mount that returns is noticed."""
+        with self._lock:
+            for run_id, probe in list(self._failed_probes.items()):
+                if probe.wait_for_location(0):
+                    del self._failed_probes[run_id]
+                elif probe.outcome.done() and time.monotonic() - probe.start_time >= PROBE_INTERVAL:
+                    self._failed_probes[run_id] = MountProbe(probe.locations)
+            return tuple(sorted(self._failed_probes))

@@ -1,0 +1,161 @@
+"""Creates a run: checks its parameters, stores its attachments under reserved ids, and only then makes it visible."""
+
+import time
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple, get_args
+
+import msgspec
+
+from wedgeline.client.run_reader import RunReader
+from wedgeline.client.stage import Stage
+from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError, UnavailableError
+from wedgeline.protocol import control, limits
+from wedgeline.protocol.groups import validate_group_key
+from wedgeline.protocol.limits import validate_name, validate_range
+from wedgeline.protocol.payloads import get_byte_view
+from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum
+from wedgeline.rpc.record_client import RecordClient
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
+
+if TYPE_CHECKING:
+    from wedgeline.formats.image_format import ImageFormat
+
+
+class StageRequest(NamedTuple):
+    name: str  # Without the prefix `PARENT.`.
+    request: control.CreateRun
+    attachments: Mapping[str, Payload]
+
+
+def _encode_metadata(metadata: Mapping[str, Any]) -> bytes:
+    try:
+        metadata_json = msgspec.json.encode(dict(metadata))
+    except (TypeError, ValueError) as error:
+        raise InvalidRequestError(f"metadata is not JSON data: {error}") from None
+    validate_range("the size of metadata", len(metadata_json), 0, limits.MAX_METADATA_SIZE)
+    return metadata_json
+
+
+def build_run_request(
+    name: str,
+    processor: str | None,
+    wedge_size: int,
+    metadata: Mapping[str, Any],
+    expected_frame_count: int | None,
+    on_gap: control.GapPolicy = "wait",
+    group_by: str | None = None,
+) -> control.CreateRun:
+    validate_name("run name", name)
+    validate_range("wedge_size", wedge_size, 1, limits.MAX_WEDGE_SIZE)
+    validate_group_key(group_by)
+    if on_gap not in get_args(control.GapPolicy):
+        raise InvalidRequestError(f"on_gap is {on_gap!r:.200}, expected 'wait' or 'exclude'")
+    metadata_json = _encode_metadata(metadata)
+    return control.CreateRun(
+        0, name, processor, wedge_size, metadata_json, {}, expected_frame_count, on_gap=on_gap, group_by=group_by
+    )
+
+
+def build_stage_requests(
+    parent: control.CreateRun, attachments: Mapping[str, Payload], stages: Sequence[Stage]
+) -> list[StageRequest]:
+    if not isinstance(stages, Sequence) or not all(isinstance(stage, Stage) for stage in stages):
+        raise InvalidRequestError(f"stages is {stages!r:.200}, expected a list of wedgeline.Stage")
+    limits.validate_stage_names([stage.name for stage in stages], parent.processor)
+    requests = []
+    for stage in stages:
+        name = control.format_stage_run_name(parent.name, stage.name)
+        validate_name("the run name of a stage", name)
+        metadata_json = _encode_metadata({**msgspec.json.decode(parent.metadata_json), **(stage.metadata or {})})
+        request = msgspec.structs.replace(parent, name=name, processor=stage.processor, metadata_json=metadata_json)
+        views = _validate_attachments({**attachments, **(stage.attachments or {})})
+        requests.append(StageRequest(stage.name, request, views))
+    return requests
+
+
+def _validate_attachments(attachments: Mapping[str, Payload]) -> dict[str, memoryview]:
+    validate_range("the number of attachments", len(attachments), 0, limits.MAX_ATTACHMENT_COUNT)
+    views = {key: get_byte_view(f"attachment {key!r}", payload) for key, payload in attachments.items()}
+    for key, view in views.items():
+        validate_name("attachment name", key)
+        validate_range(f"the size of attachment {key}", len(view), 0, limits.MAX_OBJECT_SIZE)
+    return views
+
+
+def register_run(
+    registry: RegistryClient,
+    records: RecordClient,
+    request: control.CreateRun,
+    attachments: Mapping[str, Payload],
+    timeout: float | None,
+    stages: Sequence[StageRequest] = (),
+) -> control.RunInfo:
+    """Fill in `run_id`, `attachments` and `stages` of `request`, and send it.
+
+    The registry deletes a reservation that stays unused, as it does in a long outage. A new one is made then.
+    """
+
+    def reserve_run(name: str, payloads: Mapping[str, Payload], has_stages: bool = False) -> control.RunReservation:
+        return registry.call(control.ReserveRun(name, len(payloads), has_stages), control.RunReservation, timeout)
+
+    def store_attachments(ids: control.RunReservation, payloads: Mapping[str, Payload]) -> dict[str, ObjectPointer]:
+        return {
+            name: records.write_object(ids.run_id, object_id, payload, ids.primaries, timeout or DEFAULT_TIMEOUT)
+            for (name, payload), object_id in zip(payloads.items(), ids.object_ids, strict=True)
+        }
+
+    def store_stage(stage: StageRequest) -> control.NewStage:
+        ids = reserve_run(stage.request.name, stage.attachments)
+        pointers = store_attachments(ids, stage.attachments)
+        assert stage.request.processor is not None
+        return control.NewStage(ids.run_id, stage.name, stage.request.processor, stage.request.metadata_json, pointers)
+
+    attachments = _validate_attachments(attachments)
+    start_time = time.monotonic()
+    while timeout is None or time.monotonic() - start_time <= max(timeout, DEFAULT_TIMEOUT):
+        reservation = reserve_run(request.name, attachments, bool(stages))
+        try:
+            request = msgspec.structs.replace(
+                request,
+                run_id=reservation.run_id,
+                attachments=store_attachments(reservation, attachments),
+                stages=list(map(store_stage, stages)),
+                reserved_frame_set_id=reservation.frame_set_id,
+            )
+            return registry.call(request, control.RunInfo, timeout)
+        except RunNotFoundError:
+            if request.source_run_id is not None:  # This raises the error again if it concerns the source run.
+                registry.call(control.GetRun(request.source_run_id), control.RunInfo, timeout)
+    raise UnavailableError(
+        f"could not store the attachments of run {request.name} in two failure domains within {timeout:g} s"
+    )
+
+
+def require_same_parameters(
+    run: RunReader,
+    request: control.CreateRun,
+    attachments: Mapping[str, Payload],
+    image_format: "ImageFormat | None",
+    stage_names: Sequence[str] = (),
+) -> None:
+    """Raise `RunExistsError` unless the existing `run` was created with these arguments."""
+    checksums = {key: (len(view), compute_checksum(view)) for key, view in _validate_attachments(attachments).items()}
+    stored_checksums = {key: pointer.row[1:] for key, pointer in run.info.attachments.items()}
+    if image_format is not None:  # Its attachment has its creation time, so the format is compared instead.
+        from wedgeline.formats.stream_v2 import START_ATTACHMENT  # Imports NumPy, which opaque frames do not need.
+
+        stored_checksums.pop(START_ATTACHMENT, None)
+        checksums.pop(START_ATTACHMENT, None)
+    for parameter, is_equal in (
+        ("processor", run.processor == request.processor),
+        ("wedge_size", run.wedge_size == request.wedge_size),
+        ("metadata", run.metadata == msgspec.json.decode(request.metadata_json)),
+        ("attachments", stored_checksums == checksums),
+        ("image_format", image_format is None or run.image_format == image_format),
+        ("expected_frame_count", run.info.expected_frame_count == request.expected_frame_count),
+        ("on_gap", run.info.on_gap == request.on_gap),
+        ("group_by", run.info.group_by == request.group_by),
+        ("stages", sorted(run.info.stage_names) == sorted(stage_names)),
+    ):
+        if not is_equal:
+            raise RunExistsError(f"run {run.name} already exists, and differs in {parameter}; choose another name")

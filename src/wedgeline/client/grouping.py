@@ -1,0 +1,84 @@
+"""Finds the group of each frame of a wedge. Frames that the processor did not read are read after it."""
+
+import operator
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import TYPE_CHECKING
+from urllib.parse import unquote
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.client.validation import encode_frame_numbers
+from wedgeline.errors import InvalidRequestError
+from wedgeline.protocol import groups
+from wedgeline.protocol.control import Grant
+from wedgeline.protocol.limits import validate_range
+from wedgeline.protocol.records import decode_bitmap, pack_rows, unpack_rows
+
+if TYPE_CHECKING:
+    from wedgeline.client.lease import Frame
+
+
+def find_metadata_value(metadata: object, key: str) -> object:
+    """Return None if there is no value. `key` is a top-level key, or a dataset name of formats/frame_metadata.py."""
+    value = metadata if isinstance(metadata, dict) else {"user_data": metadata}
+    for part in [key] if key in value else map(unquote, key.split(".")):
+        if not isinstance(value, dict) or part not in value:
+            return None
+        value = value[part]
+    return value
+
+
+class GroupCollector:
+    """Belongs to one grant of a run that has `group_by`."""
+
+    def __init__(self, key: str, grant: Grant) -> None:
+        self._key = key
+        self._grant = grant
+        self._names: dict[int, str] = {}  # By frame number.
+
+    def add_frame(self, frame: "Frame") -> None:
+        if frame.number not in self._names:
+            self._names[frame.number] = groups.format_group_name(find_metadata_value(frame.metadata, self._key))
+
+    def read_remaining_frames(self, fetch_frames: Callable[[Grant], Iterator["Frame"]]) -> None:
+        if table := pack_rows(row for row in unpack_rows(self._grant.table) if row[0] not in self._names):
+            for frame in fetch_frames(msgspec.structs.replace(self._grant, table=table)):
+                self.add_frame(frame)
+
+    def create_groups(
+        self, crystal_counts: Mapping[int, int], indexed_frames: Iterable[int]
+    ) -> dict[str, groups.FrameGroup]:
+        """Call after `read_remaining_frames`. A frame that has a crystal is indexed, whether listed or not."""
+        counts = self._validate_crystal_counts(crystal_counts)
+        indexed = self._validate_frames("indexed_frames", indexed_frames) | BitMap(counts)
+        frames_by_name: dict[str, BitMap] = {}
+        value_count = 0
+        for number, name in sorted(self._names.items()):
+            is_new_value = name not in frames_by_name and name != groups.MISSING_GROUP
+            value_count += is_new_value
+            is_omitted = is_new_value and value_count > groups.MAX_RESULT_GROUP_COUNT
+            frames_by_name.setdefault(groups.OVERFLOW_GROUP if is_omitted else name, BitMap()).add(number)
+        return {
+            name: groups.FrameGroup(
+                frames.serialize(), len(frames & indexed), sum(counts.get(number, 0) for number in frames)
+            )
+            for name, frames in frames_by_name.items()
+        }
+
+    def _validate_frames(self, parameter: str, frame_numbers: Iterable[int]) -> BitMap:
+        frames = decode_bitmap(encode_frame_numbers(parameter, frame_numbers))
+        if other_frames := frames - BitMap(self._names):
+            raise InvalidRequestError(
+                f"{parameter} has {other_frames.min()}, which is not a frame number of this wedge"
+            )
+        return frames
+
+    def _validate_crystal_counts(self, crystal_counts: Mapping[int, int]) -> dict[int, int]:
+        """Return the counts that are not 0."""
+        self._validate_frames("crystal_counts", crystal_counts.keys())
+        for number, count in crystal_counts.items():
+            if not hasattr(count, "__index__"):
+                raise InvalidRequestError(f"crystal_counts[{number}] is {type(count).__name__}, expected an integer")
+            validate_range(f"crystal_counts[{number}]", count, 0, groups.MAX_CRYSTAL_COUNT)
+        return {operator.index(number): operator.index(count) for number, count in crystal_counts.items() if count}

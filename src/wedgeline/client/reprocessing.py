@@ -1,0 +1,50 @@
+"""What a reprocessed run takes from its source: the frames that are not hits, and metadata that is not geometry."""
+
+import warnings
+from collections.abc import Iterable, Mapping
+
+from pyroaring import BitMap
+
+from wedgeline.errors import PreconditionError
+from wedgeline.protocol import control
+from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.protocol.records import decode_bitmap
+from wedgeline.protocol.status import RunStatus
+
+GEOMETRY_KEY_PARTS = ("distance", "clen", "wavelength", "beamcenter", "beamcentre", "pixelsize")
+
+
+def find_non_hits(status: RunStatus, wedge_size: int, results: Iterable[control.AcceptedResult]) -> BitMap:
+    """Return the frames that the run has shown not to be hits. Warns if it has not classified all of its frames."""
+    non_hits, classified_count = BitMap(), 0
+    for result in results:
+        if result.is_complete and result.hit_frames is not None:
+            first_frame = result.wedge_index * wedge_size
+            frames = BitMap(range(first_frame, min(first_frame + wedge_size, MAX_FRAME_COUNT)))
+            if result.excluded_frames is not None:
+                frames -= decode_bitmap(result.excluded_frames)
+            non_hits |= frames - decode_bitmap(result.hit_frames)
+            classified_count += 1
+    if not classified_count:
+        raise PreconditionError(
+            f"run {status.name} has no complete result with hit_frames, so its hits are unknown; "
+            "an external program must report processed_frames too"
+        )
+    if not status.is_drained or classified_count < status.completed_wedge_count:
+        warnings.warn(
+            f"only {classified_count:,} wedges of run {status.name} have a complete result with hit_frames, "
+            "so the new run has every frame of the other wedges",
+            stacklevel=3,
+        )
+    return non_hits | get_gap_frames(gap for gap in status.excluded_frames if gap.reason == control.NON_HIT_REASON)
+
+
+def warn_about_geometry_keys(metadata: Mapping[str, object]) -> None:
+    for key in metadata:
+        if any(part in "".join(filter(str.isalpha, str(key).lower())) for part in GEOMETRY_KEY_PARTS):
+            warnings.warn(
+                f"the metadata key {key!r:.100} does not change the geometry that programs and exports get; "
+                "use --distance, --beam-center, --wavelength or `geometry=`",
+                stacklevel=3,
+            )

@@ -1,0 +1,288 @@
+"""Reads one run: its status, results and frames. `Run` adds the calls that change it."""
+
+import contextlib
+import functools
+import math
+import time
+from collections.abc import Iterable, Iterator
+from typing import TYPE_CHECKING, Any, TypeVar
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.client.archive_reader import ArchiveReadError, report_losses
+from wedgeline.client.lease import Frame, decode_frame_numbers, iter_table_frames
+from wedgeline.client.object_reader import Attachments, ObjectReader
+from wedgeline.errors import (
+    IncompleteRunError,
+    UnavailableError,
+)
+from wedgeline.protocol import control, limits
+from wedgeline.protocol.data import BULK_READ_PRIORITY
+from wedgeline.protocol.gaps import format_gaps
+from wedgeline.protocol.limits import validate_range
+from wedgeline.protocol.records import (
+    Row,
+    decode_bitmap,
+    format_numbers,
+    pack_rows,
+    unpack_rows,
+)
+from wedgeline.protocol.status import RunStatus
+from wedgeline.rpc.record_client import RecordClient
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
+
+if TYPE_CHECKING:
+    from wedgeline.formats.image_format import ImageFormat
+
+PAGE_SIZE = 50_000
+DAMAGED_PAGE_SIZE = 1000  # After a lost archive file, because each further one costs another page.
+LOSS_POLL_INTERVAL = 0.5
+
+_Reply = TypeVar("_Reply")
+
+
+class _OutdatedTableError(Exception):
+    """Frames were released after a reader got their table."""
+
+
+class Result(msgspec.Struct, frozen=True):
+    wedge_index: int
+    token: int
+    worker_id: str
+    payload: bytes
+    cursor: int  # Commit order within the run, from 1.
+    counters: dict[str, int]
+    hit_frames: list[int] | None = None  # Sorted. None if the processor marked no frames.
+    excluded_frames: list[int] = []  # Sorted. The frames of the wedge that the processor did not get.
+    is_complete: bool = False  # It accounts for every other frame. If not, no frame counts as a non-hit.
+    groups: dict[str, list[int]] = {}  # Sorted frame numbers, by group name. Empty without `group_by`.
+
+
+class RunReader:
+    def __init__(self, registry: RegistryClient, records: RecordClient, info: control.RunInfo) -> None:
+        self.registry = registry
+        self._records = records
+        self.info = info
+        self.name = info.name
+        self.processor = info.processor
+        self.wedge_size = info.wedge_size
+        self.metadata: dict[str, Any] = msgspec.json.decode(info.metadata_json)
+        request = control.GetArchivedObjects(info.run_id)
+        locate_objects = functools.partial(registry.call, request, control.ArchivedObjects)
+        self.objects = ObjectReader(records, info, locate_objects, lambda: report_losses(registry, info.run_id))
+        self.attachments = Attachments(self.objects)
+
+    def __repr__(self) -> str:
+        return f"Run(name={self.name!r})"
+
+    def _call(self, request: control.Request, reply_type: type[_Reply], timeout: float | None) -> _Reply:
+        assert isinstance(request, control.RunRequest)
+        request = msgspec.structs.replace(request, frame_set_id=self.info.frame_set_id)
+        return self.registry.call(request, reply_type, timeout)
+
+    @functools.cached_property
+    def image_format(self) -> "ImageFormat | None":
+        """The format that `create_run` was given. It is fetched on first use."""
+        from wedgeline.formats.image_format import load_image_format
+
+        return load_image_format(self.attachments)
+
+    def get_status(self, gap_limit: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> RunStatus:
+        """Return the status with every gap, lost frame and excluded frame, or `gap_limit` ranges of each."""
+        page_size = PAGE_SIZE if gap_limit is None else min(gap_limit, PAGE_SIZE)
+        request = control.GetRunStatus(self.info.run_id, page_size)
+        status = self._call(request, control.RunStatusReply, timeout).status
+        for gaps in (status.gaps, status.lost_frames, status.excluded_frames):
+            last_page_size = len(gaps)
+            while last_page_size == PAGE_SIZE and (gap_limit is None or len(gaps) < gap_limit):
+                page_request = control.GetGaps(
+                    self.info.run_id,
+                    gaps[-1].last_frame + 1,
+                    PAGE_SIZE,
+                    is_lost=gaps is status.lost_frames,
+                    is_excluded=gaps is status.excluded_frames,
+                )
+                page = self._call(page_request, control.GapList, timeout).gaps
+                gaps += page
+                last_page_size = len(page)
+            del gaps[len(gaps) if gap_limit is None else gap_limit :]
+        return status
+
+    def wait_until_complete(self, timeout: float | None = None, allow_gaps: bool = False) -> RunStatus:
+        """Wait until the run is finished and every wedge that can have a result has one."""
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        loss_deadline = deadline
+        while True:
+            wait_seconds = min(max(deadline - time.monotonic(), 0), MAX_WAIT_SECONDS)
+            request = control.GetRunStatus(self.info.run_id, 11, wait_seconds)
+            grace_seconds = None if timeout is None else max(deadline - time.monotonic() - wait_seconds, 2)
+            status = self._call(request, control.RunStatusReply, grace_seconds).status
+            if status.is_drained and not status.lost_result_count:
+                break
+            if status.is_drained:
+                loss_deadline = min(loss_deadline, time.monotonic() + DEFAULT_TIMEOUT)  # Receivers may be restarting.
+                if time.monotonic() >= loss_deadline:
+                    raise IncompleteRunError(self._describe_lost_results(status.lost_result_wedges))
+                time.sleep(LOSS_POLL_INTERVAL)
+            elif time.monotonic() >= deadline:
+                raise UnavailableError(
+                    f"run {self.name} is not complete after {timeout:g} s: {status.completed_wedge_count} of "
+                    f"{status.wedge_count} wedges are done, {status.failing_wedge_count} are failing, "
+                    f"{status.worker_count} workers serve it, and it is {'' if status.is_finished else 'not '}finished"
+                )
+        if status.blocking_frame_count and not allow_gaps:
+            raise IncompleteRunError(
+                f"run {self.name} lacks frames {format_gaps(status.gaps)}; send them again, or exclude them"
+            )
+        return self.get_status() if status.gap_count > len(status.gaps) else status
+
+    def get_result(self, wedge_index: int, timeout: float = DEFAULT_TIMEOUT) -> Result | None:
+        validate_range("wedge_index", wedge_index, 0, limits.MAX_FRAME_COUNT)
+        reply = self._call(control.GetResult(self.info.run_id, wedge_index), control.ResultList, timeout)
+        if any(entry.is_lost for entry in reply.results):
+            raise UnavailableError(self._describe_lost_results([wedge_index]))
+        return next(self.read_results(reply.results, timeout), None)
+
+    def iter_results(
+        self, after: int | None = None, follow: bool = False, timeout: float = DEFAULT_TIMEOUT
+    ) -> Iterator[Result]:
+        """Yield the results after the cursor `after`, in commit order. With `follow`, until the run is drained.
+
+        Results that are lost for good raise `UnavailableError` only after all the others.
+        """
+        lost_count, archive_error = 0, None
+        for page in self._iter_result_pages(after or 0, follow, timeout):
+            readable_entries = [entry for entry in page.results if not entry.is_lost]
+            lost_count += page.lost_count + len(page.results) - len(readable_entries)
+            while readable_entries:
+                read_count = 0
+                try:
+                    for result in self.read_results(readable_entries, timeout):
+                        read_count += 1
+                        yield result
+                except ArchiveReadError as error:
+                    if not error.directory_ids:  # The archive is not mounted here, so nothing is known to be lost.
+                        raise
+                    archive_error, read_count = archive_error or error, read_count + 1
+                del readable_entries[:read_count]
+        if archive_error:
+            raise archive_error
+        if lost_count:
+            raise UnavailableError(self._describe_lost_results(self.get_status(100, timeout).lost_result_wedges))
+
+    def _describe_lost_results(self, wedge_indexes: Iterable[int]) -> str:
+        return (
+            f"no reachable receiver holds the results of wedges {format_numbers(wedge_indexes)} of "
+            f"run {self.name}; `wedgeline run reprocess` computes them again"
+        )
+
+    def list_accepted_results(self, timeout: float = DEFAULT_TIMEOUT, after: int = 0) -> list[control.AcceptedResult]:
+        """Return the results after the cursor `after` in commit order. `read_results` fetches their payloads."""
+        return [entry for page in self._iter_result_pages(after, False, timeout) for entry in page.results]
+
+    def read_results(self, entries: list[control.AcceptedResult], timeout: float = DEFAULT_TIMEOUT) -> Iterator[Result]:
+        payloads = self.objects.iter_results(entries, timeout)
+        for entry, payload in zip(entries, payloads, strict=True):
+            token = entry.pointer.object_id
+            hit_frames = None if entry.hit_frames is None else list(decode_bitmap(entry.hit_frames))
+            excluded_frames = decode_frame_numbers(entry.excluded_frames)
+            yield Result(
+                entry.wedge_index,
+                token,
+                entry.worker_id,
+                payload,
+                entry.cursor,
+                entry.counters,
+                hit_frames,
+                excluded_frames,
+                entry.is_complete,
+                {name: decode_frame_numbers(frames) for name, frames in (entry.groups or {}).items()},
+            )
+
+    def read_frame(self, frame_number: int, timeout: float = DEFAULT_TIMEOUT) -> bytes | None:
+        """Return None if the frame is not saved. A saved frame without a readable copy is an `UnavailableError`."""
+        frame = next(self._iter_frames(range(frame_number, frame_number + 1), timeout, skips_discarded=False), None)
+        return frame.payload if frame else None
+
+    def iter_frames(self, frame_numbers: range, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
+        """Yield the saved frames among the consecutive `frame_numbers`, in order, except those discarded for good.
+
+        Frames that are lost for good raise `UnavailableError` only after all the others.
+        """
+        return self._iter_frames(frame_numbers, timeout, skips_discarded=True)
+
+    def _iter_frames(self, frame_numbers: range, timeout: float, skips_discarded: bool) -> Iterator[Frame]:
+        validate_range("frame number", frame_numbers.start, 0, limits.MAX_FRAME_COUNT)
+        validate_range("the step of frame_numbers", frame_numbers.step, 1, 1)
+
+        def check_missing(rows: list[Row]) -> None:
+            request = control.GetFrameTable(self.info.run_id, rows[0][0], 1, awaits_reports=False)
+            if self._call(request, control.FrameTable, timeout).archived:
+                raise _OutdatedTableError
+
+        first_frame, awaits_reports = frame_numbers.start, True
+        lost_frames, unreadable_frames, archive_error = BitMap(), BitMap(), None
+        while first_frame < frame_numbers.stop:
+            stop = min(frame_numbers.stop, first_frame + (DAMAGED_PAGE_SIZE if archive_error else PAGE_SIZE))
+            request = control.GetFrameTable(self.info.run_id, first_frame, stop - first_frame, awaits_reports)
+            page = self._call(request, control.FrameTable, timeout)
+            awaits_reports &= not page.has_all_reports
+            omitted_frames = decode_bitmap(page.lost_frames) if page.lost_frames else BitMap()
+            lost_frames |= omitted_frames
+            omitted_frames |= unreadable_frames
+            if skips_discarded and page.archived:
+                omitted_frames |= decode_bitmap(page.archived.discarded_frames)
+            if omitted_frames:
+                table = pack_rows(row for row in unpack_rows(page.table) if row[0] not in omitted_frames)
+                page = msgspec.structs.replace(page, table=table)
+            frames = iter_table_frames(self._records, self.info, page, BULK_READ_PRIORITY, timeout, check_missing)
+            try:
+                with contextlib.suppress(_OutdatedTableError), report_losses(self.registry, self.info.run_id):
+                    for frame in frames:
+                        first_frame = frame.number + 1
+                        yield frame
+                    first_frame = stop
+            except ArchiveReadError as error:
+                if not error.directory_ids:  # The archive is not mounted here, so nothing is known to be lost.
+                    raise
+                archive_error, first_frame = archive_error or error, min(error.frame_numbers)
+                unreadable_frames.update(error.frame_numbers)
+        if archive_error:
+            raise archive_error
+        if lost_frames:
+            numbers = format_numbers(lost_frames)
+            raise UnavailableError(f"no receiver has a valid copy of frame {numbers} of run {self.name}; send it again")
+
+    def iter_conflicting_frames(self, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
+        """Yield the unsaved version of each frame of which the receivers hold two since a registry restore."""
+        first_frame = 0
+        while True:
+            page = self._call(control.GetConflictingFrames(self.info.run_id, first_frame), control.FrameTable, timeout)
+            if not page.table:
+                return
+            yield from iter_table_frames(self._records, self.info, page, BULK_READ_PRIORITY, timeout)
+            first_frame = unpack_rows(page.table)[-1][0] + 1
+
+    def get_discarded_frames(self, timeout: float = DEFAULT_TIMEOUT) -> list[int]:
+        """Return the sorted numbers of the frames that `wedgeline archive --keep hits` has left out."""
+        exports = self._call(control.GetExports(self.info.run_id), control.ExportList, timeout)
+        return decode_frame_numbers(exports.discarded_frames)
+
+    def get_wedge_history(self, wedge_index: int, timeout: float = DEFAULT_TIMEOUT) -> control.WedgeHistory:
+        request = control.GetWedgeHistory(self.info.run_id, wedge_index)
+        return self._call(request, control.WedgeHistory, timeout)
+
+    def get_wedge_map(self, timeout: float = DEFAULT_TIMEOUT) -> bytes:
+        """Return one `WedgeState` byte for each wedge."""
+        return self._call(control.GetWedgeMap(self.info.run_id), control.WedgeMap, timeout).states
+
+    def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[control.ResultList]:
+        while True:
+            request = control.ListResults(self.info.run_id, after, MAX_WAIT_SECONDS if follow else 0)
+            page = self._call(request, control.ResultList, timeout)
+            if page.results or page.lost_count:
+                yield page
+                after += len(page.results) + page.lost_count
+            elif page.is_drained or not follow:
+                return

@@ -1,0 +1,79 @@
+// The merged statistics of the shown run or of its indexing stage: three plots, and a table that is their legend.
+
+import { fetchCurrent } from "./api.js";
+import { createElement, createSentence, getElement, renderChildren, renderTable, setText } from "./dom.js";
+import { createLinearAxis, createPlot, createSwatch } from "./plot.js";
+
+const GROUP_STYLE_COUNT = 6; // The values of `data-series` in style.css.
+const MAX_SHELL_TICK_COUNT = 5;
+const COLUMNS = ["Group", "Crystals", "Completeness", "Multiplicity", "CC1/2", "Cell (Å, °), mean ± s.d."];
+// `extent` is the value that the vertical axis always reaches.
+const PLOTS = [
+  { field: "completeness", title: "Completeness", extent: 1, formatValue: (value) => `${Math.round(100 * value)}%` },
+  { field: "multiplicity", title: "Multiplicity", extent: 1 },
+  { field: "cc_half", title: "CC1/2", extent: 1 },
+];
+const LOADING_VIEW = { note: "Loading", problems: [], series: [] };
+
+let shownRunName = "";
+let view = LOADING_VIEW;
+
+/** The first series is the total. */
+const getStyle = (seriesIndex) => (seriesIndex ? (seriesIndex - 1) % GROUP_STYLE_COUNT : "total");
+
+function createCrystalAxis() {
+  const crystalCounts = view.series.flatMap(({ history }) => history.map((point) => point.x));
+  return { ...createLinearAxis(crystalCounts, 1), label: "Crystals" };
+}
+
+/** Positions are 1/d², as is usual for resolution. Labels are d. */
+function createResolutionAxis() {
+  const maximum = Math.max(...view.series.flatMap(({ shells }) => shells.map((point) => point.x)), 0.01);
+  const values = Array.from({ length: MAX_SHELL_TICK_COUNT }, (_, index) => ((index + 1) * maximum) / MAX_SHELL_TICK_COUNT);
+  const ticks = values.map((value) => [value, (value ** -0.5).toFixed(2)]);
+  return { minimum: 0, maximum, ticks: [[0, "∞"], ...ticks], label: "High-resolution limit of the shell (Å)" };
+}
+
+function createPlots() {
+  const pointsField = getElement("merge-axis").value;
+  const xAxis = pointsField === "history" ? createCrystalAxis() : createResolutionAxis();
+  return PLOTS.map(({ field, title, extent, formatValue }) => {
+    const curves = view.series.map((series, index) => ({
+      label: series.label,
+      style: getStyle(index),
+      points: series[pointsField].map((point) => [point.x, point[field]]),
+    }));
+    const values = curves.flatMap(({ points }) => points.map(([, y]) => y ?? 0));
+    return createPlot(`plot-${field}`, title, curves, xAxis, createLinearAxis([extent, ...values], 0.1, formatValue));
+  });
+}
+
+const createProblemItem = ({ value, detail, level }) =>
+  createElement("li", { "data-level": level }, createElement("b", {}, `${value}: `), ...createSentence(detail));
+
+function renderMerge() {
+  renderChildren("merge-note", createSentence(view.note));
+  renderChildren("merge-problems", view.problems.map(createProblemItem));
+  getElement("merge-axis").hidden = !view.series.length;
+  renderChildren("merge-plots", view.series.length ? createPlots() : []);
+  const rows = view.series.map(({ label, cells }, index) => [createElement("span", {}, createSwatch(getStyle(index)), label), ...cells]);
+  renderTable("merge-groups", COLUMNS, rows);
+}
+
+/** `runName` is the run with the crystals, or empty if there is none. */
+export async function updateMerge(runName) {
+  getElement("merge-panel").hidden = !runName;
+  if (runName !== shownRunName) {
+    shownRunName = runName;
+    view = LOADING_VIEW;
+    renderMerge();
+  }
+  if (!runName) return;
+  const response = await fetchCurrent("merge", () => ({ run: shownRunName }));
+  if (response === null) return;
+  if (response instanceof Error) return setText("merge-note", `Not updated: ${response.message}`);
+  view = response;
+  renderMerge();
+}
+
+getElement("merge-axis").addEventListener("change", renderMerge);

@@ -1,0 +1,73 @@
+"""What the reports of senders say about the new frames on one receiver.
+
+A *pressure* is the standing delay of frames as a share of an allowance. The standing delay is the lowest report of an
+interval, which a burst does not raise (RFC 8289). Traffic that yields to a pressure waits while it is above 1.
+"""
+
+import math
+
+from wedgeline.flow.gate import DelayGate, OverloadDetector
+from wedgeline.protocol.data import SenderLoad
+
+INTERVAL = 0.1
+SENDER_TIMEOUT = 1.0
+MAXIMUM_SPARE_ALLOWANCE = 0.18
+MINIMUM_ALLOWANCE = 0.025
+# Allowances as shares of a sender's time to overflow: the delay is then a fifth and two fifths of its buffer.
+SPARE_ALLOWANCE_SHARE = 1 / 4
+RESERVATION_ALLOWANCE_SHARE = 2 / 3
+OVERFLOW_DELAY_RATIO = 4.0  # The delay is four fifths of the buffer.
+SPARE_PRESSURE_MARGIN = 1.3
+MAXIMUM_BUFFER_SECONDS = 1.0  # A larger buffer must not become latency.
+
+
+class IngestMonitor:
+    def __init__(self) -> None:
+        self.spare_pressure = 0.0  # For operations beyond the reservations.
+        self.overflow_pressure = 0.0  # For all operations. Only a sender that refuses frames raises it.
+        self.queue_share = 0.0  # How much of a sender's buffer, or of `MAXIMUM_BUFFER_SECONDS`, is in use.
+        self.loads: list[SenderLoad] = []  # Of the current interval.
+        self.standing_load = SenderLoad()
+        self._spare_gate, self._reservation_gate, self._overload = DelayGate(), DelayGate(), OverloadDetector()
+        self._frame_time = self._refusing_sender_time = self._load_expiry_time = -math.inf
+
+    def is_active(self, now: float) -> bool:
+        return now < self._frame_time + SENDER_TIMEOUT
+
+    def has_refusing_sender(self, now: float) -> bool:
+        return now < self._refusing_sender_time + SENDER_TIMEOUT
+
+    def record_load(self, load: SenderLoad, has_frames: bool, now: float) -> None:
+        if has_frames:
+            self._frame_time = now
+        elif not load.delay:
+            return  # An idle sender says nothing about the queue of another.
+        self.loads.append(load)
+        self._load_expiry_time = max(self._load_expiry_time, now + INTERVAL + min(load.delay, SENDER_TIMEOUT))
+        if load.time_to_overflow < math.inf:
+            self._refusing_sender_time = now
+
+    def end_interval(self, now: float) -> None:
+        if loads := self.loads:
+            self.standing_load = SenderLoad(
+                min(load.delay for load in loads),
+                min(load.time_to_overflow for load in loads),
+                max(load.occupancy for load in loads),
+            )
+            loads.clear()
+        if now > self._load_expiry_time:
+            self.spare_pressure = self.overflow_pressure = self.queue_share = 0.0
+            return
+        delay, time_to_overflow = self.standing_load.delay, self.standing_load.time_to_overflow
+        self.queue_share = max(delay / MAXIMUM_BUFFER_SECONDS, self.standing_load.occupancy)
+        allowance = max(RESERVATION_ALLOWANCE_SHARE * time_to_overflow, MINIMUM_ALLOWANCE)
+        self.overflow_pressure = self._reservation_gate.update_pressure(delay, allowance, now)
+        if delay > max(OVERFLOW_DELAY_RATIO * time_to_overflow, MINIMUM_ALLOWANCE):  # No baseline may hide that.
+            self.overflow_pressure = delay / allowance
+        if self._overload.update_state(self.standing_load.occupancy, now):
+            self.overflow_pressure = 0.0
+        allowance = max(min(SPARE_ALLOWANCE_SHARE * time_to_overflow, MAXIMUM_SPARE_ALLOWANCE), MINIMUM_ALLOWANCE)
+        # Reserved traffic can cause the baseline of the spare gate, which must still close before the other gate.
+        self.spare_pressure = max(
+            self._spare_gate.update_pressure(delay, allowance, now), SPARE_PRESSURE_MARGIN * self.overflow_pressure
+        )

@@ -1,0 +1,101 @@
+"""Reduces a CrystFEL or DIALS result to some of its frames."""
+
+import io
+import re
+import tarfile
+from typing import Any
+
+import msgspec
+import numpy as np
+from pyroaring import BitMap
+
+from wedgeline.formats import dials
+from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
+
+_SERIAL_NUMBER = re.compile(rb"\nImage serial number: (\d{1,10})\n")
+_WEDGE_FILE_NAME = re.compile(r".*_data_(\d+)\.h5")
+_SHOEBOX_TYPE = "Shoebox<>"  # Its rows differ in size. Scaling and merging do not read it.
+
+
+def select_chunks(payload: bytes, frames: BitMap, wedge_frames: BitMap) -> bytes:
+    """Return a stream with the header, and the chunks of `frames`."""
+    stream = parse_stream(payload)
+    texts = [stream.header]
+    for chunk in stream.chunks:
+        match = _SERIAL_NUMBER.search(chunk.text)
+        if match is None or (frame_number := int(match[1]) - 1) not in wedge_frames:
+            raise InvalidStreamError(
+                f"the 'Image serial number' of {chunk.describe_image()} is not a frame number of the wedge plus 1, "
+                "as `worker --format crystfel` sets it"
+            )
+        if frame_number in frames:
+            texts.append(chunk.text)
+    return b"".join(texts)
+
+
+def select_experiments(payload: bytes, frames: BitMap, file_wedge_size: int) -> bytes:
+    """Return an archive with the outcomes of `frames`, and their integrated experiments and reflections."""
+    dials.validate_archive(payload)
+    selected_files = {}
+    try:
+        with tarfile.open(fileobj=io.BytesIO(payload), mode="r:") as archive:
+            files = {member.name: payload[member.offset_data : member.offset_data + member.size] for member in archive}
+        for name, content in files.items():
+            if name.endswith("_frames.json"):
+                outcomes = msgspec.json.decode(content, type=dict[int, str])
+                selected_files[name] = msgspec.json.encode({key: outcomes[key] for key in outcomes if key in frames})
+            elif name.endswith(dials.INTEGRATED_SUFFIX):
+                document = msgspec.json.decode(content)
+                experiments = document["experiment"]
+                indexes = [
+                    index
+                    for index, experiment in enumerate(experiments)
+                    if _get_frame_number(document["imageset"][experiment["imageset"]], file_wedge_size) in frames
+                ]
+                if indexes:
+                    table_name = name.removesuffix(".expt") + ".refl"
+                    selected_files[name] = _encode_experiments(document, [experiments[index] for index in indexes])
+                    selected_files[table_name] = _select_reflections(files[table_name], indexes)
+    except (msgspec.DecodeError, LookupError, TypeError, ValueError) as error:
+        raise dials.InvalidDialsOutputError(f"it is not output of `worker --format dials`: {error!r:.200}") from None
+    return dials.create_archive(selected_files)
+
+
+def _get_frame_number(image_set: dict[str, Any], file_wedge_size: int) -> int:
+    if (match := _WEDGE_FILE_NAME.fullmatch(image_set["images"][0])) is None:
+        raise ValueError(f"{image_set['images'][0]} is not a wedge file")
+    return int(match[1]) * file_wedge_size + int(image_set["single_file_indices"][0])
+
+
+def _encode_experiments(document: dict[str, Any], experiments: list[dict[str, Any]]) -> bytes:
+    """An experiment refers to its models by index. Only those of the image sets and crystals are renumbered."""
+    for kind in ("imageset", "crystal"):
+        indexes = sorted({experiment[kind] for experiment in experiments})
+        document[kind] = [document[kind][index] for index in indexes]
+        for experiment in experiments:
+            experiment[kind] = indexes.index(experiment[kind])
+    return msgspec.json.encode(document | {"experiment": experiments})
+
+
+def _select_reflections(content: bytes, experiment_indexes: list[int]) -> bytes:
+    """Keep the rows whose `id` is in the ascending `experiment_indexes`, and renumber it from 0.
+
+    A column is its type, its row count and either a C array or a list.
+    """
+    file_type, version, table = msgspec.msgpack.decode(content)
+    identifiers = np.frombuffer(table["data"]["id"][1][1], "<i4")
+    rows = np.flatnonzero(np.isin(identifiers, experiment_indexes))
+    columns = {}
+    for name, (column_type, (row_count, data)) in table["data"].items():
+        if column_type == _SHOEBOX_TYPE:
+            continue
+        if name == "id":
+            data = np.searchsorted(experiment_indexes, identifiers[rows]).astype("<i4").tobytes()
+        elif isinstance(data, list):
+            data = [data[row] for row in rows]
+        elif row_count:
+            data = np.frombuffer(data, np.uint8).reshape(row_count, -1)[rows].tobytes()
+        columns[name] = [column_type, [len(rows), data]]
+    names = table.get("identifiers", {})
+    names = {new_index: names[index] for new_index, index in enumerate(experiment_indexes) if index in names}
+    return msgspec.msgpack.encode([file_type, version, {"identifiers": names, "nrows": len(rows), "data": columns}])

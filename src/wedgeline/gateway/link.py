@@ -1,0 +1,135 @@
+"""The link between the leading gateway and one reader process, which has one connection to the detector.
+
+A large image stays in its reader. The leader gets its id, size and checksum, makes every decision as if it held the
+bytes, and tells the reader which receivers get them. So a series has one tracker, one buffer and one sender session,
+however the detector deals out its messages. See journal/gateway-readers.md.
+"""
+
+import contextlib
+import mmap
+import queue
+import socket
+import threading
+from collections.abc import Iterator
+
+import msgspec
+
+from wedgeline.formats.stream_v2 import SeriesKey
+from wedgeline.gateway.messages import ConnectionEnded, MessageRejected
+from wedgeline.protocol import data
+from wedgeline.protocol.codec import MessageParser, encode_message
+from wedgeline.protocol.messages import Failure, Message
+from wedgeline.protocol.placement import Membership
+
+RECEIVE_SIZE = 1 << 20
+MAX_LINK_MESSAGE_SIZE = 2 << 30  # Above any start message that a reader accepts.
+
+
+class ImageReference(msgspec.Struct, array_like=True):
+    key: int
+    size: int
+    checksum: int
+    memory_size: int
+    series_date: str | None
+
+
+class Images(Message, frozen=True):
+    key: SeriesKey
+    image_ids: list[int]
+    payloads: list[bytes | ImageReference]
+
+
+class End(Message, frozen=True):
+    key: SeriesKey
+
+
+OfferedEvent = Images | bytes | End | MessageRejected | ConnectionEnded
+
+
+class Join(Message, frozen=True):
+    """The reader's first message. Reply: `OfferAnswered` or `Failure`."""
+
+    endpoint: str
+
+
+class Offer(Message, frozen=True):
+    """At most one is unanswered. `bytes` are a start message. With `may_wait`, it is declined if it does not fit."""
+
+    events: list[OfferedEvent]
+    may_wait: bool
+
+
+class Outcomes(Message, frozen=True):
+    receiver: str
+    outcomes: list[data.CopyOutcome]
+
+
+class ReaderStatus(Message, frozen=True):
+    """Also the heartbeat."""
+
+    is_connected: bool = False  # To the detector, over a link that is up.
+    can_send: bool = True  # It reaches receivers in two failure domains.
+    is_drained: bool = False  # No further offer follows.
+    is_source_silent: bool = False  # As `Source.is_silent`.
+
+
+class OfferAnswered(Message, frozen=True):
+    is_accepted: bool
+
+
+class SetMembership(Message, frozen=True):
+    membership: Membership
+
+
+class SendImage(Message, frozen=True):
+    key: int
+    batch: data.WriteBatch
+    receiver: str
+
+
+class ReleaseImages(Message, frozen=True):
+    keys: list[int]
+
+
+class StopReading(Message, frozen=True):
+    pass
+
+
+ReaderMessage = Join | Offer | Outcomes | ReaderStatus
+LeaderMessage = OfferAnswered | SetMembership | SendImage | ReleaseImages | StopReading | Failure
+_decoder: "msgspec.msgpack.Decoder[ReaderMessage | LeaderMessage]" = msgspec.msgpack.Decoder(
+    ReaderMessage | LeaderMessage
+)
+
+
+class Link:
+    """Owns `link_socket`. Any thread may send, and never blocks: offers and the receivers' credit bound the queue."""
+
+    def __init__(self, link_socket: socket.socket) -> None:
+        self._socket = link_socket
+        self._queue: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+        self._writer = threading.Thread(target=self._write_messages, name="wedgeline-link", daemon=True)
+        self._writer.start()
+
+    def send_message(self, message: ReaderMessage | LeaderMessage) -> None:
+        self._queue.put(encode_message(message))
+
+    def iter_messages(self) -> Iterator[ReaderMessage | LeaderMessage]:
+        """Ends with one of `CONNECTION_ERRORS`."""
+        parser, buffer = MessageParser(_decoder, MAX_LINK_MESSAGE_SIZE), mmap.mmap(-1, RECEIVE_SIZE, mmap.MAP_PRIVATE)
+        while True:
+            parser.feed_bytes(buffer[: self._socket.recv_into(buffer)])
+            yield from parser
+
+    def close(self, timeout: float) -> None:
+        """Wait up to `timeout` for the queued messages to be sent."""
+        self._queue.put(b"")
+        self._writer.join(timeout)
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+
+    def _write_messages(self) -> None:
+        with contextlib.suppress(OSError):  # `iter_messages` reports it.
+            while all(chunks := [self._queue.get() for _ in range(max(self._queue.qsize(), 1))]):
+                self._socket.sendall(b"".join(chunks), socket.MSG_NOSIGNAL)
+            self._socket.sendall(b"".join(chunks), socket.MSG_NOSIGNAL)

@@ -1,0 +1,169 @@
+"""Feeds the accepted results of runs to a `Merger`. It holds no lease and writes nothing, so it can be killed."""
+
+import itertools
+import time
+from collections.abc import Iterator, Sequence
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.archive.losses import iter_readable
+from wedgeline.client.archive_reader import ArchiveReadError
+from wedgeline.client.client import Client
+from wedgeline.client.run import Run
+from wedgeline.client.run_reader import Result
+from wedgeline.errors import InvalidRequestError, RegistryMismatchError, StorageError, UnavailableError
+from wedgeline.merging.merger import Merger
+from wedgeline.merging.statistics import HistoryPoint, MergeStatistics, RunProgress, create_history_point
+from wedgeline.protocol.control import AcceptedResult
+from wedgeline.protocol.records import format_numbers
+
+POLL_INTERVAL = 0.5
+BACKLOG_REPORT_INTERVAL = 2.0  # Seconds of merging between two reports while results are waiting.
+HISTORY_GROWTH = 1.15  # The ratio of the crystal counts of consecutive points. A million crystals give under 100.
+
+
+class _RunCursor:
+    """Yields each accepted result of a run once. A result that is unreadable is tried again at each poll."""
+
+    def __init__(self, client: Client, run: Run) -> None:
+        self.run = run
+        self._client = client
+        self._last_entry: AcceptedResult | None = None
+        self._pending_entries: dict[int, AcceptedResult] = {}  # By wedge index.
+        self._read_wedges = BitMap()
+        self._is_drained = False
+        self._lost_wedges: list[int] = []
+
+    def get_progress(self) -> RunProgress:
+        return RunProgress(len(self._read_wedges), self._is_drained, self._lost_wedges)
+
+    def iter_new_results(self) -> Iterator[Result]:
+        status = self.run.get_status(0)  # Before the listing, which is therefore complete if the run is drained.
+        self._list_new_entries()
+        for entry, result in iter_readable(
+            self._client,
+            self.run.info.run_id,
+            list(self._pending_entries.values()),
+            self._read_results,
+            lambda lost_records, entry: lost_records.has_object(entry.pointer),
+        ):
+            del self._pending_entries[entry.wedge_index]
+            self._read_wedges.add(entry.wedge_index)
+            yield result
+        lost_wedges = BitMap(self._pending_entries)
+        if len(self._read_wedges) + len(lost_wedges) < status.completed_wedge_count:  # A packed table is lost.
+            lost_wedges.update(self.run.get_status().lost_result_wedges)
+        self._lost_wedges = list(lost_wedges - self._read_wedges)
+        self._is_drained = status.is_drained
+
+    def _read_results(self, entries: list[AcceptedResult], timeout: float) -> Iterator[Result]:
+        try:
+            yield from self.run.read_results(entries, timeout)
+        except ArchiveReadError as error:
+            if error.directory_ids:
+                raise
+            # The archive is not mounted here, so the results are not lost, and waiting does not help.
+            raise StorageError(f"cannot merge run {self.run.name} on this host: {error}") from None
+
+    def _list_new_entries(self) -> None:
+        """The last entry is listed again, because a restored registry can give its cursor to another result."""
+        last_entry = self._last_entry
+        entries = self.run.list_accepted_results(after=last_entry.cursor - 1 if last_entry else 0)
+        if last_entry and entries and entries[0].cursor == last_entry.cursor:
+            entry = entries.pop(0)
+            if (entry.wedge_index, entry.pointer) != (last_entry.wedge_index, last_entry.pointer):
+                raise RegistryMismatchError(
+                    f"result {entry.cursor} of run {self.run.name} has changed, as after a restore of the registry; "
+                    "start the merge again"
+                )
+        self._pending_entries.update((entry.wedge_index, entry) for entry in entries)
+        self._last_entry = entries[-1] if entries else last_entry
+
+
+def follow_runs(
+    client: Client, run_names: Sequence[str], merger: Merger, follow: bool = True
+) -> Iterator[MergeStatistics]:
+    """Add the results of the runs to `merger`, and yield its statistics.
+
+    With `follow`, yield after each poll, whether or not anything has changed, until every run is drained. An outage of
+    the cluster is then a warning. Without it, yield once, with the results that are accepted now, and no history.
+    """
+    runs = [client.get_run(name) for name in run_names]
+    _validate_runs(runs)
+    cursors = [_RunCursor(client, run) for run in runs]
+    reporter = _Reporter(merger, cursors, records_history=follow)
+    while True:
+        outage_warnings: list[str] = []
+        report_time = time.monotonic() + BACKLOG_REPORT_INTERVAL
+        for cursor in cursors:
+            try:
+                for result in () if cursor.get_progress().is_drained else cursor.iter_new_results():
+                    merger.add_result(cursor.run, result)
+                    reporter.extend_history()
+                    if follow and time.monotonic() >= report_time:
+                        yield reporter.create_report(False, outage_warnings)
+                        report_time = time.monotonic() + BACKLOG_REPORT_INTERVAL
+            except UnavailableError as error:
+                if not follow:
+                    raise
+                outage_warnings.append(f"the merge of run {cursor.run.name} waits for the cluster: {error}")
+        is_final = not follow or all(cursor.get_progress().is_drained for cursor in cursors)
+        yield reporter.create_report(is_final, outage_warnings)
+        if is_final:
+            return
+        time.sleep(POLL_INTERVAL)
+
+
+def _validate_runs(runs: list[Run]) -> None:
+    if not runs:
+        raise InvalidRequestError("name at least one run to merge")
+    for run in runs:
+        if run.processor is None:
+            raise InvalidRequestError(f"run {run.name} has no processor, so it has no results to merge")
+    for first, second in itertools.combinations(runs, 2):
+        if first.info.frame_set_id == second.info.frame_set_id:
+            raise InvalidRequestError(
+                f"runs {first.name} and {second.name} have the same frames, so their crystals would be merged twice; "
+                "name only one of them"
+            )
+        if len({first.info.group_by, second.info.group_by} - {None}) > 1:
+            raise InvalidRequestError(
+                f"run {first.name} is grouped by {first.info.group_by!r} and run {second.name} by "
+                f"{second.info.group_by!r}, so their groups cannot be merged"
+            )
+
+
+class _Reporter:
+    """Adds progress and history to the statistics of `merger`, which it computes only after a new result."""
+
+    def __init__(self, merger: Merger, cursors: list[_RunCursor], records_history: bool) -> None:
+        self._merger = merger
+        self._cursors = cursors
+        self._records_history = records_history
+        self._history: list[HistoryPoint] = []
+        self._statistics: MergeStatistics | None = None
+
+    def extend_history(self) -> None:
+        """Call this after each result."""
+        self._statistics = None
+        last_count = self._history[-1].total.crystal_count if self._history else 0
+        if self._records_history and self._merger.crystal_count > last_count * HISTORY_GROWTH:
+            self._statistics = self._merger.get_statistics(is_final=False)
+            self._history.append(create_history_point(self._statistics))
+
+    def create_report(self, is_final: bool, outage_warnings: list[str]) -> MergeStatistics:
+        if self._statistics is None or is_final:
+            self._statistics = self._merger.get_statistics(is_final)
+        history, current_point = self._history.copy(), create_history_point(self._statistics)
+        if history and history[-1] != current_point:
+            history.append(current_point)
+        runs = {cursor.run.name: cursor.get_progress() for cursor in self._cursors}
+        loss_warnings = [
+            f"the results of wedges {format_numbers(progress.lost_wedges)} of run {name} are lost, and are not "
+            "merged; `wedgeline run reprocess` computes them again"
+            for name, progress in runs.items()
+            if progress.lost_wedges
+        ]
+        warnings = self._statistics.warnings + loss_warnings + outage_warnings
+        return msgspec.structs.replace(self._statistics, runs=runs, history=history, warnings=warnings)

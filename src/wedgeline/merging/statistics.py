@@ -1,0 +1,71 @@
+"""The figures of a merge, as `wedgeline merge --json` prints them. Lengths are in angstroms, and angles in degrees."""
+
+import msgspec
+
+
+class Figures(msgspec.Struct, frozen=True, kw_only=True):
+    """Friedel mates are one unique reflection, and systematic absences are not counted."""
+
+    observation_count: int = 0
+    unique_count: int = 0
+    possible_count: int = 0
+    completeness: float = 0.0  # `unique_count / possible_count`.
+    multiplicity: float = 0.0  # `observation_count / unique_count`.
+    cc_half: float | None = None  # None until enough reflections have an observation in both half-sets.
+
+
+class Shell(Figures, frozen=True, kw_only=True):
+    d_max: float
+    d_min: float
+
+
+class CellDistribution(msgspec.Struct, frozen=True):
+    """Each list is in the order a, b, c, alpha, beta, gamma."""
+
+    mean: list[float]
+    standard_deviation: list[float]
+    histograms: list[list[tuple[float, int]]]  # The center and crystal count of each occupied bin, in ascending order.
+    bin_width: float
+
+
+class GroupStatistics(Figures, frozen=True, kw_only=True):
+    crystal_count: int = 0
+    cell: CellDistribution | None = None  # None without a crystal.
+    shells: list[Shell] = []  # From low to high resolution. All groups have the same limits.
+
+
+class HistoryFigures(msgspec.Struct, frozen=True):
+    crystal_count: int
+    completeness: float
+    multiplicity: float
+    cc_half: float | None
+
+
+class HistoryPoint(msgspec.Struct, frozen=True):
+    total: HistoryFigures
+    groups: dict[str, HistoryFigures]
+
+
+class RunProgress(msgspec.Struct, frozen=True):
+    result_count: int  # Merged so far.
+    is_drained: bool  # The run gets no further result, and each readable one is merged.
+    lost_wedges: list[int]  # Their accepted results cannot be read, so the figures lack them.
+
+
+class MergeStatistics(msgspec.Struct, frozen=True, kw_only=True):
+    space_group: str
+    total: GroupStatistics
+    groups: dict[str, GroupStatistics]  # A crystal whose frame has no group is only in `total`.
+    rejected_crystal_count: int  # Not merged, because their cells do not fit the space group.
+    ambiguity_operators: list[str]  # Such as "k,h,-l". Empty unless the indexing is ambiguous.
+    warnings: list[str]
+    runs: dict[str, RunProgress] = {}  # Set by `follow_runs`.
+    history: list[HistoryPoint] = []  # Set by `follow_runs` with `follow`. The last point has the current figures.
+
+
+def create_history_point(statistics: MergeStatistics) -> HistoryPoint:
+    def select_figures(group: GroupStatistics) -> HistoryFigures:
+        return HistoryFigures(group.crystal_count, group.completeness, group.multiplicity, group.cc_half)
+
+    groups = {value: select_figures(group) for value, group in statistics.groups.items()}
+    return HistoryPoint(select_figures(statistics.total), groups)

@@ -1,0 +1,33 @@
+"""Converts between bitmaps and the ranges that reports list: gaps, and intervals of first and last, inclusive."""
+
+from collections.abc import Iterable
+
+from pyroaring import BitMap
+
+from wedgeline.protocol.records import format_ranges, iter_ranges
+from wedgeline.protocol.status import Gap
+
+
+def list_intervals(numbers: BitMap) -> list[tuple[int, int]]:
+    return [(interval[0], interval[-1]) for interval in iter_ranges(numbers)]
+
+
+def format_intervals(intervals: list[tuple[int, int]]) -> str:
+    return format_ranges(range(first, last + 1) for first, last in intervals)
+
+
+def format_gaps(gaps: Iterable[Gap]) -> str:
+    return format_ranges(range(gap.first_frame, gap.last_frame + 1) for gap in gaps)
+
+
+def get_gap_frames(gaps: Iterable[Gap]) -> BitMap:
+    frames = BitMap()
+    for gap in gaps:
+        frames.add_range(gap.first_frame, gap.last_frame + 1)
+    return frames
+
+
+def list_unexcluded_gaps(gaps: list[Gap], excluded_frames: list[Gap]) -> list[Gap]:
+    """Return the `gaps` that make a run incomplete."""
+    excluded = get_gap_frames(excluded_frames)
+    return [gap for gap in gaps if not excluded.contains_range(gap.first_frame, gap.last_frame + 1)]

@@ -1,0 +1,169 @@
+"""Runs the `Scheduler` of a receiver, and tells it what has completed.
+
+A reply occupies the outbound link until its reader's TCP has acknowledged it, which only polling shows. The sockets are
+polled only while their window is full.
+"""
+
+import contextlib
+import socket
+import struct
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, wait
+from dataclasses import dataclass, field
+
+from wedgeline.flow.scheduler import Operation, Resource, Scheduler, TrafficClass
+from wedgeline.protocol.data import SenderLoad
+from wedgeline.receiver.request_queue import KEEPALIVE_INTERVAL
+from wedgeline.storage.reader import SCAN_STEP_SIZE, ScanResult
+
+POLL_INTERVAL = 0.002
+STALL_TIMEOUT = 0.1  # A reply that has made no progress for this long does not occupy the link.
+_TCP_INFO = struct.Struct("68xI48xQ20xI")  # tcpi_rtt, tcpi_bytes_acked and tcpi_min_rtt.
+
+
+@dataclass(slots=True, eq=False)
+class ScheduledOperation(Operation):
+    tcp_socket: socket.socket | None = None  # Of the reply, if it uses the outbound link.
+    started: Future[None] = field(default_factory=Future)
+    held_bytes: dict[Resource, int] = field(default_factory=dict)
+    moved_bytes: int = 0  # Set by its thread.
+    is_running: bool = False
+    is_alone_on_disk: bool = False
+    start_time: float = 0.0
+    progress_time: float = 0.0
+    # Counts of the bytes that the reader's TCP has acknowledged on this connection.
+    acknowledged_bytes: int = 0
+    final_bytes: int = 0
+
+
+def _read_tcp_info(operation: ScheduledOperation) -> tuple[int, float | None]:
+    """Return the acknowledged bytes, and by how many seconds queues lengthen the round trip."""
+    assert operation.tcp_socket
+    try:
+        info = operation.tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    except OSError:  # The socket is closed.
+        return operation.final_bytes, None
+    round_trip, acknowledged_bytes, minimum_round_trip = _TCP_INFO.unpack(info)
+    return acknowledged_bytes, (round_trip - minimum_round_trip) / 1e6
+
+
+class SchedulerDriver:
+    """Thread-safe."""
+
+    def __init__(self, get_pending_write_bytes: Callable[[], int]) -> None:
+        self._get_pending_write_bytes = get_pending_write_bytes
+        self.core = Scheduler[ScheduledOperation]()
+        self._lock = threading.Lock()
+        self._has_waiters = threading.Condition(self._lock)
+        self._replies: set[ScheduledOperation] = set()
+        self._unloaded_disk_latency = 0.0
+
+    def run_polling(self) -> None:
+        """Never returns."""
+        while True:
+            with self._lock:
+                self._start_operations()
+                self._has_waiters.wait_for(lambda: self.core.waiting_count)
+            time.sleep(POLL_INTERVAL)
+
+    def record_ingest(self, load: SenderLoad, size: int) -> None:
+        with self._lock:
+            self.core.record_ingest(load, size, time.monotonic())
+
+    @contextlib.contextmanager
+    def queue_operation(self, operation: ScheduledOperation) -> Iterator[Future[None]]:
+        """The caller waits for the future, and then performs the operation."""
+        with self._lock:
+            self.core.add_operation(operation)
+            self._start_operations()
+            if not operation.is_running:
+                self._has_waiters.notify()
+        try:
+            yield operation.started
+        finally:
+            with self._lock:
+                operation.is_cancelled = True
+                if operation.is_running:
+                    operation.is_running = False
+                    operation.final_bytes += operation.moved_bytes - operation.size
+                    self.core.finish_operation(operation, operation.moved_bytes)
+                    self._hold_bytes(operation, Resource.DISK, 0)
+                    self._hold_bytes(operation, Resource.INBOUND_LINK, 0)
+                    if operation.tcp_socket:
+                        self._poll_reply(operation, time.monotonic())
+                    self._start_operations()
+
+    @contextlib.contextmanager
+    def start_operation(self, operation: ScheduledOperation, send_keepalive: Callable[[], object]) -> Iterator[None]:
+        with self.queue_operation(operation) as started:
+            while not started.done() and not wait([started], KEEPALIVE_INTERVAL).done:
+                send_keepalive()
+            yield
+
+    @contextlib.contextmanager
+    def run_operation(
+        self, traffic_class: TrafficClass, resource: Resource, size: int, send_keepalive: Callable[[], object] = int
+    ) -> Iterator[ScheduledOperation]:
+        operation = ScheduledOperation(traffic_class, (resource,), size, moved_bytes=size)
+        with self.start_operation(operation, send_keepalive):
+            yield operation
+            self.finish_disk_read(operation)
+
+    def iter_scan_steps(
+        self, traffic_class: TrafficClass, scan: Iterator[ScanResult], send_keepalive: Callable[[], object] = int
+    ) -> Iterator[ScanResult]:
+        while True:
+            with self.run_operation(traffic_class, Resource.DISK, SCAN_STEP_SIZE, send_keepalive) as operation:
+                step = next(scan, None)
+                operation.moved_bytes = step.byte_count if step else 0
+            if step is None:
+                return
+            yield step
+
+    def finish_disk_read(self, operation: ScheduledOperation) -> None:
+        """Its reply may take much longer, and must not hold the disk's window meanwhile."""
+        if Resource.DISK not in operation.resources or not operation.moved_bytes:
+            return
+        with self._lock:
+            latency = time.monotonic() - operation.start_time
+            if operation.is_alone_on_disk:
+                self._unloaded_disk_latency = latency
+            self.core.windows[Resource.DISK].record_queue_delay(latency - self._unloaded_disk_latency)
+            self._hold_bytes(operation, Resource.DISK, 0)
+            self._start_operations()
+
+    def _start_operations(self) -> None:
+        now, windows = time.monotonic(), self.core.windows
+        if windows[Resource.OUTBOUND_LINK].is_full:
+            for operation in list(self._replies):
+                self._poll_reply(operation, now)
+        self.core.has_pending_writes = self._get_pending_write_bytes() > 0
+        is_disk_idle = not windows[Resource.DISK].used_bytes
+        for operation in self.core.start_operations(now):
+            operation.held_bytes = dict.fromkeys(operation.resources, operation.size)
+            operation.is_running = True
+            operation.start_time = operation.progress_time = now
+            operation.is_alone_on_disk = is_disk_idle
+            is_disk_idle &= Resource.DISK not in operation.resources
+            if operation.tcp_socket:
+                operation.acknowledged_bytes = _read_tcp_info(operation)[0]
+                operation.final_bytes = operation.acknowledged_bytes + operation.size
+                self._replies.add(operation)
+            operation.started.set_result(None)
+
+    def _poll_reply(self, operation: ScheduledOperation, now: float) -> None:
+        acknowledged_bytes, queue_delay = _read_tcp_info(operation)
+        if acknowledged_bytes > operation.acknowledged_bytes and queue_delay is not None:
+            operation.acknowledged_bytes, operation.progress_time = acknowledged_bytes, now
+            self.core.windows[Resource.OUTBOUND_LINK].record_queue_delay(queue_delay)
+        is_stalled = now > operation.progress_time + STALL_TIMEOUT
+        remaining_bytes = 0 if is_stalled else max(operation.final_bytes - acknowledged_bytes, 0)
+        self._hold_bytes(operation, Resource.OUTBOUND_LINK, remaining_bytes)
+        if not remaining_bytes and not operation.is_running:
+            self._replies.discard(operation)
+
+    def _hold_bytes(self, operation: ScheduledOperation, resource: Resource, byte_count: int) -> None:
+        self.core.windows[resource].used_bytes += byte_count - operation.held_bytes.get(resource, 0)
+        operation.held_bytes[resource] = byte_count

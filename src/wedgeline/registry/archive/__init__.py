@@ -1,0 +1,1 @@
+"""Destinations outside the cluster, and the jobs that keep their files up to date."""

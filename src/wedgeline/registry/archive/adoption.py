@@ -1,0 +1,148 @@
+"""Takes back from the archive what the registry has forgotten through `registry restore` or `registry recover`.
+
+The registry may have forgotten runs, saved frames, and the release of frames and results that no receiver has any more.
+
+1. A scan job lists the descriptions of the runs in the archive. A forgotten run returns, open and without results.
+2. The recovery epoch is part of each version, so every run gets a run job. It lists the frames in the wedge files.
+3. Each file with a frame that the registry has not recorded there, or that the receivers lack, gets a wedge job.
+
+Only a verified record that no receiver can read is marked as released, so adoption frees no space. A record that a
+receiver holds is adopted from there, by sealing.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from wedgeline.protocol import control
+from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet
+from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.frame_sets.forgotten import has_recovered_files, is_placeholder
+from wedgeline.registry.model.frame_set import FrameSet, Rows
+from wedgeline.registry.model.replica_policy import Inventory
+from wedgeline.registry.model.run import Run
+from wedgeline.registry.parking import TopicKind
+from wedgeline.registry.retention.policy import Retention
+from wedgeline.registry.state import State
+
+MAX_UNADOPTED_RUN_COUNT = 100
+
+
+def _collect_frames(inventory: Inventory, frame_set: FrameSet) -> BitMap:
+    """Return the frames of `frame_set` in `inventory`, except for copies that are known to conflict."""
+    return bitmaps.compute_union(
+        numbers - frame_set.conflicts[series.origin].numbers if series.origin in frame_set.conflicts else numbers
+        for series, numbers in inventory.items()
+        if series.collection_id == frame_set.frame_set_id and series.holds_frames
+    )
+
+
+class Adopter:
+    def __init__(self, state: State, retention: Retention) -> None:
+        self._state = state
+        self._retention = retention
+
+    def predates_recovery(self, collection_id: int) -> bool:
+        return collection_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch
+
+    def _may_be_forgotten(self, run_id: int) -> bool:
+        archive = self._state.copies.archive
+        is_deleted = run_id in self._state.tombstones or (archive and run_id <= archive.deleted_id_bound)
+        is_damaged = run_id in self._state.damaged_records.collection_ids
+        return self.predates_recovery(run_id) and not is_deleted and not is_damaged
+
+    def list_forgotten_runs(self, names: dict[int, str]) -> list[str]:
+        """Return the first `names`, which are by run id, of the runs that the registry has forgotten."""
+        known_ids = {run_id for run_id, run in self._state.runs.items() if not is_placeholder(run.info)}
+        run_ids = sorted(filter(self._may_be_forgotten, names.keys() - known_ids))
+        return [names[run_id] for run_id in run_ids[:MAX_UNADOPTED_RUN_COUNT]]
+
+    def adopt_run(self, info: control.RunInfo, creation_time: float) -> None:
+        state = self._state
+        if not self._may_be_forgotten(info.run_id) or info.frame_set_id in state.tombstones:
+            return
+        if info.frame_set_id in state.damaged_records.collection_ids:
+            return
+        # `ForgottenRuns` can have been first. Its run has no results, and a guess for its id, which can be wrong.
+        known = state.runs.get(info.run_id)
+        if known and (known.info.name == info.name or not is_placeholder(known.info)):
+            return
+        frame_set = state.frame_sets.get(info.frame_set_id)
+        runs = state.list_runs(frame_set) if frame_set else []
+        if is_placeholder(info) and not all(has_recovered_files(run.info) for run in runs):
+            return  # A job from before the recovery has met this placeholder under its guessed id, and described it.
+        if known and known.info.frame_set_id != info.frame_set_id:
+            self._remove_placeholder(known)
+            other_info = replace(known.info, run_id=state.allocate_id(), attachments={})
+            state.batches.put_record(
+                state.add_run(replace(known.record, run_id=other_info.run_id, info=other_info)).record
+            )
+        for run in () if has_recovered_files(info) else runs:
+            if is_placeholder(run.info):
+                self._remove_placeholder(run)
+        if frame_set is None:
+            frame_set = state.add_frame_set(schema.FrameSetRecord(info.frame_set_id, info.primaries))
+            state.batches.put_record(frame_set.record)
+        info = state.find_unused_name(info)
+        state.batches.put_record(state.add_run(schema.RunRecord(info.run_id, info, creation_time)).record)
+        self._retention.restore_exclusions(state.runs[info.run_id])
+
+    def _remove_placeholder(self, run: Run) -> None:
+        self._state.parked.notify_kinds(*TopicKind)
+        self._state.remove_run(run)
+        self._state.locations.stop_requiring_collection(run.run_id)
+        self._state.batches.delete_key(run.record.key)
+        self._state.batches.delete_prefix(schema.ExclusionRecord.format_key(run.run_id))
+
+    def _may_adopt(self, collection_id: int, is_verified: bool = True) -> bool:
+        """A receiver that is down may hold the record, and would drop it. That needs `--release`, and the bytes."""
+        locations, archive = self._state.locations, self._state.copies.archive
+        may_drop = is_verified and archive is not None and archive.releases_frames
+        is_known = locations.has_all_inventories() and (locations.is_loss_final or may_drop)
+        return self.predates_recovery(collection_id) and is_known
+
+    def find_lost_frames(self, frame_set: FrameSet) -> BitMap:
+        """Return the saved frames whose release may have been forgotten."""
+        is_adoptable = self._may_adopt(frame_set.frame_set_id)
+        return self._state.locations.find_lost_frames(frame_set.frame_set_id) if is_adoptable else BitMap()
+
+    def has_lost_objects(self, run: Run) -> bool:
+        locations = self._state.locations
+        return self._may_adopt(run.run_id) and not locations.lost.keys().isdisjoint(locations.list_series(run.run_id))
+
+    def adopt_frames(self, frame_set: FrameSet, frames: BitMap, stub_frames: BitMap, unsaved_rows: Rows) -> None:
+        """`frames` and `stub_frames` were just read back from a file. `unsaved_rows` has those that were not saved."""
+        state, frame_set_id = self._state, frame_set.frame_set_id
+        if not self._may_adopt(frame_set_id):
+            return
+        stub_frames = stub_frames if self._may_adopt(frame_set_id, is_verified=False) else BitMap()
+        listed_frames = bitmaps.convert_to_bitmap(unsaved_rows["number"])
+        absent_frames = (listed_frames - frame_set.saved) | (self.find_lost_frames(frame_set) - listed_frames)
+        adopted_frames = absent_frames & (frames | stub_frames)
+        for receiver in state.locations.receivers.values() if adopted_frames else ():
+            if receiver.is_readable:
+                adopted_frames -= _collect_frames(receiver.inventory, frame_set)
+            if receiver.is_retrying_reads:  # An unreadable copy may yet be better than a stub, but not than a frame.
+                adopted_frames -= _collect_frames(receiver.quarantined, frame_set) - frames
+        if not adopted_frames:
+            return
+        # Saved first: after a takeover between the two steps, these are lost frames, and the job is repeated.
+        if len(rows := unsaved_rows[np.isin(unsaved_rows["number"], adopted_frames.to_array())]):
+            state.save_frames(frame_set, state.allocate_id(), rows, [])
+        if discarded_frames := adopted_frames - frames:
+            self._retention.exclude_discarded_frames(frame_set, discarded_frames)
+            state.copies.get_frame_copies(frame_set_id).discarded.update_numbers(state.batches, discarded_frames)
+        state.release_frames(frame_set, adopted_frames)
+
+    def check_frame_count(self, frame_set: FrameSet, file_frames: BitMap) -> None:
+        """A run can have been finished while the registry had forgotten the archive itself, and so did not wait."""
+        record = frame_set.record
+        if record.frame_count is not None and file_frames and file_frames.max() >= record.frame_count:
+            record.is_frame_count_uncertain = True
+            self._state.batches.put_record(record)
+
+    def adopt_objects(self, run: Run, verified_objects: list[RecordSet]) -> None:
+        for records in verified_objects if self.has_lost_objects(run) else ():
+            if records.series.collection_id == run.run_id:
+                lost_numbers = self._state.locations.lost.get(records.series, BitMap())
+                self._state.release_objects(records.series, lost_numbers & records.decode_numbers())

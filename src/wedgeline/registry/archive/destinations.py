@@ -1,0 +1,188 @@
+"""Registers the archive and the exports, and records what jobs and readers have found in their directories.
+
+Rules:
+- An archive is identified by the random id in its marker, and not by its path. Once a path has an id, an archiver that
+  starts on that path gets that id, whatever its host has mounted there, until the archive is forgotten.
+- A directory of an archive is recorded by its name in that archive.
+- An export is a directory of one run that belongs to no archive. Nothing is released because of one.
+"""
+
+import math
+
+from msgspec.structs import replace
+from pyroaring import AbstractBitMap
+
+from wedgeline.errors import InvalidRequestError
+from wedgeline.protocol import control
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.records import RecordSet, decode_bitmap
+from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.model.copies import NO_FRAMES, FrameCopies
+from wedgeline.registry.model.run import Run
+from wedgeline.registry.parking import PendingCall
+from wedgeline.registry.state import State
+
+MAX_LOCATION_COUNT = 32  # Exports of one frame set or run. The oldest is forgotten.
+MAX_PATH_COUNT = 4  # Of one archive.
+SCRUB_VALIDITY_SECONDS = 3600.0  # How long one host's successful scrub overrides the failures of other hosts.
+
+
+class Destinations:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self._scrub_times: dict[int, dict[str, float]] = {}  # Of the last success, by directory id and host.
+
+    # Archives
+
+    def find_archive(self, path: control.HostPath, marker_id: str = "") -> schema.ArchiveRecord | None:
+        """Return the archive that is registered at `path`, or else the one that has `marker_id`."""
+        archives = self._state.copies.archives.values()
+        matches = [archive for archive in archives if archive.has_path(path) and not archive.is_forgotten]
+        matches += [archive for archive in archives if marker_id and archive.marker_id == marker_id]
+        return next(iter(matches), None)
+
+    def register_archive(self, archive: schema.ArchiveRecord, path: control.HostPath, position: Position) -> None:
+        """Make `archive` the present one. A forgotten archive that had no other path than `path` is gone."""
+        state = self._state
+        for other in list(state.copies.archives.values()):
+            if other.archive_id != archive.archive_id and (other.is_present or other.has_path(path)):
+                if [known.path for known in other.paths] == [path.path]:
+                    for directory in state.copies.list_directories(other.archive_id):
+                        self.record_frames(directory, absent_frames=state.frame_sets[directory.frame_set_id].saved)
+                self._save_record(replace(other, is_present=False))
+        if not archive.is_present or archive.paths[0].path != path.path:  # It may lack the latest files.
+            for directory in state.copies.list_directories(archive.archive_id):
+                self._save_record(replace(directory, version=None, is_unreadable=False))
+                state.batches.end_group()
+        paths = [path, *(known for known in archive.paths if known.path != path.path)][:MAX_PATH_COUNT]
+        self._save_record(replace(archive, paths=paths, is_present=True, is_forgotten=False, position=position))
+        state.changed_run_ids.update(state.runs)
+
+    def forget_archive(self, path: control.HostPath) -> None:
+        if archive := self.find_archive(path):
+            self._save_record(
+                replace(archive, is_present=False, is_forgotten=True, position=self._state.batches.position)
+            )
+        elif present := self._state.copies.archive:
+            raise InvalidRequestError(f"the archive is {present.paths[0].format_path()}; name that directory")
+
+    def open_directory(self, run: Run, archive_id: int, name: str) -> schema.DirectoryRecord:
+        """Return the record of the run's directory, which an archiver has found to be `name`."""
+        info, copies = run.info, self._state.copies.get_frame_copies(run.info.frame_set_id)
+        directory = copies.find_directory(info, archive_id)
+        if directory is None:
+            for other in copies.list_archive_directories(archive_id):
+                if other.run_id == run.run_id:  # Format 2 gave its wedge files other names. The master file is shared.
+                    self._save_record(replace(other, version=None))
+            directory = self._create_directory(run, info.archive_name, info.file_run_name, info.file_wedge_size)
+        if directory.name != name:
+            directory = replace(directory, archive_id=archive_id, name=name, version=None)
+            self._save_record(directory)
+        return directory
+
+    # Exports
+
+    def open_export(self, run: Run, path: control.HostPath) -> schema.DirectoryRecord:
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        exports = [record for record in copies.directories.values() if record.archive_id is None]
+        for record in exports:
+            if record.run_id == run.run_id and record.export_path and record.export_path.path == path.path:
+                return record
+        if len(exports) >= MAX_LOCATION_COUNT:
+            self._forget_directory(copies, exports[0])
+        directory = self._create_directory(run, run.info.name, run.info.name, run.info.wedge_size)
+        directory.export_path = path
+        self._save_record(directory)
+        return directory
+
+    def _forget_directory(self, copies: FrameCopies, record: schema.DirectoryRecord) -> None:
+        batches = self._state.batches
+        del copies.directories[record.directory_id]
+        copies.stored_bitmaps.pop(record.directory_id, None)
+        batches.delete_key(record.key)
+        batches.delete_prefix(schema.BitmapBlockRecord.format_key(record.frame_set_id, record.directory_id))
+        batches.end_group()
+
+    def record_result_export(self, _: PendingCall, request: control.RecordResultExport) -> control.Reply:
+        files = self._state.copies.result_files[self._state.get_run(request.run_id).run_id]
+        if request.file not in files:
+            files[:] = [*files, request.file][-MAX_LOCATION_COUNT:]
+            self._state.batches.put_record(schema.ResultFilesRecord(request.run_id, files))
+        return control.Done()
+
+    # Directories
+
+    def _create_directory(self, run: Run, run_name: str, data_name: str, wedge_size: int) -> schema.DirectoryRecord:
+        ids = run.info.frame_set_id, self._state.allocate_id(), run.run_id
+        return schema.DirectoryRecord(*ids, run_name, data_name, wedge_size)
+
+    def _save_record(self, record: schema.ArchiveRecord | schema.DirectoryRecord) -> None:
+        self._state.copies.restore_record(record)
+        self._state.batches.put_record(record)
+
+    def record_frames(
+        self,
+        directory: schema.DirectoryRecord,
+        frames: AbstractBitMap = NO_FRAMES,
+        absent_frames: AbstractBitMap = NO_FRAMES,
+    ) -> None:
+        """A frame in both `frames` and `absent_frames` is present."""
+        state, frame_set = self._state, self._state.frame_sets[directory.frame_set_id]
+        copies = state.copies.get_frame_copies(frame_set.frame_set_id)
+        copies.get_bitmap(directory.directory_id).update_numbers(state.batches, frames & frame_set.saved, absent_frames)
+        state.changed_run_ids.update(frame_set.run_ids)
+        # An export into a directory of the archive verifies the same files. It cannot know that the archive is mounted.
+        for other in copies.list_archive_directories() if directory.export_path and frames else ():
+            paths = [location.directory.path for location in copies.locate_directory(other)]
+            if directory.export_path and directory.export_path.path in paths and other.data_name == directory.data_name:
+                self.record_frames(other, frames)
+
+    def report_files(self, _: PendingCall, request: control.ReportFiles) -> control.Reply:
+        """A report can be wrong, since any credential may send one. It releases nothing, and archivers check it."""
+        run = self._state.get_run(request.run_id)
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        frames, absent_frames = decode_bitmap(request.frames), decode_bitmap(request.absent_frames)
+        if (directory := copies.directories.get(request.directory_id)) and directory.archive_id:
+            self.record_frames(directory, frames & copies.released.numbers, absent_frames)
+            if request.lacks_objects and directory.run_id == run.run_id:
+                self._save_record(replace(directory, version=None, lacks_objects=True))
+        return control.Done()
+
+    def report_scrub(self, _: PendingCall, request: control.ReportScrub) -> control.Reply:
+        run, now = self._state.get_run(request.run_id), self._state.clock.service
+        directory = self._state.copies.get_frame_copies(run.info.frame_set_id).directories.get(request.directory_id)
+        if directory and directory.archive_id and not self._state.copies.archives[directory.archive_id].is_present:
+            times = self._scrub_times.setdefault(directory.directory_id, {})
+            times[request.host] = now if request.is_readable else -math.inf
+            is_unreadable = max(times.values()) < now - SCRUB_VALIDITY_SECONDS
+            if is_unreadable != directory.is_unreadable:
+                self._save_record(replace(directory, is_unreadable=is_unreadable))
+                self._state.changed_run_ids.update(run.frame_set.run_ids)
+        return control.Done()
+
+    # Queries
+
+    def get_exports(self, _: PendingCall, request: control.GetExports) -> control.Reply:
+        run = self._state.get_run(request.run_id)
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        return control.ExportList(
+            copies.list_locations(),
+            self._state.copies.list_result_files(run.info),
+            bitmaps.serialize_bitmap(copies.released.numbers),
+            bitmaps.serialize_bitmap(copies.discarded.numbers),
+            bitmaps.serialize_bitmap(copies.find_released_stubs()),
+            {key: bitmaps.serialize_bitmap(frames) for key, frames in copies.find_earlier_frames().items()},
+        )
+
+    def get_lost_records(self, _: PendingCall, request: control.GetLostRecords) -> control.Reply:
+        """Frames whose archive file is reported as lost are omitted. A read is quick, and the file may be back."""
+        run, locations = self._state.get_run(request.run_id), self._state.locations
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        frames = locations.find_lost_frames(run.info.frame_set_id) - copies.find_archived_frames()
+        frames |= copies.released.numbers & copies.discarded.numbers
+        objects = []
+        for series in locations.list_series(run.run_id):
+            locations.assess_series(series)
+            if series in locations.lost:
+                objects.append(RecordSet(series, bitmaps.serialize_bitmap(locations.lost[series])))
+        return control.LostRecordList(bitmaps.serialize_bitmap(frames), objects)

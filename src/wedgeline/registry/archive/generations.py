@@ -1,0 +1,80 @@
+"""Whether the master and results files of a directory are current.
+
+They are level-triggered. The commit of a run job stores the *version* of the run that they show: its counts at the
+grant, and a checksum of the frames that the master file lists. The files are current while the run and the verified
+frames of the directory give the same version, whichever events led there.
+"""
+
+from msgspec.structs import replace
+
+from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.model.run import Run
+from wedgeline.registry.state import State
+
+
+def compute_version(state: State, run: Run, directory: schema.DirectoryRecord | None) -> schema.FileVersion:
+    frame_set, copies = run.frame_set, state.copies.get_frame_copies(run.info.frame_set_id)
+    is_export = directory is not None and directory.archive_id is None
+    return schema.FileVersion(
+        recovery_epoch=0 if is_export else state.head.recovery_epoch,
+        is_closed=frame_set.is_closed,
+        extent=frame_set.extent,
+        saved_count=len(frame_set.saved),
+        excluded_count=len(run.excluded),
+        discarded_count=len(copies.discarded.numbers - copies.get_frames(directory)),
+        frames_checksum=copies.get_bitmap(directory.directory_id).checksum if directory else 0,
+        result_count=0 if is_export else len(run.completed),
+    )
+
+
+def has_current_files(state: State, run: Run, directory: schema.DirectoryRecord | None) -> bool:
+    return directory is not None and directory.version == compute_version(state, run, directory)
+
+
+def _has_current_master(state: State, directory: schema.DirectoryRecord) -> bool:
+    """The master file of a deleted run stays as it is."""
+    if (run := state.runs.get(directory.run_id)) is None:
+        return True
+    return has_master_version(directory, compute_version(state, run, directory))
+
+
+def has_master_version(directory: schema.DirectoryRecord, version: schema.FileVersion) -> bool:
+    """Whether the master file of `directory` has `version`, whatever its results file holds."""
+    return directory.version is not None and replace(directory.version, result_count=version.result_count) == version
+
+
+def is_archived(state: State, run: Run) -> bool:
+    """Include the stages of `run`, whose results are the output of the same acquisition."""
+    return all(_has_archived_files(state, member) for member in (run, *run.stages))
+
+
+def _has_archived_files(state: State, run: Run) -> bool:
+    """An earlier archive may be gone, so the present one must be current too, and hold all that is not released."""
+    archive, copies = state.copies.archive, state.copies.get_frame_copies(run.info.frame_set_id)
+    if copies.lacks_objects(run.run_id) or copies.find_unreadable_directory():
+        return False
+    if not (run.is_drained and has_whole_directory(state, run)):
+        return False
+    if archive is None:
+        return True
+    directory = copies.find_directory(run.info, archive.archive_id)
+    held_frames = run.frame_set.saved - copies.released.numbers - copies.discarded.numbers
+    return has_current_files(state, run, directory) and held_frames <= copies.get_frames(directory)
+
+
+def has_whole_directory(state: State, run: Run) -> bool:
+    """Whether the run is closed, and one of its archive directories is whole and current."""
+    copies = state.copies.get_frame_copies(run.info.frame_set_id)
+    return run.frame_set.is_closed and any(
+        directory.run_id == run.run_id
+        and run.frame_set.saved - copies.discarded.numbers <= copies.get_frames(directory)
+        and has_current_files(state, run, directory)
+        for directory in copies.list_archive_directories()
+    )
+
+
+def is_exported(state: State, run: Run) -> bool:
+    """Whether each frame is in a verified file that a current master file lists."""
+    copies = state.copies.get_frame_copies(run.info.frame_set_id)
+    directories = (directory for directory in copies.directories.values() if _has_current_master(state, directory))
+    return run.frame_set.saved - copies.discarded.numbers <= bitmaps.compute_union(map(copies.get_frames, directories))

@@ -1,0 +1,390 @@
+"""Grants jobs to the slots of archivers and exports, and records their outcomes.
+
+A *wedge job* brings one wedge file up to date and verifies it. A *run job* does that for a run's other files.
+
+Rules:
+- A slot holds at most one lease. A commit with any other token is refused, so a release never rests on a
+  verification from before a pause. So is a commit from an archive with another marker.
+- A wedge of the archive has at most one valid lease. It is keyed by the oldest run over the frames, and is revoked
+  when that run is deleted or an older one is adopted.
+- Leases are not persisted. After a takeover the job is granted again, and finds its file up to date.
+- A job that is granted to an archiver with `may_release` while space is short ends in a release, so a file that was
+  archived earlier is verified again first.
+- Nothing is released while the archive takes no writes: `STOPPED_WEDGE_COUNT` new wedges have failed since the last
+  write. One wedge that always fails does not stop the releases, which would soon stop ingest.
+- Nor while a slot reports a marker conflict: the first archiver may have started on an empty mount point.
+  The conflict is persisted, and lasts for a lease duration after its last report, a takeover or an outage.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from wedgeline.backoff import compute_backoff
+from wedgeline.errors import PreconditionError, StaleTokenError
+from wedgeline.protocol import control
+from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, validate_range
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.status import ArchiveStatus
+from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.archive.adoption import Adopter
+from wedgeline.registry.archive.destinations import Destinations
+from wedgeline.registry.archive.jobs import Job, Jobs
+from wedgeline.registry.archive.planning import SCAN_KEY, JobKey, Planner
+from wedgeline.registry.frame_sets.conflicts import adopt_archived_versions
+from wedgeline.registry.model.packed_parts import PartMissError
+from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.retention.policy import Retention
+from wedgeline.registry.state import State
+
+MAX_REGISTRATION_SIZE = 3000  # Bytes of JSON. A receiver stores it in one block of 4,096.
+STOPPED_WEDGE_COUNT = 2
+INITIAL_BACKOFF = 0.25
+MAX_BACKOFF = 8.0
+RETRY_PAUSE_FACTOR = 10  # A job that found records lost, and added none, waits this many times as long as it took.
+FAILURE_RETENTION_SECONDS = 10.0  # How long past its backoff a job that was not tried again counts as failing.
+
+
+class JobFailure(NamedTuple):
+    failure_count: int
+    retry_time: float
+    error: str | None  # None if the job succeeded, but had to skip lost records.
+
+
+@dataclass
+class Slot:
+    options: control.OpenArchive | None  # None for a slot of an export.
+    deadline: float
+    job: Job | None = None
+
+
+class MarkerConflict(NamedTuple):
+    reason: str
+    deadline: float
+
+
+def _is_copy(first: control.OpenArchive, second: control.OpenArchive) -> bool:
+    """A copy of an archive has its id. Unlike another mount point of it, it has another marker file."""
+    return first.directory.path != second.directory.path and first.marker_inode != second.marker_inode
+
+
+class ArchiveScheduler:
+    def __init__(self, state: State, destinations: Destinations, retention: Retention) -> None:
+        self._state = state
+        self._destinations = destinations
+        self._retention = retention
+        self._adopter = Adopter(state, retention)
+        self._planner = Planner(state, retention, self._adopter)
+        self._jobs = Jobs(state, destinations, retention, self._adopter, self._planner)
+        self._slots: dict[str, Slot] = {}  # By client id.
+        self._marker_conflicts: dict[str, MarkerConflict] = {}  # By client id, which is "" for a restored one.
+        self._failures: dict[JobKey, JobFailure] = {}
+        self._unwritten_keys: set[JobKey] = set()  # Jobs with new frames that first failed after the last write.
+        self._progress_time = state.clock.service
+
+    # Destinations
+
+    def open_archive(self, _: PendingCall, request: control.OpenArchive) -> control.Reply:
+        size = len(msgspec.json.encode(request))
+        validate_range("the encoded size of the archive's path and mount point", size, 0, MAX_REGISTRATION_SIZE)
+        return self._register_archive(request, self._state.batches.position)
+
+    def restore_registration(self, registration: control.ArchiveRegistration) -> None:
+        """Repeat a registration that a receiver has stored, if a recovery has forgotten it and no archiver runs."""
+        is_forgotten = all(archive.position < registration.position for archive in self._state.copies.archives.values())
+        if is_forgotten and not self._list_archivers():
+            self._register_archive(registration.options, registration.position)
+            self._state.batches.end_group()
+
+    def _register_archive(self, request: control.OpenArchive, position: Position) -> control.Reply:
+        state, present = self._state, self._state.copies.archive
+        archive = self._destinations.find_archive(request.directory, request.marker_id)
+        is_change = present is None or archive is not present or present.keeps_only_hits != request.keeps_only_hits
+        if is_change or any(_is_copy(request, options) for options in self._list_archivers()):
+            self._require_no_archiver()
+        marker_id = (archive and archive.marker_id) or request.marker_id
+        if not marker_id:
+            return control.MarkerRequest(bool(archive and state.copies.list_directories(archive.archive_id)))
+        if is_change:
+            self._retention.cancel_discards()
+            self._failures.clear()
+            self._marker_conflicts.clear()
+        if not self._list_archivers():
+            self._progress_time = state.clock.service
+        archive = archive or schema.ArchiveRecord(state.allocate_id())
+        archive = replace(
+            archive,
+            mount_point=request.mount_point if request.marker_id == marker_id else archive.mount_point,
+            scanned_epoch=0 if archive.unadopted_runs else archive.scanned_epoch,
+            marker_id=marker_id,
+            keeps_only_hits=request.keeps_only_hits,
+            releases_frames=any(options.may_release for options in (request, *self._list_archivers())),
+        )
+        self._destinations.register_archive(archive, request.directory, position)
+        options = replace(request, marker_id=marker_id, mount_point=archive.mount_point)
+        return control.ArchiveSettings(options, state.head.position.epoch, len(state.copies.archives) > 1)
+
+    def forget_archive(self, _: PendingCall, request: control.ForgetArchive) -> control.Reply:
+        if (present := self._state.copies.archive) and present.has_path(request.directory):
+            self._require_no_archiver()
+            self._retention.cancel_discards()
+        self._destinations.forget_archive(request.directory)
+        return control.Done()
+
+    def _list_archivers(self) -> list[control.OpenArchive]:
+        return [slot.options for slot in self._slots.values() if slot.options]
+
+    def _require_no_archiver(self) -> None:
+        self.expire_slots()
+        if self._list_archivers() and (archive := self._state.copies.archive):
+            raise PreconditionError(
+                f"archivers are running with the directory {archive.paths[0].format_path()} and "
+                f"--keep {'hits' if archive.keeps_only_hits else 'all'}; stop them first"
+            )
+
+    def open_export(self, _: PendingCall, request: control.OpenExport) -> control.Reply:
+        run = self._state.get_run(request.run_id)
+        directory = self._destinations.open_export(run, request.directory)
+        if request.partition:  # Its frames count as absent, and so are due, until they are verified again.
+            wedges = bitmaps.select_partition(
+                bitmaps.find_overlapping_blocks(run.frame_set.saved, run.info.wedge_size), request.partition
+            )
+            self._destinations.record_frames(directory, BitMap(), bitmaps.expand_blocks(wedges, run.info.wedge_size))
+            bitmaps.remove_numbers(self._planner.ended_wedges, directory.directory_id, wedges)
+            self._failures = {
+                key: each for key, each in self._failures.items() if key.export_id != directory.directory_id
+            }
+        return control.ExportOpened(directory.directory_id)
+
+    # Grants
+
+    def claim_job(self, call: PendingCall, request: control.ClaimArchiveJob) -> control.Reply | Topic:
+        settings, clock = request.settings, self._state.clock
+        slot = Slot(None, clock.service + ARCHIVE_LEASE_DURATION)
+        if isinstance(settings, control.ArchiveSettings):
+            archive, slot.options = self._get_archive(call, settings), settings.options
+            self._marker_conflicts.pop(call.client_id, None)
+            if request.marker_conflict:
+                self._marker_conflicts[call.client_id] = MarkerConflict(request.marker_conflict, slot.deadline)
+            self._save_marker_conflict()
+            self._planner.update_plans(archive)
+            needs_release = settings.options.may_release and self._retention.is_space_short
+            keys = self._iter_archive_jobs(archive, needs_release and not self._has_stopped())
+            topic = Topic(TopicKind.ARCHIVE, str(settings.options.may_release))
+        else:
+            keys, needs_release, topic = (
+                self._iter_export_jobs(settings),
+                False,
+                Topic(TopicKind.ARCHIVE, str(settings)),
+            )
+        self._slots[call.client_id] = slot
+        leased_keys, is_due = self._list_leased_keys(), False
+        for key in keys:
+            is_due = True
+            if key not in leased_keys and not (
+                key in self._failures and self._failures[key].retry_time > clock.service
+            ):
+                if key.wedge_index is None:
+                    needs_release &= self._retention.needs_object_release(self._planner.plans.values())
+                try:
+                    slot.job = self._jobs.create_job(key, needs_release)
+                except PartMissError:
+                    break  # The results of this run are packed, and are being read.
+                slot.job.is_last_attempt = not self._is_following(settings)
+                if slot.job.has_new_frames and key not in self._failures and key.wedge_index is not None:
+                    # A job that is granted again keeps the deadline, so archivers that crash delay a wedge only once.
+                    self._state.runs[key.run_id].archiving.setdefault(key.wedge_index, slot.deadline)
+                return slot.job.message
+        if isinstance(settings, control.ExportSettings) and not (is_due or self._is_following(settings)):
+            return control.ExportEnded()
+        if slot.options and not any(not key.export_id for key in leased_keys) and not self._get_error():
+            self._progress_time = clock.service
+        return topic if clock.monotonic < call.deadline else control.Done()
+
+    def _get_archive(self, call: PendingCall, settings: control.ArchiveSettings) -> schema.ArchiveRecord:
+        def find_match() -> schema.ArchiveRecord | None:
+            archive, terms = self._state.copies.archive, (settings.options.marker_id, settings.options.keeps_only_hits)
+            return archive if archive and (archive.marker_id, archive.keeps_only_hits) == terms else None
+
+        is_registered = (archive := find_match()) and archive.has_path(settings.options.directory)
+        if not is_registered and settings.epoch < self._state.head.recovery_epoch:
+            self.open_archive(call, settings.options)  # The registry has forgotten that request.
+        if not (archive := find_match()):
+            raise PreconditionError("another `wedgeline archive` command has changed the directory or --keep")
+        return archive
+
+    def _iter_archive_jobs(self, archive: schema.ArchiveRecord, needs_release: bool) -> Iterator[JobKey]:
+        """A run whose jobs keep failing goes last. It is often the oldest, and would occupy every slot."""
+        failure_counts = Counter(key.run_id for key, failure in self._failures.items() if failure.error)
+        if run_ids := {run_id for run_id, count in failure_counts.items() if count >= STOPPED_WEDGE_COUNT}:
+            plans = {key: plan for key, plan in self._planner.plans.items() if plan.run.run_id not in run_ids}
+            keys = self._planner.iter_archive_jobs(archive, needs_release, plans)
+            yield from (key for key in keys if key.run_id not in run_ids)
+        yield from self._planner.iter_archive_jobs(archive, needs_release, self._planner.plans)
+
+    def _iter_export_jobs(self, settings: control.ExportSettings) -> Iterator[JobKey]:
+        run = self._state.get_run(settings.run_id)
+        self._jobs.get_export(run, settings.directory_id)
+        return self._planner.iter_export_jobs(run, settings)
+
+    def _is_following(self, settings: control.ArchiveSettings | control.ExportSettings) -> bool:
+        """Whether further frames can become due. That is always so for the archive."""
+        if isinstance(settings, control.ArchiveSettings):
+            return True
+        return settings.follows and self._state.runs[settings.run_id].frame_set.record.frame_count is None
+
+    # Leases
+
+    def _list_leased_keys(self) -> set[JobKey]:
+        return {slot.job.key for slot in self._slots.values() if slot.job}
+
+    def _renew_lease(self, call: PendingCall, token: int) -> tuple[Slot, Job]:
+        slot = self._slots.get(call.client_id)
+        if slot is None or slot.job is None or slot.job.message.token != token:
+            raise StaleTokenError(f"token {token} of an archive job is stale: it has no open lease")
+        if self._has_other_owner(key := slot.job.key):
+            self._end_job(slot, key)
+            raise StaleTokenError(f"token {token} of an archive job is stale: its run no longer owns the wedge")
+        slot.deadline = self._state.clock.service + ARCHIVE_LEASE_DURATION
+        return slot, slot.job
+
+    def _has_other_owner(self, key: JobKey) -> bool:
+        """Return whether `key` is a wedge of the archive whose jobs are now granted under another run id, or none."""
+        if key.export_id or key.wedge_index is None:
+            return False
+        run = self._state.runs.get(key.run_id)
+        return run is None or self._planner.get_owner(run.frame_set) is not run
+
+    def renew_job(self, call: PendingCall, request: control.RenewArchiveJob) -> control.Reply:
+        _, job = self._renew_lease(call, request.token)
+        if request.replaces_file and isinstance(job.message, control.RunJob) and not job.key.export_id:
+            self._jobs.invalidate_run_files(self._state.get_run(job.key.run_id))
+        return control.Done()
+
+    def adopt_run(self, call: PendingCall, request: control.AdoptRun) -> control.Reply:
+        self._renew_lease(call, request.token)
+        self._adopter.adopt_run(request.info, request.creation_time)
+        return control.Done()
+
+    def report_conflicts(self, call: PendingCall, request: control.ReportFileConflicts) -> control.Reply:
+        _, job = self._renew_lease(call, request.token)
+        if not job.key.export_id:
+            adopt_archived_versions(self._state, self._state.get_run(job.key.run_id).frame_set, request.table)
+        return control.Done()
+
+    def fail_job(self, call: PendingCall, request: control.FailArchiveJob) -> control.Reply:
+        slot, job = self._renew_lease(call, request.token)
+        self._end_job(slot, job.key)
+        if job.has_new_frames and job.key not in self._failures:
+            self._unwritten_keys.add(job.key)
+        self._record_failure(job.key, request.error if slot.options else None)
+        return control.Done()
+
+    def commit_job(self, call: PendingCall, request: control.CommitArchiveJob) -> control.Reply:
+        slot, job = self._renew_lease(call, request.token)
+        if request.marker_id != (slot.options.marker_id if slot.options else ""):
+            raise StaleTokenError(f"the job with token {request.token} was done in a directory with another marker")
+        if slot.options and request.has_written_wedge:
+            self._unwritten_keys.clear()
+        is_resolved = self._jobs.commit_job(job, request, job.ends_in_release and not self._has_stopped())
+        self._end_job(slot, job.key)
+        now = self._state.clock.service
+        if is_resolved:
+            self._failures.pop(job.key, None)
+        else:
+            pause_factor = 0 if request.has_written_wedge else RETRY_PAUSE_FACTOR
+            self._record_failure(job.key, None, pause_factor * (now - job.start_time))
+        if slot.options:
+            self._progress_time = now
+        return control.Done()
+
+    def _end_job(self, slot: Slot, key: JobKey) -> None:
+        slot.job = None
+        if (run := self._state.runs.get(key.run_id)) and key.wedge_index is not None and not key.export_id:
+            run.archiving.pop(key.wedge_index, None)
+
+    def _has_stopped(self) -> bool:
+        self._unwritten_keys &= self._failures.keys()
+        return len(self._unwritten_keys) >= STOPPED_WEDGE_COUNT or bool(self._get_marker_conflict())
+
+    def _get_marker_conflict(self) -> str:
+        return archive.marker_conflict if (archive := self._state.copies.archive) else ""
+
+    def _save_marker_conflict(self) -> None:
+        reason = min((conflict.reason for conflict in self._marker_conflicts.values()), default="")
+        if (archive := self._state.copies.archive) and archive.marker_conflict != reason:
+            archive.marker_conflict = reason
+            self._state.batches.put_record(archive)
+            self._state.batches.end_group()
+
+    def _record_failure(self, key: JobKey, error: str | None, minimum_delay: float = 0.0) -> None:
+        failure_count = self._failures.pop(key).failure_count + 1 if key in self._failures else 1
+        delay = max(
+            compute_backoff(failure_count, INITIAL_BACKOFF, MAX_BACKOFF),
+            minimum_delay if key.wedge_index is not None else 0,
+        )
+        self._failures[key] = JobFailure(failure_count, self._state.clock.service + delay, error)
+
+    def expire_slots(self) -> None:
+        state = self._state
+        self._slots = {
+            client_id: slot
+            for client_id, slot in self._slots.items()
+            if slot.deadline > state.clock.service and client_id in state.connection_counts
+        }
+        self._marker_conflicts = {
+            client_id: conflict
+            for client_id, conflict in self._marker_conflicts.items()
+            if conflict.deadline > state.clock.service
+        }
+        self._save_marker_conflict()
+        if all(slot.options for slot in self._slots.values()):
+            self._planner.ended_wedges.clear()
+        leased_keys = self._list_leased_keys()
+        self._failures = {
+            key: failure
+            for key, failure in self._failures.items()
+            if (key.run_id in state.runs or key == SCAN_KEY)
+            and (key in leased_keys or failure.retry_time + FAILURE_RETENTION_SECONDS > state.clock.service)
+        }
+
+    def restart_timers(self) -> None:
+        deadline = self._state.clock.service + ARCHIVE_LEASE_DURATION
+        for slot in self._slots.values():
+            slot.deadline = deadline
+        if reason := self._get_marker_conflict():
+            self._marker_conflicts[""] = MarkerConflict(reason, deadline)
+
+    # Status
+
+    def _get_error(self) -> str | None:
+        if conflict := self._get_marker_conflict():
+            return f"{conflict}. Nothing is released until that archiver sees the marker or is stopped"
+        return next((failure.error for failure in reversed(self._failures.values()) if failure.error), None)
+
+    def describe_archive(self) -> ArchiveStatus | None:
+        archive = self._state.copies.archive
+        if archive is None:
+            return None
+        self._planner.update_plans(archive)
+        return ArchiveStatus(
+            directory=archive.paths[0].format_path(),
+            keeps_only_hits=archive.keeps_only_hits,
+            releases_frames=archive.releases_frames,
+            slot_count=len(self._list_archivers()),
+            backlog_frame_count=sum(plan.backlog_frame_count for plan in self._planner.plans.values()),
+            unarchived_run_count=len(self._planner.unarchived_run_ids),
+            deleted_run_job_count=sum(
+                key.run_id not in self._state.runs for key in self._list_leased_keys() - {SCAN_KEY}
+            ),
+            stalled_seconds=self._state.clock.service - self._progress_time,
+            error=self._get_error(),
+            unadopted_runs=archive.unadopted_runs,
+            is_release_due=self._retention.is_space_short,
+            release_obstacle=self._retention.describe_obstacle(self._planner.plans.values()),
+        )

@@ -1,1 +1,0 @@
-"""Copies outside the cluster, and the deletions that they permit."""

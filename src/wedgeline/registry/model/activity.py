@@ -1,0 +1,23 @@
+"""What the workers of one run have spent their time on. Only status reads it, and it is not persisted."""
+
+from dataclasses import dataclass, field
+
+BACKOFF_SECONDS = 10.0  # A slot that has failed claims again within 5 s.
+
+
+@dataclass(slots=True)
+class WorkerActivity:
+    lease_seconds: float = 0.0  # From the grant to the commit, summed over the results of this epoch.
+    read_seconds: float = 0.0  # The part of `lease_seconds` in which the processor waited for frames.
+    failures: dict[str, tuple[str, float]] = field(default_factory=dict)  # Client id and service time, by worker id.
+
+    def record_result(self, lease_seconds: float, read_seconds: float) -> None:
+        self.lease_seconds += lease_seconds
+        if read_seconds > 0:  # False for NaN.
+            self.read_seconds += min(read_seconds, lease_seconds)
+
+    def record_failure(self, worker_id: str, client_id: str, now: float) -> None:
+        self.failures[worker_id] = (client_id, now)
+
+    def expire_failures(self, now: float) -> None:
+        self.failures = {key: entry for key, entry in self.failures.items() if now - entry[1] < BACKOFF_SECONDS}

@@ -1,0 +1,280 @@
+"""A frame set: which frames are saved, their sizes and checksums, and the gaps between them.
+
+The bitmaps are always in memory. A row is in `rows` until it is packed, and in a packed part after that. A row
+of size 0 stands for a saved frame whose bytes and row are both lost.
+"""
+
+import bisect
+import heapq
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from wedgeline.protocol.control import FailedFrames
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.records import ROW, ROW_FIELDS, decode_bitmap, validate_table
+from wedgeline.protocol.status import Gap
+from wedgeline.registry import bitmaps
+from wedgeline.registry.clock import RateMeter
+from wedgeline.registry.model.frame_log import FrameLog
+from wedgeline.registry.model.packed_parts import PartCache, PartIndex, PartMissError
+from wedgeline.registry.model.row_recovery import RowRecovery
+from wedgeline.registry.schema import FrameSetRecord, SessionRecord, decode_stored
+
+Rows = NDArray[Any]
+
+ROW_TYPE = np.dtype(ROW_FIELDS)
+CHUNK_SIZE = 2048  # Rows in one array.
+MAX_REASON_COUNT = 64
+RECOVERY_READAHEAD_COUNT = 32_768  # Rows that are recovered together with those that a call needs.
+MAX_GAP_TEXT_SIZE = 12 << 20  # Bytes of the reasons in one list of gaps. Reasons are truncated to fit.
+
+OTHER_REASON = "the sender reported a failure"
+PENDING_REASON = "not reported yet; a sender is open"
+UNREPORTED_REASON = "no sender saved it"
+
+
+def parse_rows(table: bytes) -> Rows:
+    validate_table(table)
+    return np.frombuffer(table, ROW_TYPE)
+
+
+def sort_unique_rows(rows: Rows) -> Rows:
+    """Sort by number, and keep the first row of each number."""
+    return rows[np.unique(rows["number"], return_index=True)[1]]
+
+
+def select_rows(rows: Rows, numbers: BitMap) -> Rows:
+    """`rows` is sorted, and has a row for each of `numbers`."""
+    if len(numbers) == len(rows):
+        return rows
+    return rows[np.searchsorted(rows["number"], bitmaps.convert_to_array(numbers))]
+
+
+def _find_row_index(number_column: memoryview, number: int) -> int:
+    """Return how many rows are below `number`. The numbers are distinct, so a part without gaps needs no search."""
+    row_count = len(number_column)
+    highest_index = max(min(number - number_column[0], row_count), 0)
+    lowest_index = min(max(row_count - (number_column[-1] + 1 - number), 0), highest_index)
+    return bisect.bisect_left(number_column, number, lowest_index, highest_index)
+
+
+def _select_packed_rows(payload: bytes, numbers: BitMap) -> tuple[Rows, BitMap]:
+    """Return the rows that a packed part has for `numbers`, and their numbers. The cost is that of those rows."""
+    table, first, last = decode_stored(payload, memoryview), numbers.min(), numbers.max()
+    number_column = table.cast("I")[:: ROW.size // 4]
+    start, stop = _find_row_index(number_column, first), _find_row_index(number_column, last + 1)
+    rows = np.frombuffer(table, ROW_TYPE, stop - start, start * ROW.size)
+    if len(rows) == len(numbers) == last + 1 - first:
+        return rows, numbers
+    numbers = numbers & bitmaps.convert_to_bitmap(rows["number"])
+    return select_rows(rows, numbers), numbers
+
+
+class RowStore:
+    """Rows by frame number, at 16 bytes each."""
+
+    def __init__(self) -> None:
+        self.numbers = BitMap()
+        self._chunks: dict[int, Rows] = {}
+
+    def put_rows(self, rows: Rows, numbers: BitMap) -> None:
+        self.numbers |= numbers
+        for chunk_index, row_slice, offsets in self._split_by_chunk(rows["number"]):
+            if chunk_index not in self._chunks:
+                self._chunks[chunk_index] = np.zeros(CHUNK_SIZE, ROW_TYPE)
+            self._chunks[chunk_index][offsets] = rows[row_slice]
+
+    def get_rows(self, numbers: BitMap) -> Rows:
+        if numbers and numbers.max() - numbers.min() < len(numbers):
+            chunk_index, offset = divmod(numbers.min(), CHUNK_SIZE)
+            if offset + len(numbers) <= CHUNK_SIZE:  # As for nearly every wedge.
+                return parse_rows(self._chunks[chunk_index][offset : offset + len(numbers)].tobytes())
+        rows = np.empty(len(numbers), ROW_TYPE)
+        for chunk_index, row_slice, offsets in self._split_by_chunk(bitmaps.convert_to_array(numbers)):
+            rows[row_slice] = self._chunks[chunk_index][offsets]
+        return rows
+
+    def remove_rows(self, numbers: BitMap) -> None:
+        self.numbers -= numbers
+        self._chunks = {
+            index: chunk
+            for index, chunk in self._chunks.items()
+            if self.numbers.range_cardinality(index * CHUNK_SIZE, (index + 1) * CHUNK_SIZE)
+        }
+
+    @staticmethod
+    def _split_by_chunk(sorted_numbers: NDArray[Any]) -> Iterator[tuple[int, slice, NDArray[Any]]]:
+        chunk_indexes, offsets = np.divmod(np.ascontiguousarray(sorted_numbers), CHUNK_SIZE)
+        start = 0
+        while start < len(chunk_indexes):
+            stop = int(chunk_indexes.searchsorted(chunk_indexes[start], "right"))
+            yield int(chunk_indexes[start]), slice(start, stop), offsets[start:stop]
+            start = stop
+
+
+class GapClass(NamedTuple):
+    """Frames that are missing for one reason, and the bounds of their ranges."""
+
+    reason: str
+    is_pending: bool
+    frames: BitMap
+    firsts: BitMap
+    lasts: BitMap
+
+    @classmethod
+    def create(cls, reason: str, is_pending: bool, frames: BitMap) -> "GapClass":
+        return cls(reason, is_pending, frames, *bitmaps.find_range_bounds(frames))
+
+    def iter_gaps(self, first_frame: int, reason_size: int) -> Iterator[Gap]:
+        reason = self.reason.encode()[:reason_size].decode(errors="ignore")
+        firsts: Iterable[int] = self.firsts.iter_equal_or_larger(first_frame)
+        if first_frame in self.frames and first_frame not in self.firsts:
+            firsts = itertools.chain([first_frame], firsts)
+        for first, last in zip(firsts, self.lasts.iter_equal_or_larger(first_frame), strict=True):
+            yield Gap(first, last, reason, self.is_pending)
+
+
+def list_gaps(gap_classes: list[GapClass], first_frame: int, limit: int) -> list[Gap]:
+    gap_count = min(limit, sum(len(gap_class.firsts) for gap_class in gap_classes))
+    if not gap_count:
+        return []
+    streams = [gap_class.iter_gaps(first_frame, MAX_GAP_TEXT_SIZE // gap_count) for gap_class in gap_classes]
+    return list(itertools.islice(heapq.merge(*streams, key=lambda gap: gap.first_frame), limit))
+
+
+@dataclass(slots=True)
+class ReportProgress:
+    """What the reports of one session have shown in this epoch."""
+
+    position: Position = field(default_factory=Position)  # Frames acknowledged before its confirmation are saved.
+    frame_extent: int = 0  # One more than the highest frame number that the sender has accepted.
+    report_time: float | None = None  # Service time.
+
+
+class FrameSet:
+    def __init__(self, record: FrameSetRecord, part_cache: PartCache, row_recovery: RowRecovery) -> None:
+        self.record = record
+        self.frame_set_id = record.frame_set_id
+        self._part_cache = part_cache
+        self._row_recovery = row_recovery
+        self.run_ids: list[int] = []
+        self.sessions: dict[int, SessionRecord] = {}
+        self.active_sessions: dict[int, SessionRecord] = {}  # Open or sealing. Their partitions are disjoint.
+        self.report_progress: dict[int, ReportProgress] = {}  # By session id.
+        self.awaited_report_position = Position()
+        self.saved = BitMap()
+        self.saved_bytes = 0
+        self.failures: dict[str, BitMap] = {}  # Disjoint, by reason.
+        self.rows = RowStore()
+        self.conflicts: defaultdict[int, RowStore] = defaultdict(
+            RowStore
+        )  # Versions that are not saved, by session id.
+        self.log = FrameLog(self.frame_set_id)
+        self.parts = PartIndex()
+        self.version = 0  # Rises with each change of the frames, the sessions or the frame count.
+        self.frame_rate = RateMeter()
+        self.byte_rate = RateMeter()
+        self._gap_classes: tuple[int, list[GapClass]] = (-1, [])
+
+    @property
+    def is_closed(self) -> bool:
+        return self.record.frame_count is not None and not self.active_sessions
+
+    @property
+    def extent(self) -> int:
+        """The frame count; before the run is finished, one more than the highest frame that is saved or failed."""
+        if self.record.frame_count is not None:
+            return self.record.frame_count
+        return max((frames.max() + 1 for frames in (self.saved, *self.failures.values()) if frames), default=0)
+
+    def add_rows(self, rows: Rows, numbers: BitMap) -> int:
+        """`rows` is sorted and unique, and `numbers` holds its frame numbers. Return the bytes of the new frames."""
+        new_bytes = int(select_rows(rows, numbers - self.saved)["size"].sum(dtype=np.int64))
+        self.rows.put_rows(rows, numbers)
+        self.saved |= numbers
+        self.saved_bytes += new_bytes
+        self.version += 1
+        return new_bytes
+
+    def add_failures(self, failures: list[FailedFrames]) -> None:
+        for failure in failures:
+            frames = decode_bitmap(failure.frames)
+            for reason in list(self.failures):
+                bitmaps.remove_numbers(self.failures, reason, frames)
+            has_entry = failure.reason in self.failures or len(self.failures) < MAX_REASON_COUNT
+            bitmaps.add_numbers(self.failures, failure.reason if has_entry else OTHER_REASON, frames)
+            self.version += 1
+
+    def get_rows(self, numbers: BitMap) -> Rows:
+        """Return the rows of the saved frames among `numbers`, in order. May raise `PartMissError`."""
+        numbers = numbers & self.saved
+        remaining = numbers - self.rows.numbers
+        if not remaining:
+            return self.rows.get_rows(numbers)
+        selections = [self.rows.get_rows(numbers - remaining)] if len(remaining) < len(numbers) else []
+        parts = [
+            part for part, _ in self.parts.iter_parts(remaining) if not self._part_cache.find_problem(part.pointer)
+        ]
+        for payload in self._part_cache.get_payloads(parts, self.record.primaries):
+            if remaining:
+                rows, found_numbers = _select_packed_rows(payload, remaining)
+                selections.append(rows)
+                remaining = remaining - found_numbers
+        if remaining:
+            selections.append(self._recover_rows(remaining))
+        return selections[0] if len(selections) == 1 else sort_unique_rows(np.concatenate(selections))
+
+    def get_pinned_rows(self, numbers: BitMap) -> Rows:
+        """As `get_rows`, for the comparison with frames that are sent again."""
+        rows = self.get_rows(numbers)
+        if lost_numbers := bitmaps.convert_to_bitmap(rows["number"][rows["size"] == 0]):
+            pointers = [part.pointer for part, _ in self.parts.iter_parts(lost_numbers)]
+            self._row_recovery.validate_final_loss(lost_numbers, list(filter(self._part_cache.find_problem, pointers)))
+        return rows
+
+    def _recover_rows(self, numbers: BitMap) -> Rows:
+        if self._row_recovery.request_rows(self.frame_set_id, numbers):
+            following = bitmaps.create_range(numbers.max(), numbers.max() + RECOVERY_READAHEAD_COUNT)
+            for _, part_numbers in self.parts.iter_parts(numbers):
+                self._row_recovery.request_rows(self.frame_set_id, (following & part_numbers) - self.rows.numbers)
+            raise PartMissError
+        if self._row_recovery.has_awaited_receiver:
+            raise PartMissError
+        rows = np.zeros(len(numbers), ROW_TYPE)
+        rows["number"] = bitmaps.convert_to_array(numbers)
+        return rows
+
+    def find_covered_wedges(self, frames: BitMap, wedge_size: int) -> BitMap:
+        """Return the wedges whose numbers are all in `frames`."""
+        frame_count = self.record.frame_count
+        if frame_count is not None and frames:
+            # Numbers past the frame count complete the short last wedge.
+            stop = -(-frame_count // wedge_size) * wedge_size
+            frames = (frames - bitmaps.create_range(stop, frames.max() + 1)) | bitmaps.create_range(frame_count, stop)
+        return bitmaps.find_full_blocks(frames, wedge_size)
+
+    def find_conflicting_frames(self) -> BitMap:
+        return bitmaps.compute_union(rows.numbers for rows in self.conflicts.values())
+
+    def find_final_gaps(self) -> BitMap:
+        return bitmaps.compute_union(gap_class.frames for gap_class in self.classify_gaps() if not gap_class.is_pending)
+
+    def classify_gaps(self) -> list[GapClass]:
+        """Gaps are derived from the saved frames. Reports only supply their reasons."""
+        if self._gap_classes[0] != self.version:
+            missing = bitmaps.create_range(0, self.extent) - self.saved
+            groups = [(reason, False, missing & self.failures[reason]) for reason in sorted(self.failures)]
+            missing -= bitmaps.compute_union(self.failures.values())
+            pending = bitmaps.compute_union(
+                bitmaps.select_partition(missing, session.partition) for session in self.active_sessions.values()
+            )
+            groups += [(PENDING_REASON, True, pending), (UNREPORTED_REASON, False, missing - pending)]
+            self._gap_classes = (self.version, [GapClass.create(*group) for group in groups if group[2]])
+        return self._gap_classes[1]

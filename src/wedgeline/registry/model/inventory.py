@@ -1,0 +1,410 @@
+"""Which receivers hold which records, and how that differs from the targets.
+
+Rules:
+- Targets follow from durable state. Inventories are soft state, which receivers rebuild after a takeover.
+- A record is reported to the registry before its receivers mention it. It is therefore *unsettled*, and is not
+  assessed, until every live receiver has sent a complete inventory that was built after the record became required.
+- Copies are counted by failure domain, and only for the records whose copies may have changed.
+"""
+
+import enum
+import itertools
+from collections import deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+
+from pyroaring import BitMap
+
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
+from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, Series, count_overlaps
+from wedgeline.protocol.status import ReceiverHealth
+from wedgeline.registry import bitmaps
+from wedgeline.registry.clock import RateMeter
+from wedgeline.registry.model.replica_policy import COPY_COUNT, METADATA_COPY_COUNT, Inventory, ReplicaPolicy
+
+ASSESSMENT_BUDGET = 1200  # Series times receivers in one step, which bounds it to some tens of milliseconds.
+RECORDS_PER_ASSESSMENT_UNIT = 1 << 17  # A series counts once more for each this many records to assess.
+
+
+class Liveness(enum.Enum):
+    AWAITED = enum.auto()  # It may be up, but has not sent its first inventory since the takeover.
+    UP = enum.auto()  # It is in contact, and its inventory is current.
+    SUSPECTED = enum.auto()  # It has been down for less than `repair_delay`, so its copies are not made again yet.
+    DOWN = enum.auto()
+
+
+@dataclass(eq=False)
+class Receiver:
+    info: ReceiverInfo
+    disk_ids: list[str] | None = None  # None if it has never synced, and so has never accepted a write.
+    known_disks: dict[str, str] = field(default_factory=dict)  # Mount points by disk id, absent disks included.
+    disk_refusal: str | None = None  # Why it may not write to its present disks.
+    boot_id: str = ""
+    inventory: Inventory = field(default_factory=dict)
+    dropping: Inventory = field(default_factory=dict)  # Out of `inventory`, from a `Drop` until the next message.
+    issued_drops: Inventory = field(default_factory=dict)  # Likewise, with the quarantined copies of that `Drop`.
+    released_copies: Inventory = field(default_factory=dict)  # Frames that it held at their release, until a `Drop`.
+    quarantined: Inventory = field(default_factory=dict)  # Copies that it cannot read. They are not in `inventory`.
+    droppable_quarantined: Inventory = field(default_factory=dict)  # Those whose archive file was verified since.
+    quarantine_deadline: float | None = None  # The service time until which they are expected to become readable.
+    awaited_message_count: int = 0  # Complete messages until one is known to have been built after the latest loss.
+    has_inventory: bool = False  # A stream has been completed in this epoch.
+    collection_ids: set[int] = field(default_factory=set)  # Of `inventory`.
+    stream_key: str = ""
+    next_sequence: int = 0
+    staged_inventory: Inventory | None = None  # A stream that is not complete yet.
+    applied_position: Position = field(default_factory=Position)  # Of its last complete message.
+    connection_id: int | None = None
+    liveness: Liveness = Liveness.DOWN
+    deadline: float = 0.0  # The service time at which `liveness` expires, unless it is DOWN.
+    up_time: float = 0.0  # The service time at which `liveness` last became UP.
+    drain_position: Position = field(default_factory=Position)
+    health: ReceiverHealth | None = None
+    write_rate: RateMeter = field(default_factory=RateMeter)
+
+    def select_stored(self, series: Series, numbers: BitMap) -> BitMap:
+        """Return the `numbers` that take space on this receiver, whether it can read them or not."""
+        return (numbers & self.inventory.get(series, BitMap())) | (numbers & self.quarantined.get(series, BitMap()))
+
+    def select_repeats(self, series: Series, released_frames: BitMap) -> BitMap:
+        """Return the `released_frames` of which it has a readable copy that was not listed at the release."""
+        return (released_frames & self.inventory.get(series, BitMap())) - self.released_copies.get(series, BitMap())
+
+    def list_collection_ids(self) -> set[int]:
+        """Return the collections of which it holds a record, whether it can read that or not."""
+        return self.collection_ids.union(series.collection_id for series in self.quarantined)
+
+    @property
+    def is_up(self) -> bool:
+        return self.liveness is Liveness.UP
+
+    @property
+    def is_awaited(self) -> bool:
+        return self.liveness is Liveness.AWAITED
+
+    @property
+    def is_retrying_reads(self) -> bool:
+        return self.is_up and bool(self.quarantined) and self.quarantine_deadline is not None
+
+    @property
+    def has_failed_disk(self) -> bool:
+        return self.health is not None and self.health.problem is not None and not self.health.is_full
+
+    @property
+    def is_retired(self) -> bool:
+        return self.info.state == ReceiverState.RETIRED
+
+    @property
+    def is_readable(self) -> bool:
+        return self.is_up and not self.is_retired
+
+    @property
+    def is_writable(self) -> bool:
+        return self.is_up and self.info.state == ReceiverState.ACTIVE and self.disk_refusal is None
+
+    @property
+    def counts_as_replica(self) -> bool:
+        return self.info.state == ReceiverState.ACTIVE and self.liveness in (Liveness.UP, Liveness.SUSPECTED)
+
+
+def group_by_domain(series: Series, numbers: BitMap, receivers: Iterable[Receiver]) -> dict[str, BitMap]:
+    """Return the `numbers` that `receivers` hold in each failure domain."""
+    by_domain: dict[str, BitMap] = {}
+    for receiver in receivers:
+        if series in receiver.inventory and (held := numbers & receiver.inventory[series]):
+            domain = receiver.info.failure_domain
+            by_domain[domain] = by_domain[domain] | held if domain in by_domain else held
+    return by_domain
+
+
+def find_copies(series: Series, numbers: BitMap, receivers: Iterable[Receiver], limit: int = 2) -> list[BitMap]:
+    """Return the `numbers` that `receivers` hold in at least 1, 2, ... `limit` failure domains."""
+    return count_overlaps(group_by_domain(series, numbers, receivers).values(), limit)
+
+
+class Locations(ReplicaPolicy):
+    def __init__(self, recovery_epoch: int = 0) -> None:
+        super().__init__()
+        self._recovery_epoch = recovery_epoch
+        self.identical_copies: Inventory = {}  # Frames of sessions before a recovery whose bytes some run has saved.
+        self.receivers: dict[str, Receiver] = {}
+        self.unsettled: Inventory = {}
+        self._unsettled_by_position: deque[tuple[Position, Inventory]] = deque()
+        self._dirty: Inventory = {}
+        self._needs_full_assessment: dict[Series, None] = {}
+        self.metadata_copy_count = COPY_COUNT  # The target of metadata with the present receivers.
+        # The results of `assess_series` for required records.
+        self.under_replicated: Inventory = {}  # One readable copy.
+        self.lost: Inventory = {}  # No readable copy.
+        self.repairable: Inventory = {}  # Fewer than two copies that count as replicas, and a source that is up.
+        self.metadata_below_target: Inventory = {}  # Two copies that count as replicas, but fewer than its target.
+        self.surplus: Inventory = {}  # The target is met, and there is a further or a quarantined copy.
+        # Its results for the other records of receivers that are up, quarantined ones included.
+        self.droppable: Inventory = {}  # The target is none.
+        self.unclaimed: Inventory = {}
+        self.unreported_single_copies: Inventory = {}  # Set by `unreported`. They count as under-replicated.
+        self.assessments = (self.under_replicated, self.lost, self.repairable, self.metadata_below_target, self.surplus)
+
+    def record_rewrite(self, series: Series, numbers: BitMap, position: Position) -> None:
+        """These required records were acknowledged again, so older inventories no longer show that they are lost."""
+        if numbers:
+            bitmaps.remove_numbers(self.lost, series, numbers)
+            self._record_target_change(series, numbers, position)
+
+    def _record_target_change(self, series: Series, numbers: BitMap, position: Position | None) -> None:
+        if position is None:
+            for inventory in (*self.assessments, self.unsettled):
+                bitmaps.remove_numbers(inventory, series, numbers)
+            self.mark_dirty(series, numbers)
+            return
+        bitmaps.remove_numbers(self.unclaimed, series, numbers)
+        if not self._unsettled_by_position or self._unsettled_by_position[-1][0] != position:
+            self._unsettled_by_position.append((position, {}))
+        for inventory in (self.unsettled, self._unsettled_by_position[-1][1]):
+            bitmaps.add_numbers(inventory, series, numbers)
+
+    def release_frames(self, frame_set_id: int, numbers: BitMap) -> None:
+        for series in filter(self._may_have_forgotten_acknowledgments, self.list_series(frame_set_id)):
+            bitmaps.add_numbers(self.identical_copies, series, numbers & self.required[series])
+        super().release_frames(frame_set_id, numbers)
+        for receiver in self.receivers.values():
+            for series in receiver.inventory | receiver.quarantined:
+                if series.collection_id == frame_set_id and series.holds_frames:
+                    bitmaps.add_numbers(receiver.released_copies, series, receiver.select_stored(series, numbers))
+                    self.mark_dirty(series, numbers)
+
+    def retain_frames(self, frame_set_id: int, numbers: BitMap) -> None:
+        super().retain_frames(frame_set_id, numbers)
+        for series in self.droppable:
+            if series.collection_id == frame_set_id:
+                self.mark_dirty(series, numbers)
+
+    def mark_series_reported(self, series: Series) -> None:
+        self.reported_series.add(series)
+        if series in self.unclaimed:
+            self.mark_dirty(series, self.unclaimed[series])
+
+    def find_repeated_frames(self, series: Series) -> BitMap:
+        """Return the released frames of which `series` has a copy that was not listed at the release."""
+        frames = self.unclaimed.get(series, BitMap()) & self.get_released_frames(series.collection_id)
+        return bitmaps.compute_union(
+            receiver.select_repeats(series, frames)
+            for receiver in self.receivers.values()
+            if frames and receiver.is_up and series in receiver.inventory and series not in self.reported_series
+        )
+
+    def has_unresolved_drops(self, series: Series, frames: BitMap) -> bool:
+        """Whether a live receiver has yet to accept or ignore the `Drop` of a copy of the released `frames`."""
+        for receiver in (receiver for receiver in self.receivers.values() if receiver.is_up):
+            listed_frames = receiver.select_stored(series, frames & receiver.released_copies.get(series, BitMap()))
+            listed_frames -= self.select_possible_conflicts(series, listed_frames)
+            if listed_frames or frames.intersect(receiver.issued_drops.get(series, BitMap())):
+                return True
+        return False
+
+    def iter_unreadable_repeats(self, receiver: Receiver) -> Iterator[tuple[Series, BitMap]]:
+        """Yield the possible repeats that stay quarantined on `receiver`, and that have no readable copy elsewhere."""
+        for series, numbers in receiver.quarantined.items() if receiver.is_up else ():
+            if series.holds_frames and series not in self.reported_series and not receiver.is_retrying_reads:
+                frames = numbers & self.get_released_frames(series.collection_id)
+                frames -= receiver.droppable_quarantined.get(series, BitMap())
+                if frames and (frames := frames - self.find_repeated_frames(series)):
+                    yield series, frames
+
+    def release_unreadable_repeats(self, frame_set_id: int, verified_frames: BitMap) -> None:
+        """`verified_frames` were just read back from the archive, so their unreadable repeats are not last copies."""
+        for receiver in self.receivers.values():
+            for series, frames in self.iter_unreadable_repeats(receiver):
+                if series.collection_id == frame_set_id:
+                    bitmaps.add_numbers(receiver.droppable_quarantined, series, frames & verified_frames)
+
+    def _may_have_forgotten_acknowledgments(self, series: Series) -> bool:
+        predates_recovery = series.origin >> ID_COUNTER_BITS < self._recovery_epoch
+        return predates_recovery and series.holds_frames and series not in self.reported_series
+
+    def find_unreported_frames(self, frame_set_id: int) -> BitMap:
+        """Return the frames that are required in a session from before a recovery, whose final report is unknown."""
+        series_list = filter(self._may_have_forgotten_acknowledgments, self.list_series(frame_set_id))
+        return bitmaps.compute_union(self.required[series] for series in series_list)
+
+    def find_quarantined_frames(self, frame_set_id: int) -> BitMap:
+        """Return the frames with a quarantined copy in a session whose final report is unknown."""
+        return bitmaps.compute_union(
+            numbers
+            for receiver in self.receivers.values()
+            for series, numbers in receiver.quarantined.items()
+            if series.collection_id == frame_set_id and series.holds_frames and series not in self.reported_series
+        )
+
+    def select_possible_conflicts(self, series: Series, numbers: BitMap) -> BitMap:
+        """Return the `numbers` whose readable copy may have been acknowledged, and may differ from the saved frame."""
+        if not self._may_have_forgotten_acknowledgments(series):
+            return BitMap()
+        frames = numbers - self.required.get(series, BitMap()) - self.identical_copies.get(series, BitMap())
+        return find_copies(series, frames, (receiver for receiver in self.receivers.values() if receiver.is_up), 1)[0]
+
+    def list_unclaimed_series(self, collection_id: int) -> list[Series]:
+        return [series for series in self.unclaimed if series.collection_id == collection_id]
+
+    def list_writable_receivers(self) -> list[Receiver]:
+        return [receiver for receiver in self.receivers.values() if receiver.is_writable]
+
+    def list_draining_receivers(self) -> list[Receiver]:
+        return [receiver for receiver in self.receivers.values() if receiver.info.state == ReceiverState.DRAINING]
+
+    def has_all_inventories(self) -> bool:
+        """Whether each receiver has sent its inventory since the takeover, or has timed out."""
+        return not any(receiver.is_awaited for receiver in self.receivers.values())
+
+    def withdraw_copies(self, receiver: Receiver, series: Series, numbers: BitMap) -> None:
+        """Stop counting copies that `receiver` is told to drop."""
+        bitmaps.remove_numbers(receiver.inventory, series, numbers)
+        bitmaps.add_numbers(receiver.dropping, series, numbers)
+        self.mark_dirty(series, numbers)
+
+    def mark_dirty(self, series: Series, numbers: BitMap) -> None:
+        bitmaps.add_numbers(self._dirty, series, numbers)
+
+    def mark_receiver_dirty(self, receiver: Receiver) -> None:
+        """Call after a change to the state, liveness or failure domain of `receiver`, and around a new inventory."""
+        self._needs_full_assessment.update(dict.fromkeys([*receiver.inventory, *receiver.quarantined]))
+        domains = {other.info.failure_domain for other in self.receivers.values() if other.counts_as_replica}
+        copy_count = min(max(len(domains), COPY_COUNT), METADATA_COPY_COUNT)
+        if copy_count != self.metadata_copy_count:
+            self.metadata_copy_count = copy_count
+            for series, numbers in self.metadata.items():
+                self.mark_dirty(series, numbers)
+
+    def has_inventories_since(self, position: Position) -> bool:
+        """Whether every live receiver has sent a complete inventory that was built after `position` was confirmed."""
+        return all(
+            receiver.applied_position >= position
+            for receiver in self.receivers.values()
+            if (receiver.is_up or receiver.is_awaited) and not receiver.is_retired
+        )
+
+    def settle_records(self) -> None:
+        while self._unsettled_by_position and self.has_inventories_since(self._unsettled_by_position[0][0]):
+            for series, numbers in self._unsettled_by_position.popleft()[1].items():
+                bitmaps.remove_numbers(self.unsettled, series, numbers)
+                self.mark_dirty(series, numbers)
+
+    def assess_dirty_series(self) -> None:
+        """Take one bounded step. The loss of a receiver dirties every run, and must not stall the coordinator."""
+        limit = ASSESSMENT_BUDGET // max(len(self.receivers), 1)
+        for series in list(itertools.islice(itertools.chain(self._dirty, self._needs_full_assessment), limit)):
+            inventory = self.required if series in self._needs_full_assessment else self._dirty
+            limit -= 1 + len(inventory.get(series, ())) // RECORDS_PER_ASSESSMENT_UNIT
+            self.assess_series(series)
+            if limit <= 0:
+                return
+
+    def count_unassessed_records(self) -> int:
+        record_count = 0
+        unassessed_series = self.unsettled.keys() | self._dirty.keys() | self._needs_full_assessment.keys()
+        for series in unassessed_series & self.required.keys():
+            required = self.required[series]
+            pending = self.unsettled.get(series, BitMap()) | self._dirty.get(series, BitMap())
+            record_count += (
+                len(required) if series in self._needs_full_assessment else required.intersection_cardinality(pending)
+            )
+        return record_count
+
+    def assess_series(self, series: Series) -> None:
+        if series not in self._dirty and series not in self._needs_full_assessment:
+            return
+        numbers, required = self._dirty.pop(series, BitMap()), self.required.get(series, BitMap())
+        holders = [receiver for receiver in self.receivers.values() if series in receiver.inventory]
+        live_inventories = [
+            inventory[series]
+            for receiver in self.receivers.values()
+            for inventory in (receiver.inventory, receiver.quarantined)
+            if series in inventory and receiver.is_up
+        ]
+        if series in self._needs_full_assessment:
+            del self._needs_full_assessment[series]
+            numbers, held = required, bitmaps.compute_union(live_inventories) - required
+            self.droppable.pop(series, None)
+            self.unclaimed.pop(series, None)
+        else:
+            unrequired = numbers - required
+            held = bitmaps.compute_union(unrequired & inventory for inventory in live_inventories if unrequired)
+            bitmaps.remove_numbers(self.droppable, series, unrequired)
+            bitmaps.remove_numbers(self.unclaimed, series, unrequired)
+        if held:
+            droppable = self.get_droppable_records(series)
+            bitmaps.add_numbers(self.droppable, series, held & droppable)
+            bitmaps.add_numbers(self.unclaimed, series, held - droppable)
+        if numbers := (numbers & required) - self.unsettled.get(series, BitMap()):
+            lost_count = len(self.lost.get(series, ()))
+            outcomes = self._assess_records(series, numbers, holders)
+            for inventory, members in zip(self.assessments, outcomes, strict=True):
+                bitmaps.remove_numbers(inventory, series, numbers)
+                bitmaps.add_numbers(inventory, series, members)
+            if len(self.lost.get(series, ())) > lost_count:
+                for receiver in self.receivers.values():
+                    receiver.awaited_message_count = 2
+
+    def _assess_records(self, series: Series, numbers: BitMap, holders: list[Receiver]) -> tuple[BitMap, ...]:
+        """Return the members of each of `assessments` among the required `numbers`."""
+        readable = [receiver for receiver in holders if receiver.is_readable]
+        replicas = [receiver for receiver in holders if receiver.counts_as_replica]
+        writable = [receiver for receiver in holders if receiver.is_writable]
+        once, twice = find_copies(series, numbers, readable)
+        replicated = twice if replicas == readable else find_copies(series, numbers, replicas)[1]
+        if repairable := numbers - replicated:
+            repairable = find_copies(series, repairable, [receiver for receiver in holders if receiver.is_up], 1)[0]
+        surplus = self._find_surplus(series, replicated, writable, COPY_COUNT)
+        below_target = metadata = replicated & self.metadata.get(series, BitMap())
+        if metadata:
+            below_target = metadata - find_copies(series, metadata, replicas, self.metadata_copy_count)[-1]
+            surplus = (surplus - metadata) | self._find_surplus(series, metadata, writable, self.metadata_copy_count)
+        return once - twice, numbers - once, repairable, below_target, surplus
+
+    def _find_surplus(self, series: Series, numbers: BitMap, holders: list[Receiver], copy_count: int) -> BitMap:
+        candidates = BitMap()
+        if len(holders) > copy_count:
+            candidates = count_overlaps((numbers & holder.inventory[series] for holder in holders), copy_count + 1)[-1]
+        for receiver in self.receivers.values():
+            if series in receiver.quarantined and receiver.is_writable:
+                candidates |= numbers & receiver.quarantined[series]
+        return find_copies(series, candidates, holders, copy_count)[-1] if candidates else candidates
+
+    def list_absent_receivers(self) -> list[Receiver]:
+        """Return those that may hold copies which no current inventory lists."""
+        return [
+            receiver
+            for receiver in self.receivers.values()
+            if not (receiver.is_up or receiver.is_retired or receiver.disk_ids is None)
+        ]
+
+    @property
+    def is_loss_final(self) -> bool:
+        """Whether no receiver can return with a copy of a lost record."""
+        return not self.list_absent_receivers()
+
+    @property
+    def may_abandon_parts(self) -> bool:
+        """Whether a lost packed part may be given up: no read error may still pass, and no copy may be unreported."""
+        return self.is_loss_final and not any(
+            receiver.is_retrying_reads or receiver.awaited_message_count
+            for receiver in self.receivers.values()
+            if receiver.is_up
+        )
+
+    def is_object_lost(self, pointer: ObjectPointer) -> bool:
+        if pointer.series not in self.lost:
+            return False
+        self.assess_series(pointer.series)
+        return pointer.row[0] in self.lost.get(pointer.series, ())
+
+    def count_unreported_single_copies(self, frame_set_id: int) -> int:
+        inventory = self.unreported_single_copies
+        return sum(len(frames) for series, frames in inventory.items() if series.collection_id == frame_set_id)
+
+    def find_lost_frames(self, frame_set_id: int) -> BitMap:
+        frame_series = [series for series in self.list_series(frame_set_id) if series.holds_frames]
+        for series in frame_series:
+            self.assess_series(series)
+        return bitmaps.compute_union(self.lost[series] for series in frame_series if series in self.lost)

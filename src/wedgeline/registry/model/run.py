@@ -1,0 +1,340 @@
+"""One run: its wedges, their leases and their results.
+
+The frames of a wedge are its numbers less the excluded ones. A wedge is *full* when it has frames, and all are saved.
+In a run that has a processor, a full wedge is in exactly one of `ready`, `waiting` (for a retry), `leased` and
+`completed`, or for a stage in `awaiting_parent`. Its record is in `wedges` until it has a result and is packed.
+"""
+
+import bisect
+import heapq
+from typing import NamedTuple
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.errors import UnavailableError
+from wedgeline.protocol.control import NON_HIT_REASON
+from wedgeline.protocol.groups import GroupStatus, add_group_counts
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.registry import bitmaps
+from wedgeline.registry.clock import RateMeter
+from wedgeline.registry.model.activity import WorkerActivity
+from wedgeline.registry.model.frame_set import FrameSet, GapClass
+from wedgeline.registry.model.packed_parts import PartCache, PartIndex
+from wedgeline.registry.schema import PackedPart, RunRecord, StoredResult, WedgeRecord, decode_stored
+
+RESULT_PAGE_SIZE = 1000
+GROUPED_RESULT_PAGE_SIZE = 100  # The groups of one result take up to 250 kB.
+WATERMARK_WINDOW_SIZE = 1024  # Wedges that one bitmap operation searches for a hole.
+MAX_SUMMED_COUNTER_COUNT = 1024
+COUNTER_LIMIT = 2**63 - 1
+
+wedge_decoder = msgspec.msgpack.Decoder(WedgeRecord)
+
+
+class Retry(NamedTuple):
+    retry_time: float
+    wedge_index: int
+    failure_count: int
+
+
+class PackedWedges(msgspec.Struct, array_like=True):
+    """A packed part of a run, in commit order. Records are encoded singly, so that a read decodes only its own."""
+
+    wedge_indexes: list[int]
+    records: list[msgspec.Raw]
+
+
+def add_counters(totals: dict[str, int], counters: dict[str, int]) -> None:
+    for name, value in counters.items():
+        if name in totals or len(totals) < MAX_SUMMED_COUNTER_COUNT:
+            totals[name] = max(-COUNTER_LIMIT, min(totals.get(name, 0) + value, COUNTER_LIMIT))
+
+
+class Run:
+    def __init__(self, record: RunRecord, frame_set: FrameSet, part_cache: PartCache) -> None:
+        self.record = record
+        self.info = record.info
+        self.run_id = record.run_id
+        self.frame_set = frame_set
+        self.part_cache = part_cache
+        self.full = BitMap()
+        self.excluded = BitMap()  # Frames.
+        # The same frames, by reason. The order of the reasons is part of the keys of their records.
+        self.exclusions: dict[str, BitMap] = {} if self.info.parent_run_id is None else {NON_HIT_REASON: BitMap()}
+        self.excluded_gaps = BitMap()  # Those that were excluded because they were missing.
+        self.skipped = BitMap()  # Wedges that are known to exist, and whose frames are all excluded.
+        self._empty: tuple[int | None, BitMap] = (None, BitMap())  # A frame count, and `find_empty_wedges` at it.
+        self.parent: Run | None = None
+        self.stages: list[Run] = []
+        self.awaiting_parent = BitMap()  # Full wedges for which `parent` has no result.
+        self.ready = BitMap()
+        self.leased = BitMap()
+        self.drafting = BitMap()  # The leased wedges whose workers write a draft for the archive. Not persisted.
+        self.archiving: dict[int, float] = {}  # Until when such workers pass over a wedge that an archiver is fetching.
+        self.completed = BitMap()
+        self.lease_counts: dict[str, int] = {}  # By worker id.
+        self.waiting: dict[int, Retry] = {}  # With the retry time for a healthy worker.
+        self._retry_heaps: dict[bool, list[Retry]] = {False: [], True: []}  # By whether the worker is suspect.
+        self._was_last_grant_retry = False
+        self.failing = BitMap()  # Wedges that have failed and have no result.
+        self.wedges: dict[int, WedgeRecord] = {}
+        self.committed: list[WedgeRecord] = []  # Those in `wedges` that have a result, in commit order.
+        self.parts = PartIndex()
+        self.watermark = 0
+        self._counted_short_wedges = BitMap()  # Completed wedges that `_omitted_frame_count` covers.
+        self._omitted_frame_count = 0
+        self.idle_start_time = 0.0  # Service time at which a lease last ended, or the backlog began.
+        self.counters: dict[str, int] = {}
+        self.groups: dict[str, GroupStatus] = {}
+        self.marked_wedge_count = 0  # Results that tell the hits of their wedge from its non-hits.
+        self.hit_frame_count = 0  # Of those results.
+        self.complete_result_count = 0  # Results that are known to account for every frame of their wedge.
+        self.result_bytes = 0
+        self.mean_wedge_seconds: float | None = None
+        self.activity = WorkerActivity()
+        self.full_rate = RateMeter()
+        self.completion_rate = RateMeter()
+
+    @property
+    def wedge_count(self) -> int:
+        return -(-self.frame_set.extent // self.info.wedge_size)
+
+    @property
+    def backlog_wedge_count(self) -> int:
+        return 0 if self.info.processor is None else len(self.full) - len(self.completed) - len(self.awaiting_parent)
+
+    @property
+    def expects_parent_result(self) -> bool:
+        """A gap that only this stage excludes blocks the parent's wedge, which then gets no result."""
+        return self.parent is not None and self.awaiting_parent.intersect(self.parent.full)
+
+    @property
+    def is_drained(self) -> bool:
+        return self.frame_set.is_closed and not self.backlog_wedge_count and not self.expects_parent_result
+
+    @property
+    def is_packed(self) -> bool:
+        """Whether etcd holds none of its frame rows and results."""
+        has_content = bool(self.frame_set.saved) or self.is_drained
+        return has_content and not self.committed and not self.frame_set.log.sections
+
+    def _expand_to_wedges(self, first_frame: int, last_frame: int) -> BitMap:
+        size = self.info.wedge_size
+        return bitmaps.create_range(first_frame // size * size, (last_frame // size + 1) * size)
+
+    def discover_wedges(self, first_frame: int, last_frame: int) -> int:
+        """Make ready the wedges that a change to this inclusive range of frames has filled, and return their count."""
+        frame_set, wedge_size = self.frame_set, self.info.wedge_size
+        numbers = self._expand_to_wedges(first_frame, last_frame)
+        frames = numbers & frame_set.saved
+        if self.excluded:
+            self._update_skipped_wedges()
+            frames |= numbers & self.excluded
+        wedges = frame_set.find_covered_wedges(frames, wedge_size) - self._empty[1] - self.full
+        self.full |= wedges
+        if self.info.processor is None:
+            return 0
+        if self.parent:
+            self.awaiting_parent |= wedges - self.parent.completed
+            wedges -= self.awaiting_parent
+        self.ready |= wedges
+        return len(wedges)
+
+    def attach_parent(self, parent: "Run") -> None:
+        """A wedge that was granted while the parent was absent stays claimable, with all of its frames."""
+        self.parent = parent
+        parent.stages.append(self)
+        self.awaiting_parent = self.ready - parent.completed - BitMap(self.wedges)
+        self.ready -= self.awaiting_parent
+
+    def detach_parent(self) -> None:
+        if self.parent:
+            self.parent.stages.remove(self)
+        self.parent = None
+        self.ready |= self.awaiting_parent
+        self.awaiting_parent = BitMap()
+
+    def find_empty_wedges(self, excluded: BitMap) -> BitMap:
+        return self.frame_set.find_covered_wedges(excluded, self.info.wedge_size)
+
+    def _update_skipped_wedges(self) -> None:
+        """An empty wedge after the last saved frame is not skipped yet, because the run may end before it."""
+        frame_count, saved = self.frame_set.record.frame_count, self.frame_set.saved
+        if self._empty[0] != frame_count:
+            self._empty = (frame_count, self.find_empty_wedges(self.excluded))
+        if frame_count is None:
+            frame_count = saved.max() + 1 if saved else 0
+        self.skipped = self._empty[1] & bitmaps.create_range(0, -(-frame_count // self.info.wedge_size))
+        self.advance_watermark()
+
+    def add_exclusion(self, frames: BitMap, gaps: BitMap, reason: str) -> int:
+        """No wedge of `frames` is leased, waiting or completed. Return the number of wedges that become ready."""
+        self.excluded_gaps |= gaps
+        bitmaps.add_numbers(self.exclusions, reason, frames)
+        self.excluded |= frames
+        # Only the wedges of `frames` can become empty. A stage adds an exclusion for each result of its parent.
+        numbers = self._expand_to_wedges(frames.min(), frames.max())
+        self._empty = (self._empty[0], self._empty[1] | self.find_empty_wedges(self.excluded & numbers))
+        self._update_skipped_wedges()
+        self.full -= self._empty[1]
+        self.awaiting_parent -= self._empty[1]
+        self.ready -= self._empty[1]
+        return self.discover_wedges(frames.min(), frames.max())
+
+    def advance_watermark(self) -> None:
+        if self.watermark in self.completed:  # Results that arrive in order need no bitmap operation.
+            self.watermark += 1
+        while self.watermark in self.completed or self.watermark in self.skipped:
+            stop = self.watermark + WATERMARK_WINDOW_SIZE
+            holes = bitmaps.create_range(self.watermark, stop) - self.completed - self.skipped
+            self.watermark = holes.min() if holes else stop
+
+    def get_wedge_numbers(self, wedge_index: int) -> BitMap:
+        start, frame_count = wedge_index * self.info.wedge_size, self.frame_set.record.frame_count
+        stop = start + self.info.wedge_size
+        return bitmaps.create_range(start, stop if frame_count is None else min(stop, frame_count))
+
+    def get_wedge_frames(self, wedge_index: int) -> BitMap:
+        numbers = self.get_wedge_numbers(wedge_index)
+        return numbers - self.excluded if self.excluded else numbers
+
+    def encode_excluded_frames(self, wedge_index: int) -> bytes | None:
+        frames = self.excluded and self.get_wedge_numbers(wedge_index) & self.excluded
+        return bitmaps.serialize_bitmap(frames) if frames else None
+
+    def classify_exclusions(self) -> list[GapClass]:
+        frame_count = self.frame_set.record.frame_count
+        numbers = (
+            bitmaps.create_range(0, MAX_FRAME_COUNT if frame_count is None else frame_count)
+            if self.excluded
+            else BitMap()
+        )
+        return [GapClass.create(reason, False, frames & numbers) for reason, frames in self.exclusions.items()]
+
+    def count_completed_frames(self) -> int:
+        wedge_size, frame_count = self.info.wedge_size, self.frame_set.record.frame_count
+        short_wedges = bitmaps.find_overlapping_blocks(self.excluded, wedge_size)
+        if frame_count:
+            short_wedges.add((frame_count - 1) // wedge_size)
+        for index in (short_wedges & self.completed) - self._counted_short_wedges:
+            self._counted_short_wedges.add(index)
+            self._omitted_frame_count += wedge_size - len(self.get_wedge_frames(index))
+        return len(self.completed) * wedge_size - self._omitted_frame_count
+
+    def find_optional_frames(self) -> BitMap:
+        """Return the frames whose absence blocks no wedge. A wedge of a stage also needs the frames of its parent's."""
+        if self.parent is None or not self.awaiting_parent:
+            return self.excluded
+        parent_frames = bitmaps.expand_blocks(self.awaiting_parent, self.info.wedge_size) - self.parent.excluded
+        return self.excluded - parent_frames
+
+    def find_unprocessed_frames(self, includes_blocked: bool = True) -> BitMap:
+        """Return the frame numbers that still need a result. A wedge is blocked while it lacks a frame."""
+        if self.info.processor is None:
+            return BitMap()
+        wedge_indexes = bitmaps.create_range(0, self.wedge_count) if includes_blocked else self.full
+        return bitmaps.expand_blocks(wedge_indexes - self.completed, self.info.wedge_size) - self.excluded
+
+    def get_wedge_table(self, wedge_index: int) -> bytes:
+        return self.frame_set.get_rows(self.get_wedge_frames(wedge_index)).tobytes()
+
+    def find_next_wedge(
+        self, now: float, is_suspect: bool, allows_repeated_failure: bool, omitted_wedges: BitMap | None
+    ) -> int | None:
+        """The oldest ready wedge, or one whose backoff is over, that is not among `omitted_wedges`.
+
+        Wedges that failed more than once get only every second grant, so that they block no other wedge.
+        """
+        heap, ready = self._retry_heaps[is_suspect], self.ready
+        while heap and self._is_obsolete(heap[0]):
+            heapq.heappop(heap)
+        if omitted_wedges:
+            ready = ready - omitted_wedges
+            heap = sorted(
+                retry for retry in heap if retry.wedge_index not in omitted_wedges and not self._is_obsolete(retry)
+            )
+        is_due = heap and heap[0].retry_time <= now and (allows_repeated_failure or heap[0].failure_count == 1)
+        if is_due and (not ready or heap[0].failure_count == 1 or not self._was_last_grant_retry):
+            return heap[0].wedge_index
+        return ready.min() if ready else None
+
+    def _is_obsolete(self, retry: Retry) -> bool:
+        current = self.waiting.get(retry.wedge_index)
+        return current is None or current.failure_count != retry.failure_count
+
+    def mark_leased(self, wedge_index: int, worker_id: str) -> None:
+        self._was_last_grant_retry = self.waiting.pop(wedge_index, None) is not None
+        self.ready.discard(wedge_index)
+        self.leased.add(wedge_index)
+        self.lease_counts[worker_id] = self.lease_counts.get(worker_id, 0) + 1
+
+    def mark_unleased(self, wedge_index: int, worker_id: str) -> None:
+        self.leased.remove(wedge_index)
+        self.drafting.discard(wedge_index)
+        if lease_count := self.lease_counts.pop(worker_id) - 1:
+            self.lease_counts[worker_id] = lease_count
+
+    def schedule_retry(self, wedge: WedgeRecord, healthy_time: float, suspect_time: float) -> None:
+        self.ready.discard(wedge.wedge_index)
+        self.failing.add(wedge.wedge_index)
+        self.waiting[wedge.wedge_index] = Retry(healthy_time, wedge.wedge_index, wedge.failure_count)
+        for is_suspect, heap in self._retry_heaps.items():
+            if len(heap) > 2 * len(self.waiting) + 16:
+                heap[:] = sorted({retry for retry in heap if not self._is_obsolete(retry)})
+            retry_time = suspect_time if is_suspect else healthy_time
+            heapq.heappush(heap, Retry(retry_time, wedge.wedge_index, wedge.failure_count))
+
+    def add_result(self, wedge: WedgeRecord, result: StoredResult) -> None:
+        self.ready.discard(wedge.wedge_index)
+        self.failing.discard(wedge.wedge_index)
+        self.completed.add(wedge.wedge_index)
+        self.committed.append(wedge)
+        if wedge.wedge_index == self.watermark:
+            self.advance_watermark()
+        add_counters(self.counters, result.counters)
+        if result.groups:
+            add_group_counts(self.groups, result.groups.counts)
+        self.result_bytes += result.pointer.size
+        if (hit_frames := result.decode_hit_frames()) is not None:
+            self.marked_wedge_count += 1
+            self.hit_frame_count += len(hit_frames)
+        self.complete_result_count += bool(wedge.result and wedge.result.is_complete)
+        seconds = max(wedge.events[-1][1] - wedge.events[-2][1], 0.0)  # From the grant to the commit.
+        mean = self.mean_wedge_seconds or 0.0
+        self.mean_wedge_seconds = mean + (seconds - mean) / min(len(self.completed), 200)
+
+    def get_wedge(self, wedge_index: int) -> WedgeRecord | None:
+        """May raise `PartMissError`, as may `list_committed`."""
+        if wedge_index in self.wedges or wedge_index >= MAX_FRAME_COUNT or wedge_index not in self.completed:
+            return self.wedges.get(wedge_index)
+        problem = None
+        for part, _ in self.parts.iter_parts(BitMap([wedge_index])):
+            try:
+                packed = self.read_part(part)
+            except UnavailableError as error:
+                problem = error
+                continue
+            if wedge_index in packed.wedge_indexes:
+                return wedge_decoder.decode(packed.records[packed.wedge_indexes.index(wedge_index)])
+        assert problem is not None, f"completed wedge {wedge_index} of run {self.run_id} has no record"
+        raise problem
+
+    def find_cursor_part(self, after: int) -> int | None:
+        """Return the index of the part that holds the result after the cursor `after`, or None if it is not packed."""
+        index = bisect.bisect_right(self.parts.entry_offsets, after) - 1
+        return index if index < len(self.parts.entries) else None
+
+    def list_committed(self, after: int) -> list[WedgeRecord]:
+        """Return one page of the wedges whose cursor is above `after`."""
+        index = self.find_cursor_part(after)
+        page_size = RESULT_PAGE_SIZE if self.info.group_by is None else GROUPED_RESULT_PAGE_SIZE
+        if index is None:
+            start = after - self.parts.entry_offsets[-1]
+            return self.committed[start : start + page_size]
+        start = after - self.parts.entry_offsets[index]
+        records = self.read_part(self.parts.entries[index].part).records[start : start + page_size]
+        return [wedge_decoder.decode(record) for record in records]
+
+    def read_part(self, part: PackedPart) -> PackedWedges:
+        return decode_stored(self.part_cache.get_payloads([part], self.info.primaries)[0], PackedWedges)

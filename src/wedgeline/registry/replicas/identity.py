@@ -1,0 +1,60 @@
+"""Which machine a receiver runs on, and whether its disks are the ones that the registry knows.
+
+Rules:
+- Receivers under one kernel share a failure domain, whatever their addresses, unless each names its own.
+- A new disk in place of a known one may be an empty mount point, and the later mount would hide what was written to
+  it. The receiver takes no writes until there is a positive sign of a replacement: the operator's word, or both that
+  the new disk is mounted where the old one was, and that every other failure domain is up on its known disks.
+- The second condition covers mounts that the receiver cannot see, such as a container's volume. A failure of the
+  mounts of several hosts then never passes for several replacements.
+"""
+
+import itertools
+from collections.abc import Collection
+from pathlib import PurePath
+
+from wedgeline.protocol import control
+from wedgeline.protocol.placement import ReceiverState
+from wedgeline.registry.model.inventory import Receiver
+
+
+def choose_failure_domain(request: control.SyncReceiver, receivers: Collection[Receiver]) -> str:
+    """A receiver joins the domain of those that are registered already, so that theirs does not change."""
+    if request.boot_id and not request.has_configured_domain:
+        for other in receivers:
+            if other.boot_id == request.boot_id and other.info.name != request.receiver.name and not other.is_retired:
+                return other.info.failure_domain
+    return request.receiver.failure_domain
+
+
+def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collection[Receiver]) -> None:
+    """Add `disks`, the mount points by disk id, to the known disks of `receiver`, or set its `disk_refusal`."""
+    new_mount_points = {path for disk_id, path in disks.items() if disk_id not in receiver.known_disks}
+    absent_mount_points = {path for disk_id, path in receiver.known_disks.items() if disk_id not in disks}
+    receiver.disk_refusal = None
+    if not new_mount_points or not absent_mount_points:
+        receiver.known_disks = receiver.known_disks | disks
+    elif reason := _describe_doubt(receiver, new_mount_points, absent_mount_points, receivers):
+        name = receiver.info.name
+        receiver.disk_refusal = (
+            f"{name} has a new disk in place of a known one, {reason}: make the old files visible again and "
+            f"restart {name}, or, if the disk was replaced, run `wedgeline receiver accept-disks {name}`"
+        )
+    else:
+        receiver.known_disks = disks
+
+
+def _describe_doubt(
+    receiver: Receiver, new_mount_points: set[str], absent_mount_points: set[str], receivers: Collection[Receiver]
+) -> str | None:
+    for new_path, old_path in sorted(itertools.product(new_mount_points, absent_mount_points - new_mount_points)):
+        if old_path and PurePath(old_path) in PurePath(new_path).parents:
+            return f"on the mount {new_path:.200}, which may hide the old files on {old_path:.200}"
+    if unexpected_mount_points := new_mount_points - absent_mount_points:
+        return f"on the file system {min(unexpected_mount_points):.200}"
+    for other in receivers:
+        is_in_service = other.info.state == ReceiverState.ACTIVE and other.disk_ids is not None
+        is_in_other_domain = other.info.failure_domain != receiver.info.failure_domain
+        if is_in_service and is_in_other_domain and (other.disk_refusal or not other.is_up):
+            return f"while {other.info.name} {'has one too' if other.disk_refusal else 'is down'}"
+    return None

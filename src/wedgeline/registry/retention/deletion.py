@@ -1,0 +1,159 @@
+"""Deleting runs.
+
+The registry cannot see files. The caller asks what a deletion would remove, reads that from the recorded exports, and
+sends what it found with the request. The comparison and the deletion are one step, so a frame or result that arrived
+during the verification blocks the deletion. `last_copy` decides, the tombstone persists that, and the reconciler passes
+it to each receiver. A guessed run id gets no tombstone, because the id and its objects may be those of another run.
+"""
+
+from pyroaring import BitMap
+
+from wedgeline.errors import PreconditionError
+from wedgeline.protocol import control
+from wedgeline.protocol.records import decode_bitmap, format_numbers
+from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.frame_sets.forgotten import has_guessed_id
+from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.model.run import Run
+from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
+from wedgeline.registry.retention.discards import DiscardPolicy
+from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
+from wedgeline.registry.runs.scheduler import Scheduler
+from wedgeline.registry.state import State
+
+NO_CONTENTS = control.RunContents(BitMap().serialize(), BitMap().serialize(), [])
+RUN_RECORD_TYPES = (
+    schema.RunRecord,
+    schema.ExclusionRecord,
+    schema.ResultFilesRecord,
+    schema.RunSummaryRecord,
+    schema.WedgeRecord,
+    schema.ReleasedObjectsRecord,
+)
+FRAME_SET_RECORD_TYPES = (
+    schema.FrameSetRecord,
+    schema.DirectoryRecord,
+    schema.BitmapBlockRecord,
+    schema.FrameSummaryRecord,
+    schema.LostPartRecord,
+    schema.FrameLogRecord,
+    schema.SessionRecord,
+)
+
+
+class Deleter:
+    def __init__(
+        self, state: State, sessions: Sessions, scheduler: Scheduler, guard: LastCopyGuard, discards: DiscardPolicy
+    ) -> None:
+        self._state = state
+        self._sessions = sessions
+        self._scheduler = scheduler
+        self._guard = guard
+        self._discards = discards
+
+    def plan_deletion(self, _: PendingCall, request: control.PlanDeletion) -> control.Reply | Topic:
+        run = self._state.get_run(request.run_id)
+        if not self._state.locations.has_all_inventories():
+            return INVENTORY_TOPIC
+        self._require_no_obstacle(run)
+        frames, names = self._list_last_copies(run)
+        discarded_frames = self._state.copies.get_frame_copies(run.info.frame_set_id).discarded.numbers
+        return control.RunContents(
+            bitmaps.serialize_bitmap(frames - discarded_frames),
+            bitmaps.serialize_bitmap(run.completed),
+            names,
+            bitmaps.serialize_bitmap(frames & discarded_frames),
+        )
+
+    def _require_no_obstacle(self, run: Run) -> None:
+        if obstacle := self._guard.find_obstacle(run.frame_set, None) or self._find_unlinked_frames(run):
+            raise PreconditionError(f"run {run.info.name} is not deleted without --force: {obstacle}")
+
+    def _find_unlinked_frames(self, run: Run) -> str | None:
+        """The user may remove the directory of a deleted run, so the runs that stay need links to its files first."""
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        other_ids = [run_id for run_id in run.frame_set.run_ids if run_id != run.run_id]
+        frames = copies.released.numbers & copies.find_run_frames(run.run_id)
+        frames -= bitmaps.compute_union(map(copies.find_run_frames, other_ids))
+        if not (frames and other_ids):
+            return None
+        return (
+            f"only its archive directory holds frames {format_numbers(frames)}, which run "
+            f"{self._state.runs[other_ids[0]].info.name} needs too; `wedgeline archive` links them"
+        )
+
+    def _list_last_copies(self, run: Run) -> tuple[BitMap, list[str]]:
+        """Return the frames and attachments that the cluster would no longer supply after the deletion of `run`."""
+        state, frame_set = self._state, run.frame_set
+        other_runs = [other_run for other_run in state.list_runs(frame_set) if other_run is not run]
+        kept_contents = {
+            pointer.row[1:]
+            for other_run in other_runs
+            for pointer in other_run.info.attachments.values()
+            if not (state.locations.is_object_lost(pointer) or state.locations.is_object_released(pointer))
+        }
+        copies = state.copies.get_frame_copies(frame_set.frame_set_id)
+        return (
+            BitMap() if other_runs else frame_set.saved - (copies.discarded.numbers & copies.released.numbers),
+            [name for name, pointer in run.info.attachments.items() if pointer.row[1:] not in kept_contents],
+        )
+
+    def _require_copies(self, run: Run, verified: control.RunContents) -> None:
+        def select_kept(numbers: BitMap, evidence: Evidence) -> BitMap:
+            return numbers - self._guard.select_removable_records(run.frame_set, None, numbers, evidence)
+
+        self._require_no_obstacle(run)
+        frames, names = self._list_last_copies(run)
+        frames = select_kept(frames, Evidence(decode_bitmap(verified.frames), decode_bitmap(verified.non_hits)))
+        wedges = select_kept(run.completed, Evidence(decode_bitmap(verified.result_wedges)))
+        verified_indexes = BitMap(index for index, name in enumerate(names) if name in verified.attachments)
+        names = [names[index] for index in select_kept(BitMap(range(len(names))), Evidence(verified_indexes))]
+        phrases = [
+            f"{count} {kind} ({details}; use `wedgeline export {kind}`)"
+            for count, kind, details in (
+                (len(frames), "frames", format_numbers(frames)),
+                (len(wedges), "results", f"wedges {format_numbers(wedges)}"),
+                (len(names), "attachments", ", ".join(names)),
+            )
+            if count
+        ]
+        if phrases:
+            raise PreconditionError(
+                f"run {run.info.name} is not deleted without --force: no verified export holds {' and '.join(phrases)}"
+            )
+
+    def delete_run(self, _: PendingCall, request: control.DeleteRun) -> control.Reply | Topic:
+        state = self._state
+        if request.run_id in state.tombstones:
+            return control.Done()
+        run = state.get_run(request.run_id)
+        frame_set = run.frame_set
+        if obstacle := state.damaged_records.find_obstacle(frame_set.frame_set_id):
+            raise PreconditionError(f"run {run.info.name} is not deleted, even with --force: {obstacle}")
+        if not request.force:
+            if not state.locations.has_all_inventories():
+                return INVENTORY_TOPIC
+            self._require_copies(run, request.verified or NO_CONTENTS)
+            self._discards.protect_hits(run)
+        self._scheduler.forget_run(run)
+        state.remove_run(run)
+        self._delete_collection(run.run_id, RUN_RECORD_TYPES, needs_tombstone=not has_guessed_id(run.info))
+        if not frame_set.run_ids:
+            self._sessions.forget_frame_set(frame_set)
+            del state.frame_sets[frame_set.frame_set_id]
+            self._delete_collection(frame_set.frame_set_id, FRAME_SET_RECORD_TYPES)
+        state.parked.notify_kinds(*TopicKind)
+        return control.Done()
+
+    def _delete_collection(
+        self, collection_id: int, record_types: tuple[type[schema.Record], ...], needs_tombstone: bool = True
+    ) -> None:
+        state = self._state
+        if needs_tombstone:
+            state.tombstones.add(collection_id)
+            state.batches.put_record(schema.TombstoneRecord(collection_id))
+        state.copies.forget_collection(collection_id)
+        state.change_times.pop(collection_id, None)
+        state.locations.stop_requiring_collection(collection_id)
+        for record_type in record_types:
+            state.batches.delete_prefix(record_type.format_key(collection_id))

@@ -1,0 +1,76 @@
+"""The one decision that permits the receivers to give up the last copy of a record.
+
+A release, a discard and the deletion of a run without `force` all ask `select_removable_records`. Its caller persists
+the decision in the same step, and the reconciler performs it.
+
+Rules:
+- The evidence was read from the files for this decision. The registry's record of an earlier verification is none.
+- Nothing is removable while the registry may not know all that the receivers or the archive hold.
+- A frame that no file holds is removable only if it is a non-hit (`discards`), and a file holds its metadata.
+"""
+
+from dataclasses import dataclass, field
+
+from pyroaring import BitMap
+
+from wedgeline.protocol.records import format_numbers
+from wedgeline.registry.frame_sets.conflicts import find_possible_conflicts
+from wedgeline.registry.frame_sets.sealing import Sealer
+from wedgeline.registry.model.frame_set import FrameSet
+from wedgeline.registry.retention.discards import DiscardPolicy
+from wedgeline.registry.state import State
+
+
+@dataclass(frozen=True)
+class Evidence:
+    verified: BitMap  # Records whose bytes were read back.
+    described: BitMap = field(default_factory=BitMap)  # Frames whose metadata was read back.
+
+
+class LastCopyGuard:
+    def __init__(self, state: State, sealer: Sealer, discards: DiscardPolicy) -> None:
+        self._state = state
+        self._sealer = sealer
+        self._discards = discards
+
+    def select_removable_records(
+        self, frame_set: FrameSet, scope: BitMap | None, numbers: BitMap, evidence: Evidence
+    ) -> BitMap:
+        """Return those of `numbers` whose last copy may go. May raise `PartMissError`.
+
+        `numbers` are frames of `frame_set`, or objects of a run over it. `scope` is as for `find_obstacle`.
+        """
+        if self.find_obstacle(frame_set, scope):
+            return BitMap()
+        non_hits = self._discards.find_non_hits(frame_set, (numbers & evidence.described) - evidence.verified)
+        return (numbers & evidence.verified) | non_hits
+
+    def find_obstacle(self, frame_set: FrameSet, scope: BitMap | None) -> str | None:
+        """Return why the registry may not know every frame of `scope`, with the remedy, or None if it does.
+
+        A release names the frame numbers of one wedge. It removes only records that it lists, so a receiver that is
+        down must not stop it, and with it acquisition. A deletion passes None, because it also removes every record
+        that the registry does not know.
+        """
+        if obstacle := self._state.damaged_records.find_obstacle(frame_set.frame_set_id):
+            return obstacle
+        if not self._state.locations.has_all_inventories():
+            return "the receivers have not all listed their records since the registry's outage; wait for them"
+        frames = self._sealer.find_unadopted_frames(frame_set)
+        if frames := frames if scope is None else frames & scope:
+            return (
+                f"frames {format_numbers(frames)} await adoption, which needs a copy in two failure "
+                "domains; start every receiver"
+            )
+        if scope is not None:
+            return None
+        if self._state.awaits_adoption(frame_set):
+            return "its archive files await adoption since the registry was restored; start `wedgeline archive`"
+        if frames := find_possible_conflicts(self._state, frame_set):
+            return f"the receivers may hold a second version of frames {format_numbers(frames)}; see `wedgeline status`"
+        if frame_set.active_sessions:
+            return "it has an open sender, whose frames may be unreported; close it"
+        names = [receiver.info.name for receiver in self._state.locations.list_absent_receivers()]
+        if names and self._sealer.may_have_unreported_frames(frame_set):
+            return f"{', '.join(names)} may hold frames that await adoption; start every receiver"
+        return None

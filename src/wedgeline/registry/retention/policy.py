@@ -1,0 +1,331 @@
+"""Which frames the archive needs, and in which order records leave the receivers.
+
+Rules:
+- Space is short while any receiver is more than `RELEASE_THRESHOLD` full. Nothing is released otherwise.
+- A record is *released* only in the step that accepts a verification of its file, and only if `last_copy` permits it.
+  It needs no result, so acquisition never waits for processing.
+- Processed wedges go first, oldest first. Results and attachments follow, if they take a significant share of the
+  space. Unprocessed wedges and those with gaps go last, because their workers then need the archive.
+- A leased wedge is released only as a last resort, so that workers which hang cannot stop acquisition. An attempt
+  that has yet to read it may fail, and the next one reads the archive.
+- With `--keep hits`, a wedge waits for its results before it is archived. The release of an unprocessed wedge does
+  not wait, and archives it whole.
+"""
+
+import contextlib
+import math
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from wedgeline.errors import InvalidRequestError
+from wedgeline.protocol import control
+from wedgeline.protocol.records import RecordSet
+from wedgeline.protocol.status import DISCARDED_REASON
+from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.model.frame_set import FrameSet
+from wedgeline.registry.model.replica_policy import count_records, index_objects
+from wedgeline.registry.model.run import Run
+from wedgeline.registry.parking import PendingCall
+from wedgeline.registry.retention.discards import DiscardPolicy
+from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
+from wedgeline.registry.runs.exclusion import Excluder
+from wedgeline.registry.runs.requests import RunRequests
+from wedgeline.registry.runs.scheduler import Scheduler
+from wedgeline.registry.state import State
+
+RELEASE_THRESHOLD = 0.5  # The other half takes the copies of a lost receiver, and the frames of an archive outage.
+LAG_THRESHOLD = 0.75  # Above this share of a receiver's space, releases are not keeping up.
+LEASE_GRACE_SECONDS = 10.0  # From a grant until its worker has normally fetched the wedge.
+RECLAIM_SECONDS = 2.0  # From a release until the receivers have reported the space that it frees.
+
+
+@dataclass
+class WedgePlan:
+    """The work on one frame set, in the wedges of its files. `run` is the oldest run over it."""
+
+    run: Run
+    unarchived_wedges: BitMap
+    processed_wedges: BitMap  # This and the next have a frame that is not released.
+    unprocessed_wedges: BitMap
+    object_bytes: dict[int, int]  # Of the results and attachments that may be released, by run id.
+    backlog_frame_count: int
+    is_volatile: bool  # The plan can change without a notification.
+
+    @property
+    def has_work(self) -> bool:
+        return self.is_volatile or bool(self.processed_wedges or self.unprocessed_wedges or self.object_bytes)
+
+    def remove_job(self, run_id: int, wedge_index: int | None) -> None:
+        """Omit a job that has ended, until the plan is made again."""
+        if wedge_index is None:
+            self.object_bytes.pop(run_id, None)
+        else:
+            for wedges in (self.unarchived_wedges, self.processed_wedges, self.unprocessed_wedges):
+                wedges.discard(wedge_index)
+
+
+@dataclass(frozen=True)
+class FilePlan:
+    """What a wedge file must hold, besides the frames that are released already."""
+
+    numbers: BitMap  # Of the whole wedge.
+    frames: BitMap
+    non_hits: BitMap  # Only their metadata.
+
+
+class Retention:
+    def __init__(
+        self,
+        state: State,
+        guard: LastCopyGuard,
+        discards: DiscardPolicy,
+        run_requests: RunRequests,
+        excluder: Excluder,
+        scheduler: Scheduler,
+    ) -> None:
+        self._state = state
+        self._guard = guard
+        self._discards = discards
+        self._run_requests = run_requests
+        self._excluder = excluder
+        self._scheduler = scheduler
+        self._preferred_job_time = -math.inf  # When there last was a release to prefer to that of unprocessed wedges.
+
+    # Changes that cancel discards
+
+    def cancel_discards(self) -> None:
+        for frame_set in self._state.frame_sets.values():
+            self._discards.cancel_discards(frame_set)
+
+    def restore_discards(self, frame_set: FrameSet, frames: BitMap) -> BitMap:
+        """Cancel the discards among `frames`, whose metadata the archive has lost. Return those that are final."""
+        copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
+        copies.discarded.update_numbers(self._state.batches, removed=frames - copies.released.numbers)
+        return frames & copies.discarded.numbers
+
+    def create_run(self, call: PendingCall, request: control.CreateRun) -> control.Reply:
+        """A run over existing frames classifies the discarded ones again, and excludes those that no longer exist."""
+        state = self._state
+        source = None if request.source_run_id is None else state.runs.get(request.source_run_id)
+        if source is None:
+            return self._run_requests.create_run(call, request)
+        if request.run_id not in state.runs:
+            self._discards.cancel_discards(source.frame_set)  # First, so that it is durable whenever the run is.
+        reply = self._run_requests.create_run(call, request)
+        # Also for a repeated request, because a takeover may have lost the writes that followed the run's record.
+        self.exclude_discarded_frames(source.frame_set)
+        return reply
+
+    def restore_exclusions(self, run: Run) -> None:
+        """Give a run that returns from the archive the exclusions that a new run over its frames would get."""
+        self._excluder.attach_stages(run.frame_set)
+        self._excluder.inherit_exclusions(run, self._state.runs[min(run.frame_set.run_ids)])
+        self.exclude_discarded_frames(run.frame_set)
+
+    def exclude_discarded_frames(self, frame_set: FrameSet, frames: BitMap | None = None) -> None:
+        """Have each run process its remaining wedges without `frames`, by default those that no longer exist."""
+        copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
+        frames = copies.discarded.numbers & copies.released.numbers if frames is None else frames
+        for run in self._state.list_runs(frame_set):
+            completed_frames = bitmaps.expand_blocks(run.completed, run.info.wedge_size)
+            with contextlib.suppress(InvalidRequestError):  # Past the size limit, reads name the discarded frames.
+                self._excluder.add_exclusion(run, frames - completed_frames, DISCARDED_REASON)
+
+    # Plans
+
+    def plan_wedges(self, frame_set: FrameSet, archive: schema.ArchiveRecord) -> WedgePlan:
+        state, runs = self._state, self._state.list_runs(frame_set)
+        owner, copies = state.runs[min(frame_set.run_ids)], state.copies.get_frame_copies(frame_set.frame_set_id)
+        wedge_size = owner.info.file_wedge_size
+        held_frames = frame_set.saved - copies.released.numbers
+        backlog = held_frames - copies.find_archived_frames(archive.archive_id) - copies.discarded.numbers
+        is_volatile = bool(backlog or frame_set.active_sessions)
+        filling_frames = BitMap()
+        if frame_set.active_sessions:  # A wedge that is still filling would be written again for each frame.
+            known_frames = frame_set.saved | frame_set.find_final_gaps() | owner.excluded
+            covered_wedges = frame_set.find_covered_wedges(known_frames, wedge_size)
+            filling_frames = held_frames - bitmaps.expand_blocks(covered_wedges, wedge_size)
+        backlog -= filling_frames | state.locations.find_lost_frames(frame_set.frame_set_id)
+        if archive.keeps_only_hits:
+            undecided_wedges = bitmaps.find_overlapping_blocks(
+                self._discards.find_undecided_frames(frame_set) & held_frames, wedge_size
+            )
+            backlog -= bitmaps.expand_blocks(undecided_wedges, wedge_size)
+            if self._guard.find_obstacle(
+                frame_set, bitmaps.expand_blocks(bitmaps.find_overlapping_blocks(backlog, wedge_size), wedge_size)
+            ):
+                backlog = BitMap()  # The discards of these jobs would be refused.
+        unprocessed_wedges = bitmaps.find_overlapping_blocks(
+            filling_frames | self._select_unprocessed(frame_set, held_frames), wedge_size
+        )
+        return WedgePlan(
+            owner,
+            bitmaps.find_overlapping_blocks(backlog, wedge_size),
+            bitmaps.find_overlapping_blocks(held_frames, wedge_size) - unprocessed_wedges,
+            unprocessed_wedges,
+            {run.run_id: byte_count for run in runs if (byte_count := self._estimate_object_bytes(run))},
+            len(backlog),
+            is_volatile,
+        )
+
+    def _select_unprocessed(self, frame_set: FrameSet, frames: BitMap) -> BitMap:
+        """Return the `frames` for which some run has no result, or a result that waits for the first hit."""
+        unprocessed = bitmaps.compute_union(run.find_unprocessed_frames() for run in self._state.list_runs(frame_set))
+        if (archive := self._state.copies.archive) and archive.keeps_only_hits:
+            unprocessed |= self._discards.find_undecided_frames(frame_set)
+        return frames & unprocessed
+
+    def _estimate_object_bytes(self, run: Run) -> int:
+        locations = self._state.locations
+        result_count = len(run.completed) - count_records(locations.get_released_objects(run.run_id))
+        attachment_bytes = 0
+        for pointer in run.info.attachments.values():
+            if locations.is_object_released(pointer):
+                result_count += 1
+            elif self._may_release_attachments(run):
+                attachment_bytes += pointer.size
+        return attachment_bytes + run.result_bytes * result_count // max(len(run.completed), 1)
+
+    def _may_release_attachments(self, run: Run) -> bool:
+        """Every wedge needs them, so they stay until no wedge can be processed without the archive anyway."""
+        released_frames = self._state.locations.get_released_frames(run.info.frame_set_id)
+        return run.is_drained or (run.frame_set.is_closed and not run.leased and run.frame_set.saved <= released_frames)
+
+    def plan_file(self, frame_set: FrameSet, numbers: BitMap) -> FilePlan:
+        """`numbers` are those of one wedge file. May raise `PartMissError`."""
+        copies, archive = self._state.copies.get_frame_copies(frame_set.frame_set_id), self._state.copies.archive
+        frames = (numbers & frame_set.saved) - copies.released.numbers
+        unarchived_frames = frames - copies.find_archived_frames(archive.archive_id if archive else None)
+        non_hits = self._discards.find_non_hits(frame_set, unarchived_frames)
+        return FilePlan(numbers, frames - non_hits, non_hits)
+
+    # The order of releases
+
+    def _find_fullest_receiver(self) -> tuple[float, int]:
+        """Return the share of its space that the fullest receiver uses, and the size of that space in bytes."""
+        sizes = [
+            (health.used_bytes, health.used_bytes + max(health.free_bytes, 0))
+            for receiver in self._state.locations.list_writable_receivers()
+            if (health := receiver.health) and health.disk_ids and health.used_bytes > 0
+        ]
+        return max(((used_bytes / size, size) for used_bytes, size in sizes), default=(0.0, 0))
+
+    @property
+    def is_space_short(self) -> bool:
+        return self._find_fullest_receiver()[0] > RELEASE_THRESHOLD
+
+    @property
+    def is_lagging(self) -> bool:
+        return self._find_fullest_receiver()[0] > LAG_THRESHOLD
+
+    @property
+    def _needs_unprocessed_wedges(self) -> bool:
+        return self.is_lagging or self._state.clock.service - self._preferred_job_time > RECLAIM_SECONDS
+
+    def needs_object_release(self, plans: Collection[WedgePlan]) -> bool:
+        object_bytes = sum(sum(plan.object_bytes.values()) for plan in plans)
+        return object_bytes > self._state.settings.object_threshold * self._find_fullest_receiver()[1]
+
+    def iter_release_jobs(self, plans: Collection[WedgePlan]) -> Iterator[tuple[int, int | None]]:
+        """Yield the run id and the wedge index of each job that frees space, best first. None stands for a run job."""
+        if not self.is_space_short:
+            return
+        plans = sorted(
+            (plan for plan in plans if plan.run.run_id in self._state.runs), key=lambda plan: plan.run.run_id
+        )
+        for job in self._iter_preferred_jobs(plans):
+            self._preferred_job_time = self._state.clock.service
+            yield job
+        for plan in plans if self._needs_unprocessed_wedges else ():
+            wedge_indexes, frame_set = plan.unprocessed_wedges, plan.run.frame_set
+            if frame_set.active_sessions and frame_set.saved and not self.is_lagging:
+                wedge_indexes = wedge_indexes - BitMap([frame_set.saved.max() // plan.run.info.file_wedge_size])
+            yield from self._iter_wedge_jobs(plan.run, wedge_indexes)
+        for plan in plans if self.is_lagging else ():
+            yield from self._iter_wedge_jobs(plan.run, plan.unprocessed_wedges, LEASE_GRACE_SECONDS)
+
+    def _iter_preferred_jobs(self, plans: Collection[WedgePlan]) -> Iterator[tuple[int, int | None]]:
+        for plan in plans:
+            yield from self._iter_wedge_jobs(plan.run, plan.processed_wedges)
+        for plan in plans if self.needs_object_release(plans) else ():
+            if not self._guard.find_obstacle(plan.run.frame_set, BitMap()):
+                yield from ((run_id, None) for run_id in plan.object_bytes if run_id in self._state.runs)
+
+    def _iter_wedge_jobs(
+        self, run: Run, wedge_indexes: BitMap, grace_seconds: float = math.inf
+    ) -> Iterator[tuple[int, int]]:
+        """Omit the wedges whose job would release nothing now."""
+        frame_set = run.frame_set
+        if not wedge_indexes or self._guard.find_obstacle(frame_set, BitMap()):
+            return
+        for wedge_index in wedge_indexes:
+            numbers = bitmaps.expand_blocks(BitMap([wedge_index]), run.info.file_wedge_size)
+            frames = self._select_idle_frames(frame_set, numbers, grace_seconds)
+            if frames and not self._guard.find_obstacle(frame_set, numbers):
+                yield run.run_id, wedge_index
+
+    def _select_idle_frames(self, frame_set: FrameSet, numbers: BitMap, grace_seconds: float) -> BitMap:
+        """Return the frames among `numbers` that are not released, and whose copies nobody is counting on just now.
+
+        A worker whose lease is younger than `grace_seconds` reads from the receivers. A copy that is not in the
+        inventories yet would be taken for a repeat of the released frame.
+        """
+        locations = self._state.locations
+        frames = (numbers & frame_set.saved) - locations.get_released_frames(frame_set.frame_set_id)
+        for run in self._state.list_runs(frame_set):
+            leases = self._scheduler.list_leases(run, bitmaps.find_overlapping_blocks(frames, run.info.wedge_size))
+            oldest_start_time = self._state.clock.service - grace_seconds
+            leased_wedges = BitMap(lease.wedge.wedge_index for lease in leases if lease.start_time > oldest_start_time)
+            frames -= bitmaps.expand_blocks(leased_wedges, run.info.wedge_size)
+        for series in locations.list_series(frame_set.frame_set_id):
+            if series.holds_frames:
+                frames -= locations.unsettled.get(series, BitMap())
+        return frames
+
+    def describe_obstacle(self, plans: Collection[WedgePlan]) -> str | None:
+        """Return why an archiver that may release has nothing to do although space is short, if that is so."""
+        if not self.is_lagging or next(self.iter_release_jobs(plans), None):
+            return None
+        for plan in plans:
+            if plan.processed_wedges or plan.unprocessed_wedges:
+                frame_set = plan.run.frame_set
+                obstacle = self._guard.find_obstacle(frame_set, bitmaps.create_range(0, frame_set.extent))
+                return f"run {plan.run.info.name}: {obstacle or 'its remaining wedges are leased or just saved'}"
+        return "every saved frame is released; check what else uses the receivers' disks"
+
+    # Decisions
+
+    def finish_wedge_job(
+        self,
+        frame_set: FrameSet,
+        plan: FilePlan,
+        verified_frames: BitMap,
+        described_frames: BitMap,
+        ends_in_release: bool,
+    ) -> None:
+        """Discard and release what the file permits. May raise `PartMissError`, before it changes anything."""
+        state, copies = self._state, self._state.copies.get_frame_copies(frame_set.frame_set_id)
+        frames = (plan.frames | plan.non_hits) - copies.released.numbers
+        evidence = Evidence(verified_frames, described_frames & plan.non_hits)
+        removable_frames = self._guard.select_removable_records(frame_set, plan.numbers, frames, evidence)
+        copies.discarded.update_numbers(state.batches, removable_frames - verified_frames, frames | verified_frames)
+        state.locations.release_unreadable_repeats(frame_set.frame_set_id, verified_frames)
+        if ends_in_release:
+            if not self._needs_unprocessed_wedges:
+                removable_frames -= self._select_unprocessed(frame_set, removable_frames)
+            grace_seconds = LEASE_GRACE_SECONDS if self.is_lagging else math.inf
+            state.release_frames(frame_set, self._select_idle_frames(frame_set, removable_frames, grace_seconds))
+
+    def release_objects(self, run: Run, verified_objects: list[RecordSet]) -> None:
+        """Release the results and attachments of `run` that were just read back from the archive."""
+        locations = self._state.locations
+        attachments = index_objects(run.info.attachments.values() if self._may_release_attachments(run) else ())
+        for records in verified_objects:
+            if (series := records.series) in locations.list_series(run.run_id):
+                kept_numbers = locations.metadata.get(series, BitMap()) - attachments.get(series, BitMap())
+                numbers, evidence = locations.required[series] - kept_numbers, Evidence(records.decode_numbers())
+                removable = self._guard.select_removable_records(run.frame_set, BitMap(), numbers, evidence)
+                self._state.release_objects(series, removable)
+        self._state.changed_run_ids.add(run.run_id)

@@ -1,0 +1,170 @@
+"""Handles the requests that create, list, pause and prioritize runs."""
+
+import heapq
+
+from msgspec.structs import replace
+
+from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError
+from wedgeline.protocol import control, limits
+from wedgeline.protocol.groups import validate_group_key
+from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap
+from wedgeline.registry import schema
+from wedgeline.registry.parking import PendingCall
+from wedgeline.registry.runs.exclusion import Excluder
+from wedgeline.registry.state import State
+
+RUN_PAGE_SIZE = 200
+MAX_PRIORITY = 1000
+MAX_NON_HIT_BITMAP_SIZE = 2 << 20  # Bytes, for 16 million frames. It is stored in one transaction.
+
+
+class RunRequests:
+    def __init__(self, state: State, excluder: Excluder) -> None:
+        self._state = state
+        self._excluder = excluder
+
+    def _validate_new_name(self, name: str) -> None:
+        limits.validate_name("run name", name)
+        if name in self._state.runs_by_name or name in self._state.damaged_records.run_names:
+            raise RunExistsError(f"run {name} already exists; choose another name")
+
+    def reserve_run(self, _: PendingCall, request: control.ReserveRun) -> control.Reply:
+        self._validate_new_name(request.name)
+        limits.validate_range("attachment count", request.attachment_count, 0, limits.MAX_ATTACHMENT_COUNT)
+        run_id, *object_ids = [self._state.allocate_id() for _ in range(1 + request.attachment_count)]
+        frame_set_id = self._state.allocate_id() if request.has_stages else None
+        return control.RunReservation(run_id, object_ids, self._state.list_active_receivers(), frame_set_id)
+
+    def create_run(self, _: PendingCall, request: control.CreateRun) -> control.Reply:
+        state = self._state
+        if (run := state.runs.get(request.run_id)) and run.info.name == request.name:
+            self._inherit_exclusions(request)  # A takeover may have lost the writes that followed the run's record.
+            return run.info
+        if request.run_id in state.damaged_records.collection_ids:
+            return state.get_run(request.run_id).info  # Raises the error that names the record.
+        if not state.tombstones.isdisjoint([request.run_id, *(stage.run_id for stage in request.stages)]):
+            raise RunNotFoundError(f"run {request.name!r:.200} was deleted")
+        self._validate_new_run(request)
+        self._validate_stages(request)
+        original_run, on_gap = None, request.on_gap
+        group_by = request.group_by
+        if request.source_run_id is None:
+            frame_set_id = request.reserved_frame_set_id or state.allocate_id()
+            record = schema.FrameSetRecord(frame_set_id, state.list_active_receivers())
+            frame_set = state.add_frame_set(record)
+            state.batches.put_record(record)
+        else:
+            source = state.get_run(request.source_run_id)
+            frame_set, on_gap = source.frame_set, source.info.on_gap
+            group_by = source.info.group_by
+            original_run = source.info.original_run or (source.info.name, source.info.wedge_size)
+        info = control.RunInfo(
+            request.run_id,
+            frame_set.frame_set_id,
+            request.name,
+            request.processor,
+            request.wedge_size,
+            frame_set.record.primaries,
+            request.metadata_json,
+            request.attachments,
+            request.expected_frame_count,
+            original_run,
+            on_gap,
+            group_by=group_by,
+            stage_names=[stage.name for stage in request.stages],
+        )
+        state.batches.put_record(state.add_run(schema.RunRecord(request.run_id, info, state.clock.wall)).record)
+        for stage in request.stages:
+            self._add_stage(info, stage)
+        self._inherit_exclusions(request)
+        return info
+
+    def _add_stage(self, parent: control.RunInfo, stage: control.NewStage) -> None:
+        info = replace(
+            parent,
+            run_id=stage.run_id,
+            name=control.format_stage_run_name(parent.name, stage.name),
+            processor=stage.processor,
+            metadata_json=stage.metadata_json,
+            attachments=stage.attachments,
+            original_run=(parent.name, parent.wedge_size),
+            parent_run_id=parent.run_id,
+            stage_names=[],
+        )
+        run = self._state.add_run(schema.RunRecord(stage.run_id, info, self._state.clock.wall))
+        run.attach_parent(self._state.runs[parent.run_id])
+        self._state.batches.put_record(run.record)
+
+    def _inherit_exclusions(self, request: control.CreateRun) -> None:
+        run = self._state.runs[request.run_id]
+        if request.source_run_id in run.frame_set.run_ids:
+            self._excluder.inherit_exclusions(run, self._state.runs[request.source_run_id])
+        if request.non_hit_frames is not None:
+            non_hits = decode_bitmap(request.non_hit_frames) & run.frame_set.saved
+            self._excluder.add_exclusion(run, non_hits, control.NON_HIT_REASON)
+
+    def _validate_new_run(self, request: control.CreateRun) -> None:
+        state = self._state
+        self._validate_new_name(request.name)
+        issued_ids = range(1 << ID_COUNTER_BITS, state.next_id)
+        if request.run_id not in issued_ids or request.run_id in state.runs or request.run_id in state.frame_sets:
+            raise InvalidRequestError(f"run_id {request.run_id} was not reserved for this run")
+        limits.validate_range("wedge_size", request.wedge_size, 1, limits.MAX_WEDGE_SIZE)
+        limits.validate_range("expected_frame_count", request.expected_frame_count or 0, 0, limits.MAX_FRAME_COUNT)
+        validate_group_key(request.group_by)
+        limits.validate_range("metadata size", len(request.metadata_json), 0, limits.MAX_METADATA_SIZE)
+        limits.validate_range("attachment count", len(request.attachments), 0, limits.MAX_ATTACHMENT_COUNT)
+        if request.non_hit_frames is not None:
+            limits.validate_range("the size of non_hit_frames", len(request.non_hit_frames), 0, MAX_NON_HIT_BITMAP_SIZE)
+            decode_bitmap(request.non_hit_frames)  # Raises now, before the run exists, for a malformed bitmap.
+        for name, pointer in request.attachments.items():
+            limits.validate_name("attachment name", name)
+            limits.validate_range(f"the size of attachment {name}", pointer.size, 0, limits.MAX_OBJECT_SIZE)
+            if pointer.collection_id != request.run_id or pointer.object_id not in issued_ids:
+                raise InvalidRequestError(f"the object id of attachment {name} was not reserved for this run")
+
+    def _validate_stages(self, request: control.CreateRun) -> None:
+        state, frame_set_id = self._state, request.reserved_frame_set_id
+        if not request.stages and frame_set_id is None:
+            return
+        limits.validate_stage_names([stage.name for stage in request.stages], request.processor)
+        if request.source_run_id is not None:
+            raise InvalidRequestError(f"run {request.name} has a source_run_id, so it cannot have stages")
+        ids = [request.run_id, frame_set_id or 0, *(stage.run_id for stage in request.stages)]
+        is_used = frame_set_id in state.runs or frame_set_id in state.frame_sets or frame_set_id in state.tombstones
+        if is_used or not request.stages or ids != sorted(set(ids)):
+            raise InvalidRequestError(f"the ids {ids} were not reserved for run {request.name}, its frames and stages")
+        for stage in request.stages:
+            name = control.format_stage_run_name(request.name, stage.name)
+            self._validate_new_run(
+                replace(
+                    request,
+                    run_id=stage.run_id,
+                    name=name,
+                    metadata_json=stage.metadata_json,
+                    attachments=stage.attachments,
+                )
+            )
+
+    def get_run(self, _: PendingCall, request: control.GetRun) -> control.Reply:
+        return self._state.get_run(request.key).info
+
+    def list_runs(self, _: PendingCall, request: control.ListRuns) -> control.Reply:
+        runs = self._state.runs
+        run_ids = heapq.nsmallest(RUN_PAGE_SIZE, (run_id for run_id in runs if run_id > request.after_run_id))
+        return control.RunList([runs[run_id].info for run_id in run_ids])
+
+    def set_paused(self, _: PendingCall, request: control.SetPaused) -> control.Reply:
+        run = self._state.get_run(request.run_id)
+        run.record.is_paused = request.is_paused
+        run.idle_start_time = self._state.clock.service
+        self._state.batches.put_record(run.record)
+        self._state.notify_run_waiters(run)
+        return control.Done()
+
+    def set_priority(self, _: PendingCall, request: control.SetPriority) -> control.Reply:
+        limits.validate_range("priority", request.priority, 1, MAX_PRIORITY)
+        record = self._state.get_run(request.run_id).record
+        record.priority = request.priority
+        self._state.batches.put_record(record)
+        return control.Done()

@@ -1,0 +1,1 @@
+"""Answers the requests that change nothing, and supplies the figures of the health model."""

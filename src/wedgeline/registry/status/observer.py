@@ -1,0 +1,295 @@
+"""Samples the state once a second, and supplies the figures that the health model reads. Nothing here is persisted.
+
+After a takeover or an outage, clients reconnect and deliver at once what they had queued. For `RECOVERY_SECONDS`,
+a node that does not answer is therefore not known to be down, and no rate or trend is reported.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from pyroaring import BitMap
+
+from wedgeline.health.demand import estimate_demand
+from wedgeline.health.findings import LIST_LIMIT, StorageStatus, report_defects
+from wedgeline.health.history import RECENT_SECONDS, SAMPLE_INTERVAL, RunHistory, Sample
+from wedgeline.health.space import SpaceHistory
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.placement import ReceiverState
+from wedgeline.protocol.status import Finding, LeaseStatus, RunStatus
+from wedgeline.registry import bitmaps
+from wedgeline.registry.archive.scheduler import ArchiveScheduler
+from wedgeline.registry.frame_sets.partitions import list_unclosed_sessions
+from wedgeline.registry.frame_sets.sealing import Sealer
+from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.model.frame_set import FrameSet, GapClass, list_gaps
+from wedgeline.registry.model.run import COUNTER_LIMIT, Run
+from wedgeline.registry.runs.finishing import get_sender_extent, list_open_sessions
+from wedgeline.registry.runs.scheduler import Scheduler
+from wedgeline.registry.schema import SessionState
+from wedgeline.registry.state import State, StoreStatus
+
+RECOVERY_SECONDS = 5.0
+REMEASUREMENT_SECONDS = 2.0  # The end of a recovery, in which rates are measured again.
+SLOW_SEALING_SECONDS = 5.0
+
+
+def list_busy_worker_ids(state: State, runs: Iterable[Run]) -> set[str]:
+    """Return the slots that hold a lease of `runs`, or that are in their backoff after a failure."""
+    worker_ids: set[str] = set()
+    for run in runs:
+        failures = run.activity.failures.items()
+        worker_ids.update(run.lease_counts, (key for key, (client, _) in failures if client in state.connection_counts))
+    return worker_ids
+
+
+def estimate_expected_bytes(run: Run) -> float | None:
+    frame_set = run.frame_set
+    if run.info.expected_frame_count is None or not frame_set.saved:
+        return None
+    return max(run.info.expected_frame_count - len(frame_set.saved), 0) * frame_set.saved_bytes / len(frame_set.saved)
+
+
+def select_gaps(gap_classes: list[GapClass], is_pending: bool, frames: BitMap) -> list[GapClass]:
+    return [
+        GapClass.create(other.reason, is_pending, other.frames & frames)
+        for other in gap_classes
+        if other.is_pending == is_pending
+    ]
+
+
+class Observer:
+    def __init__(
+        self,
+        state: State,
+        store_status: StoreStatus,
+        scheduler: Scheduler,
+        sessions: Sessions,
+        sealer: Sealer,
+        archive: ArchiveScheduler,
+    ) -> None:
+        self._state = state
+        self._store_status = store_status
+        self._scheduler = scheduler
+        self._sessions = sessions
+        self._sealer = sealer
+        self._archive = archive
+        self._space_history = SpaceHistory()
+        self.defects: list[Finding] = []  # Of the last sample.
+        self._histories: dict[int, RunHistory] = {}  # Of the runs that are not drained, by run id.
+        self._next_sample_time = 0.0
+        self._recovery_deadline = 0.0
+        self._recovery_position = Position()
+        self._busy_worker_counts: dict[str | None, int] = {}  # By processor, at the last sample.
+        self._open_lease_seconds: dict[int, float] = {}  # By run id, at the last sample.
+        self._first_new_run_id = 0  # Runs from this id on were created after the last outage.
+        self._confirmed_down_nodes: list[str] = []  # This and the next are of the last sample outside a recovery.
+        self._confirmed_members: dict[str, bool] = {}
+
+    @property
+    def is_recovering(self) -> bool:
+        return self._state.clock.service < self._recovery_deadline
+
+    def start_recovery(self) -> None:
+        self._recovery_deadline = self._state.clock.service + RECOVERY_SECONDS
+        self._recovery_position = self._state.batches.position
+        self._first_new_run_id = self._state.next_id
+
+    def sample_state(self) -> None:
+        state, now = self._state, self._state.clock.service
+        if now < self._next_sample_time:
+            return
+        self._next_sample_time = now + SAMPLE_INTERVAL
+        if not self.is_recovering:
+            self._confirmed_down_nodes = self._list_silent_nodes()
+            self._confirmed_members = dict(self._store_status.members)
+        runs = {run_id: run for run_id, run in state.runs.items() if not run.is_drained}
+        self._histories = {run_id: history for run_id, history in self._histories.items() if run_id in runs}
+        holder_ids: dict[str | None, set[str]] = defaultdict(set)
+        for run in runs.values():
+            holder_ids[run.info.processor].update(run.lease_counts)
+        self._busy_worker_counts = {processor: len(worker_ids) for processor, worker_ids in holder_ids.items()}
+        self._open_lease_seconds = defaultdict(float)
+        for lease in self._scheduler.leases.values():
+            self._open_lease_seconds[lease.run.run_id] += now - lease.start_time
+        storage = self._measure_storage()
+        self.defects = []
+        with report_defects(self.defects):
+            self._space_history.add_sample(now, storage)
+            for run in runs.values():
+                self._sample_run(run)
+
+    def _sample_run(self, run: Run) -> None:
+        run.activity.expire_failures(self._state.clock.service)
+        sample, history = self._create_sample(run), self._get_history(run)
+        history.add_sample(sample)
+        if run.run_id < self._first_new_run_id and sample.sample_time < self._recovery_deadline - REMEASUREMENT_SECONDS:
+            history.restart_trend(sample)
+            for meter in (run.frame_set.frame_rate, run.frame_set.byte_rate, run.full_rate, run.completion_rate):
+                meter.clear()
+
+    def _get_history(self, run: Run) -> RunHistory:
+        if run.run_id not in self._histories:
+            self._histories[run.run_id] = RunHistory(self._create_sample(run))
+        return self._histories[run.run_id]
+
+    def _create_sample(self, run: Run) -> Sample:
+        return Sample(
+            sample_time=self._state.clock.service,
+            frame_extent=run.frame_set.extent,
+            sender_extent=get_sender_extent(run.frame_set, list_open_sessions(run.frame_set)),
+            saved_frame_count=len(run.frame_set.saved),
+            failed_frame_count=sum(map(len, run.frame_set.failures.values())),
+            ready_wedge_count=len(run.ready),
+            failing_wedge_count=len(run.failing),
+            completed_wedge_count=len(run.completed),
+            completed_frame_count=run.count_completed_frames(),
+            counters=dict(run.counters),
+            holder_count=len(run.lease_counts),
+            busy_worker_count=self._busy_worker_counts.get(run.info.processor, 0),
+            leased_wedge_count=len(run.leased),
+            open_lease_seconds=self._open_lease_seconds.get(run.run_id, 0.0),
+            lease_seconds=run.activity.lease_seconds,
+            read_seconds=run.activity.read_seconds,
+            mean_wedge_seconds=run.mean_wedge_seconds,
+            wedge_rate=self._get_wedge_rate(run),
+        )
+
+    def _get_wedge_rate(self, run: Run) -> float:
+        """A stage gets its wedges from its parent's results, and none of those without hits."""
+        now = self._state.clock.monotonic
+        if run.parent:
+            return run.full_rate.get_rate(now)
+        return run.frame_set.frame_rate.get_rate(now) / run.info.wedge_size
+
+    # Nodes
+
+    def _list_silent_nodes(self) -> list[str]:
+        receivers, store = self._state.locations.receivers, self._store_status
+        return [name for name, receiver in receivers.items() if not receiver.is_up and not receiver.is_retired] + [
+            name for name, is_up in store.members.items() if not is_up or name in store.silent_standbys
+        ]
+
+    def get_registry_members(self) -> dict[str, bool]:
+        """A reply needs a quorum, so a poll that found none dates from the outage."""
+        members = self._store_status.members
+        is_outdated = self.is_recovering and 2 * sum(members.values()) <= len(members)
+        return dict((is_outdated and self._confirmed_members) or members)
+
+    def list_unconfirmed_nodes(self) -> list[str]:
+        """Return the nodes that have not answered since an outage, and were not down before it."""
+        receivers = self._state.locations.receivers
+        confirmed_nodes = self._confirmed_down_nodes + [
+            name for name, receiver in receivers.items() if receiver.applied_position >= self._recovery_position
+        ]
+        return [
+            name
+            for name in self._list_silent_nodes()
+            if (self.is_recovering and name not in confirmed_nodes)
+            or (name in receivers and receivers[name].is_awaited)
+        ]
+
+    def describe_storage(self, defects: list[Finding]) -> StorageStatus:
+        storage = self._measure_storage()
+        with report_defects(defects):
+            return self._space_history.add_forecast(storage)
+        return storage
+
+    def _measure_storage(self) -> StorageStatus:
+        state, unconfirmed_nodes = self._state, self.list_unconfirmed_nodes()
+        receivers, now = state.locations.receivers, state.clock.monotonic
+        is_confirmed = receivers.keys().isdisjoint(unconfirmed_nodes)
+        frame_sets = dict.fromkeys(session.frame_set for session in self._sessions.active.values())
+        if not is_confirmed or (
+            self.is_recovering and any(other.frame_set_id < self._first_new_run_id for other in frame_sets)
+        ):
+            frame_sets = {}
+        expected_bytes = [estimate_expected_bytes(state.runs[min(other.run_ids)]) for other in frame_sets]
+        free_bytes: dict[str, int] = {}  # By failure domain.
+        for receiver in receivers.values():
+            health, domain = receiver.health, receiver.info.failure_domain
+            is_active = receiver.is_up and receiver.info.state == ReceiverState.ACTIVE
+            if is_active and health and (health.accepts_frames or health.is_full):
+                free_bytes[domain] = free_bytes.get(domain, 0) + (0 if health.is_full else max(health.free_bytes, 0))
+        total = sum(free_bytes.values())
+        return StorageStatus(
+            down_receivers=[
+                name for name in self._list_silent_nodes() if name in receivers and name not in unconfirmed_nodes
+            ],
+            is_confirmed=is_confirmed,
+            is_registry_full=self._store_status.quota.is_full,
+            writable_domain_count=len(free_bytes),
+            # The largest domain can hold only as much as the others together.
+            free_frame_bytes=min(total // 2, total - max(free_bytes.values(), default=0)),
+            used_bytes=sum(
+                other.health.used_bytes for other in receivers.values() if other.is_writable and other.health
+            ),
+            ingest_bytes_per_second=sum(frame_set.byte_rate.get_rate(now) for frame_set in frame_sets),
+            ingest_frames_per_second=sum(frame_set.frame_rate.get_rate(now) for frame_set in frame_sets),
+            expected_bytes=None if None in expected_bytes else sum(filter(None, expected_bytes)),
+            archive=self._archive.describe_archive(),
+        )
+
+    # Runs
+
+    def classify_missing_frames(self, run: Run) -> tuple[list[GapClass], list[GapClass]]:
+        """Return the final gaps, and the pending ones that are overdue, both without the excluded frames."""
+        gap_classes = run.frame_set.classify_gaps()
+        required_frames = bitmaps.create_range(0, run.frame_set.extent) - run.find_optional_frames()
+        overdue_extent = 0 if run.is_drained else self._get_history(run).get_overdue_extent(self._state.clock.service)
+        overdue_frames = required_frames & bitmaps.create_range(0, overdue_extent)
+        return select_gaps(gap_classes, False, required_frames), select_gaps(gap_classes, True, overdue_frames)
+
+    def add_observations(self, run: Run, status: RunStatus) -> None:
+        """Fill in the fields of `status` that depend on time, on leases, on sessions or on other runs."""
+        now = self._state.clock.service
+        final_classes, overdue_classes = self.classify_missing_frames(run)
+        status.blocking_frames = list_gaps(final_classes, 0, LIST_LIMIT)
+        if run.is_drained:
+            return
+        history = self._get_history(run)
+        counters, status.recent_frame_count = history.compute_recent_counters(self._create_sample(run))
+        status.recent_counters = {name: max(value, -COUNTER_LIMIT) for name, value in counters.items()}
+        status.overdue_frame_limit = history.get_overdue_extent(now)
+        status.overdue_frame_count = sum(len(gap_class.frames) for gap_class in overdue_classes)
+        status.overdue_frames = list_gaps(overdue_classes, 0, LIST_LIMIT)
+        has_failed_frames = status.missing_frame_count > status.pending_frame_count
+        is_loss_recent = now - history.loss_time < RECENT_SECONDS
+        status.is_losing_frames = status.sender_count > 0 and has_failed_frames and is_loss_recent
+        status.is_sender_blocked = history.is_sender_blocked(self._create_sample(run))
+        status.is_sender_cut_off = any(
+            self._sessions.is_cut_off(self._sessions.active[session_id]) for session_id in run.frame_set.active_sessions
+        )
+        status.seconds_since_frame = now - history.frame_time
+        if len(run.completed) == history.last_result_sample.completed_wedge_count:
+            status.seconds_since_result = now - history.last_result_sample.sample_time
+            status.newly_failing_wedge_count = max(len(run.failing) - history.last_result_sample.failing_wedge_count, 0)
+        status.idle_seconds = 0.0 if run.leased else now - run.idle_start_time
+        status.oldest_lease = self._find_oldest_lease(run)
+        status.lost_sender_count = len(list_unclosed_sessions(run.frame_set))
+        status.sealing_receivers = self._list_sealing_receivers(run.frame_set)
+        status.is_recovering = self.is_recovering and run.run_id < self._first_new_run_id
+        if status.is_recovering:
+            status.eta_seconds = None
+        elif run.info.processor:
+            runs = self._state.list_undrained_runs(run.info.processor)
+            status.busy_worker_count = len(list_busy_worker_ids(self._state, runs))
+            with report_defects(status.findings):
+                estimate_demand(
+                    status, history, [self._get_history(other) for other in runs if not other.record.is_paused]
+                )
+
+    def _find_oldest_lease(self, run: Run) -> LeaseStatus | None:
+        tokens = [lease.token for index in run.leased if (lease := run.wedges[index].lease)]
+        if not tokens:
+            return None
+        oldest = self._scheduler.leases[min(tokens)]
+        age_seconds = self._state.clock.service - oldest.start_time
+        return LeaseStatus(oldest.wedge.wedge_index, oldest.terms.worker_id, age_seconds)
+
+    def _list_sealing_receivers(self, frame_set: FrameSet) -> list[str] | None:
+        for session_id, record in frame_set.active_sessions.items():
+            session = self._sessions.active[session_id]
+            elapsed = self._state.clock.service - session.contact_time
+            if record.state == SessionState.SEALING and elapsed >= SLOW_SEALING_SECONDS:
+                return [receiver.info.name for receiver in self._sealer.list_unanswered_receivers(session)]
+        return None

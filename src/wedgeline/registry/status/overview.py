@@ -1,0 +1,142 @@
+"""The status of the whole cluster."""
+
+import heapq
+import math
+
+from wedgeline.health.cluster_rules import assess_cluster
+from wedgeline.protocol import control
+from wedgeline.protocol.limits import validate_range
+from wedgeline.protocol.placement import ReceiverState
+from wedgeline.protocol.status import ClusterStatus, ReceiverStatus, RunStatus
+from wedgeline.registry.frame_sets.report_barrier import find_unconfirmed_frames, mark_pending_gaps
+from wedgeline.registry.model.inventory import Receiver
+from wedgeline.registry.model.replica_policy import count_records
+from wedgeline.registry.model.run import Run
+from wedgeline.registry.parking import PendingCall
+from wedgeline.registry.replicas.reconciler import Reconciler
+from wedgeline.registry.state import State, StoreStatus
+from wedgeline.registry.status.observer import Observer
+from wedgeline.registry.status.run_status import RunReporter
+
+NEWEST_RUN_COUNT = 5
+MAX_RUN_COUNT = 100
+GAP_LIMIT = 10
+FAILING_WEDGE_LIMIT = 10
+MAX_SEARCH_LIMIT = 100
+
+
+class Overview:
+    def __init__(
+        self,
+        state: State,
+        store_status: StoreStatus,
+        reporter: RunReporter,
+        observer: Observer,
+        reconciler: Reconciler,
+    ) -> None:
+        self._state = state
+        self._store_status = store_status
+        self._reporter = reporter
+        self._observer = observer
+        self._reconciler = reconciler
+
+    def get_cluster_status(self, call: PendingCall, _: control.GetClusterStatus) -> control.Reply:
+        state = self._state
+        unconfirmed_frames = {other: find_unconfirmed_frames(state, call, other) for other in state.frame_sets.values()}
+        status = self.describe_cluster()
+        for run in status.runs:
+            mark_pending_gaps(unconfirmed_frames[state.runs_by_name[run.name].frame_set], run.gaps, run.lost_frames)
+        return control.ClusterStatusReply(status)
+
+    def search_runs(self, _: PendingCall, request: control.SearchRuns) -> control.Reply:
+        validate_range("limit", request.limit, 0, MAX_SEARCH_LIMIT)
+        runs = [run for run in self._state.runs.values() if request.text.lower() in run.info.name.lower()]
+        runs.sort(key=lambda run: -run.run_id)
+        if request.is_sorted_by_hit_rate:
+            runs.sort(key=lambda run: -run.counters.get("hits", -math.inf) / max(run.count_completed_frames(), 1))
+        page = runs[request.offset : request.offset + request.limit]
+        return control.RunSearchResult([self._summarize_run(run) for run in page], len(runs))
+
+    def describe_cluster(self) -> ClusterStatus:
+        state, locations = self._state, self._state.locations
+        locations.assess_dirty_series()
+        now = state.clock.monotonic
+        defects = self._observer.defects + self._store_status.timer_failures.list_findings()
+        defects += state.damaged_records.list_findings()
+        storage = self._observer.describe_storage(defects)
+        repair_bytes = sum(
+            len(numbers | locations.under_replicated.get(series, numbers)) * locations.get_mean_size(series)
+            for series, numbers in (locations.under_replicated | locations.repairable).items()
+        )
+        is_repair_delayed = any(other.counts_as_replica and not other.is_up for other in locations.receivers.values())
+        repair_rate = 0.0 if is_repair_delayed else self._reconciler.copier.byte_rate.get_rate(now)
+        status = ClusterStatus(
+            findings=defects,
+            registry_id=state.head.registry_id,
+            coordinator=state.head.node_name or "",
+            epoch=state.head.position.epoch,
+            registry_nodes=self._observer.get_registry_members(),
+            relayed_client_count=self._store_status.relayed_client_count,
+            silent_standbys=self._store_status.silent_standbys,
+            unconfirmed_nodes=self._observer.list_unconfirmed_nodes(),
+            etcd_size_bytes=self._store_status.size_bytes,
+            receivers=[self._describe_receiver(receiver) for receiver in locations.receivers.values()],
+            worker_count=self._reporter.count_workers(None),
+            run_count=len(state.runs),
+            runs=self._describe_runs(),
+            free_frame_bytes=storage.free_frame_bytes,
+            writable_domain_count=storage.writable_domain_count,
+            fill_bytes_per_second=storage.fill_bytes_per_second,
+            seconds_until_full=storage.seconds_until_full,
+            under_replicated_record_count=count_records(locations.under_replicated)
+            + count_records(locations.unreported_single_copies),
+            lost_record_count=count_records(locations.lost),
+            repair_bytes=repair_bytes,
+            repair_shortfall_bytes=self._reconciler.compute_repair_shortfall(),
+            repair_eta_seconds=repair_bytes / repair_rate if repair_bytes and repair_rate else None,
+            problems=[],
+            archive=storage.archive,
+            uncounted_record_count=locations.count_unassessed_records(),
+        )
+        assess_cluster(status, storage)
+        return status
+
+    def _describe_receiver(self, receiver: Receiver) -> ReceiverStatus:
+        info = receiver.info
+        is_draining = info.state == ReceiverState.DRAINING
+        return ReceiverStatus(
+            name=info.name,
+            host=info.host,
+            port=info.port,
+            failure_domain=info.failure_domain,
+            state=info.state,
+            is_up=receiver.is_up,
+            health=receiver.health,
+            write_bytes_per_second=receiver.write_rate.get_rate(self._state.clock.monotonic),
+            unreadable_frame_count=self._reconciler.drainer.count_unreadable_frames(receiver) if is_draining else 0,
+            remaining_record_count=self._reconciler.drainer.count_remaining_records(receiver) if is_draining else 0,
+        )
+
+    def _describe_runs(self) -> list[RunStatus]:
+        runs, locations = self._state.runs, self._state.locations
+        damaged_ids = {series.collection_id for series in (*locations.under_replicated, *locations.lost)}
+        run_ids = set(heapq.nlargest(NEWEST_RUN_COUNT, runs))
+        undrained_ids = [run_id for run_id, run in runs.items() if not run.is_drained]
+        damaged_ids.update(self._state.copies.list_damaged_frame_sets())
+        damaged_ids.update(key for key, frame_set in self._state.frame_sets.items() if frame_set.conflicts)
+        damaged_run_ids = [
+            run_id for run_id, run in runs.items() if run_id in damaged_ids or run.info.frame_set_id in damaged_ids
+        ]
+        active_ids = [
+            run_id
+            for run_id in undrained_ids
+            if runs[run_id].backlog_wedge_count or runs[run_id].frame_set.active_sessions
+        ]
+        for candidate_ids in (active_ids, undrained_ids, damaged_run_ids):
+            run_ids.update(heapq.nlargest(MAX_RUN_COUNT - len(run_ids), candidate_ids))
+        return [self._summarize_run(runs[run_id]) for run_id in sorted(run_ids)]
+
+    def _summarize_run(self, run: Run) -> RunStatus:
+        status = self._reporter.describe_run(run, GAP_LIMIT)
+        del status.failing_wedges[FAILING_WEDGE_LIMIT:]
+        return status

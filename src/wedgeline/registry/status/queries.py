@@ -1,0 +1,177 @@
+"""The reads of one run."""
+
+import numpy as np
+from pyroaring import BitMap
+
+from wedgeline.protocol import control, limits
+from wedgeline.protocol.status import WedgeEvent, WedgeState
+from wedgeline.registry import bitmaps
+from wedgeline.registry.frame_sets.report_barrier import (
+    find_unconfirmed_frames,
+    mark_pending_gaps,
+    request_frame_reports,
+    request_reports,
+)
+from wedgeline.registry.model.frame_set import FrameSet, list_gaps, parse_rows, sort_unique_rows
+from wedgeline.registry.model.run import Run
+from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
+from wedgeline.registry.runs.archived_records import locate_archived_frames, locate_archived_objects
+from wedgeline.registry.schema import WedgeRecord
+from wedgeline.registry.state import State
+from wedgeline.registry.status.run_status import RunReporter
+
+MAX_PAGE_SIZE = 100_000
+MAX_MAP_WEDGE_COUNT = 16 << 20
+
+
+def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> list[control.AcceptedResult]:
+    has_final_loss = bool(state.locations.lost) and state.locations.is_loss_final
+    return [
+        control.AcceptedResult(
+            wedge.wedge_index,
+            result.cursor,
+            result.worker_id,
+            result.pointer,
+            result.counters,
+            result.hit_frames,
+            run.encode_excluded_frames(wedge.wedge_index),
+            has_final_loss and state.locations.is_object_lost(result.pointer),
+            result.is_complete,
+            result.groups.frames if result.groups else None,
+        )
+        for wedge in wedges
+        if (result := wedge.result)
+    ]
+
+
+class RunQueries:
+    def __init__(self, state: State, reporter: RunReporter) -> None:
+        self._state = state
+        self._reporter = reporter
+
+    def get_frame_table(self, call: PendingCall, request: control.GetFrameTable) -> control.Reply | Topic:
+        limits.validate_range("frame_count", request.frame_count, 0, MAX_PAGE_SIZE)
+        frame_set = self._state.get_run(request.run_id).frame_set
+        stop = min(request.first_frame + request.frame_count, limits.MAX_FRAME_COUNT)
+        numbers = bitmaps.create_range(request.first_frame, stop)
+        is_reader = not (request.is_for_repeats or request.is_for_archive)
+        if is_reader and numbers.intersect(self._state.find_withheld_frames(frame_set)):
+            return INVENTORY_TOPIC
+        is_current = False
+        if request.awaits_reports and frame_set.active_sessions and (unsaved := numbers - frame_set.saved):
+            if request_frame_reports(call, frame_set, unsaved):
+                return Topic(TopicKind.REPORT, frame_set.frame_set_id)
+            is_current = not request_reports(call, frame_set, frame_set.active_sessions.values())
+        return control.FrameTable(
+            (frame_set.get_pinned_rows if request.is_for_repeats else frame_set.get_rows)(numbers).tobytes(),
+            frame_set.record.stripe_size,
+            is_current,
+            locate_archived_frames(self._state, frame_set, numbers),
+            self._encode_final_losses(call, frame_set, numbers),
+        )
+
+    def _encode_final_losses(self, call: PendingCall, frame_set: FrameSet, numbers: BitMap) -> bytes | None:
+        locations = self._state.locations
+        if not locations.lost or not locations.is_loss_final:
+            return None
+        frames = locations.find_lost_frames(frame_set.frame_set_id) & numbers
+        frames -= self._state.copies.get_frame_copies(frame_set.frame_set_id).find_archived_frames()
+        return (
+            bitmaps.serialize_bitmap(frames) if frames and not request_frame_reports(call, frame_set, frames) else None
+        )
+
+    def get_conflicting_frames(self, _: PendingCall, request: control.GetConflictingFrames) -> control.Reply:
+        frame_set = self._state.get_run(request.run_id).frame_set
+        frames = frame_set.find_conflicting_frames() - bitmaps.create_range(0, request.first_frame)
+        frames = bitmaps.take_lowest(frames, limits.MAX_REPORT_ROW_COUNT)
+        tables = [rows.get_rows(frames & rows.numbers).tobytes() for _, rows in sorted(frame_set.conflicts.items())]
+        return control.FrameTable(
+            sort_unique_rows(parse_rows(b"".join(tables))).tobytes(), frame_set.record.stripe_size
+        )
+
+    def get_run_status(self, call: PendingCall, request: control.GetRunStatus) -> control.Reply | Topic:
+        limits.validate_range("gap_limit", request.gap_limit, 0, MAX_PAGE_SIZE)
+        run = self._state.get_run(request.run_id)
+        if not run.is_drained and self._state.clock.monotonic < call.deadline:
+            return Topic(TopicKind.DRAINED, run.run_id)
+        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        if request.gap_limit and self._state.lost_results.is_awaited(run):
+            return Topic(TopicKind.PACKED_PART)
+        status = self._reporter.describe_run(run, request.gap_limit)
+        mark_pending_gaps(unconfirmed_frames, status.gaps, status.lost_frames)
+        return control.RunStatusReply(status)
+
+    def get_gaps(self, call: PendingCall, request: control.GetGaps) -> control.Reply:
+        limits.validate_range("limit", request.limit, 0, MAX_PAGE_SIZE)
+        run = self._state.get_run(request.run_id)
+        first_frame = min(request.first_frame, limits.MAX_FRAME_COUNT)
+        if request.is_excluded:
+            return control.GapList(list_gaps(run.classify_exclusions(), first_frame, request.limit))
+        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        gap_classes = self._reporter.classify_lost_frames(run) if request.is_lost else run.frame_set.classify_gaps()
+        gaps = list_gaps(gap_classes, first_frame, request.limit)
+        mark_pending_gaps(unconfirmed_frames, gaps)
+        return control.GapList(gaps)
+
+    def list_faults(self, call: PendingCall, request: control.ListFaults) -> control.Reply:
+        limits.validate_range("limit", request.limit, 0, limits.MAX_FAULT_PAGE_SIZE)
+        run = self._state.get_run(request.run_id)
+        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        faults = self._reporter.list_faults(run, min(request.first_frame, limits.MAX_FRAME_COUNT), request.limit)
+        mark_pending_gaps(unconfirmed_frames, faults.missing_frames, faults.lost_frames)
+        return faults
+
+    def get_result(self, _: PendingCall, request: control.GetResult) -> control.Reply:
+        run = self._state.get_run(request.run_id)
+        wedge = run.get_wedge(request.wedge_index)
+        return control.ResultList(describe_results(self._state, run, [wedge] if wedge else []))
+
+    def list_results(self, call: PendingCall, request: control.ListResults) -> control.Reply | Topic:
+        """`is_drained` is set only on the page that holds the last result, or after it."""
+        run = self._state.get_run(request.run_id)
+        part_index, locations = run.find_cursor_part(request.after), self._state.locations
+        if (
+            part_index is not None
+            and locations.may_abandon_parts
+            and locations.is_object_lost(run.parts.entries[part_index].part.pointer)
+        ):
+            return control.ResultList([], lost_count=run.parts.entry_offsets[part_index + 1] - request.after)
+        wedges = run.list_committed(request.after)
+        if not wedges and not run.is_drained and self._state.clock.monotonic < call.deadline:
+            return Topic(TopicKind.RESULT, run.run_id)
+        is_last_page = request.after + len(wedges) >= len(run.completed)
+        return control.ResultList(describe_results(self._state, run, wedges), run.is_drained and is_last_page)
+
+    def get_archived_objects(self, _: PendingCall, request: control.GetArchivedObjects) -> control.Reply:
+        run = self._state.get_run(request.run_id)
+        return locate_archived_objects(self._state, run, self._state.locations.get_released_objects(run.run_id))
+
+    def get_wedge_history(self, _: PendingCall, request: control.GetWedgeHistory) -> control.Reply:
+        wedge = self._state.get_run(request.run_id).get_wedge(request.wedge_index)
+        if wedge is None:
+            return control.WedgeHistory([])
+        return control.WedgeHistory([WedgeEvent(*event) for event in wedge.events], wedge.omitted_event_count)
+
+    def get_wedge_map(self, call: PendingCall, request: control.GetWedgeMap) -> control.Reply:
+        run = self._state.get_run(request.run_id)
+        wedge_count = run.wedge_count
+        limits.validate_range("the wedge count of a wedge map", wedge_count, 0, MAX_MAP_WEDGE_COUNT)
+        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        states = np.full(wedge_count, WedgeState.GAP, np.uint8)
+        blocking_frames = run.frame_set.find_final_gaps() - run.find_optional_frames() - unconfirmed_frames
+        expected_frames = bitmaps.create_range(0, wedge_count * run.info.wedge_size) - blocking_frames
+        for wedges, wedge_state in (
+            (bitmaps.find_full_blocks(expected_frames, run.info.wedge_size), WedgeState.FILLING),
+            (run.ready, WedgeState.READY),
+            (run.failing, WedgeState.FAILING),
+            (run.leased, WedgeState.LEASED),
+            (run.full if run.info.processor is None else run.completed, WedgeState.DONE),
+            (run.skipped, WedgeState.DONE),
+        ):
+            states[bitmaps.convert_to_array(wedges)] = wedge_state
+        return control.WedgeMap(states.tobytes())
+
+    def get_required_records(self, _: PendingCall, request: control.GetRequiredRecords) -> control.Reply:
+        run, locations = self._state.get_run(request.run_id), self._state.locations
+        required = locations.list_required(run.info.frame_set_id) + locations.list_required(run.run_id)
+        return control.RequiredRecords([records for records, _ in required])

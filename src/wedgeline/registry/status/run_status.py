@@ -1,0 +1,185 @@
+"""The status of one run: counts, rates and the time left."""
+
+import itertools
+
+from wedgeline.health.run_rules import assess_run
+from wedgeline.protocol import control
+from wedgeline.protocol.groups import sort_groups
+from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, FailingWedge, RunStatus
+from wedgeline.registry.archive.generations import is_archived, is_exported
+from wedgeline.registry.model.frame_set import GapClass, list_gaps
+from wedgeline.registry.model.replica_policy import Inventory
+from wedgeline.registry.model.run import Run
+from wedgeline.registry.runs.scheduler import Scheduler
+from wedgeline.registry.schema import SessionState, WedgeRecord
+from wedgeline.registry.state import State
+from wedgeline.registry.status.observer import Observer, list_busy_worker_ids
+
+MAX_FAILING_WEDGE_COUNT = 100
+CONFLICT_LIMIT = 100  # Ranges in a status.
+RECEIVER_CONFLICT_REASON = "the other is on the receivers"
+ARCHIVE_CONFLICT_REASON = "the other is in a file *.damaged-* in the archive"
+LOST_REASON = "no reachable receiver holds a copy"
+
+
+class RunReporter:
+    def __init__(self, state: State, observer: Observer, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        self._state = state
+        self._observer = observer
+
+    def classify_lost_frames(self, run: Run) -> list[GapClass]:
+        frames_by_reason = {
+            LOST_REASON: self._state.locations.find_lost_frames(run.info.frame_set_id),
+            ARCHIVE_LOSS_REASON: self._state.copies.get_frame_copies(run.info.frame_set_id).find_lost_frames(),
+        }
+        return [GapClass.create(reason, False, frames) for reason, frames in frames_by_reason.items() if frames]
+
+    def _classify_conflicts(self, run: Run) -> list[GapClass]:
+        frames_by_reason = {
+            RECEIVER_CONFLICT_REASON: run.frame_set.find_conflicting_frames(),
+            ARCHIVE_CONFLICT_REASON: self._state.copies.get_frame_copies(run.info.frame_set_id).replaced.numbers,
+        }
+        return [GapClass.create(reason, False, frames) for reason, frames in frames_by_reason.items() if frames]
+
+    def count_workers(self, processor: str | None) -> int:
+        """Count worker ids, because a slot claims its next wedge while it commits the last. None: of all processors."""
+        runs = self._state.runs.values() if processor is None else self._state.list_undrained_runs(processor)
+        holder_ids = list_busy_worker_ids(self._state, runs)
+        return len(holder_ids.union(claim.worker_id for claim in self._state.parked.list_claims(processor)))
+
+    def list_faults(self, run: Run, first_frame: int, limit: int) -> control.FaultList:
+        final_classes, overdue_classes = self._observer.classify_missing_frames(run)
+        return control.FaultList(
+            list_gaps(final_classes + overdue_classes, first_frame, limit),
+            list_gaps(self.classify_lost_frames(run), first_frame, limit),
+            self._list_failing_wedges(run, -(-first_frame // run.info.wedge_size), limit),
+        )
+
+    def _list_failing_wedges(self, run: Run, first_index: int, limit: int) -> list[FailingWedge]:
+        now = self._state.clock.service
+        return [
+            FailingWedge(
+                index,
+                run.wedges[index].failure_count,
+                run.wedges[index].failure_reason,
+                max(run.waiting[index].retry_time - now, 0.0) if index in run.waiting else 0.0,
+                has_processor_error(run.wedges[index]),
+            )
+            for index in itertools.islice(run.failing.iter_equal_or_larger(first_index), limit)
+        ]
+
+    def describe_run(self, run: Run, gap_limit: int) -> RunStatus:
+        frame_set, info, locations = run.frame_set, run.info, self._state.locations
+        now = self._state.clock.monotonic
+        series_list = locations.list_series(info.frame_set_id) + locations.list_series(run.run_id)
+        for series in series_list:
+            locations.assess_series(series)
+
+        def count_records(inventory: Inventory, holds_frames: bool) -> int:
+            return sum(len(inventory.get(series, ())) for series in series_list if series.holds_frames == holds_frames)
+
+        copies = self._state.copies.get_frame_copies(info.frame_set_id)
+        gap_classes = frame_set.classify_gaps()
+        wedge_count = run.wedge_count
+        blocking_frames = frame_set.find_final_gaps() - run.find_optional_frames()
+        lost_result_count, lost_result_wedges = self._state.lost_results.find_wedges(run)
+        exclusions = run.classify_exclusions()
+        frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
+        status = RunStatus(
+            name=info.name,
+            processor=info.processor,
+            fingerprint=run.record.fingerprint,
+            priority=run.record.priority,
+            wedge_size=info.wedge_size,
+            creation_time=run.record.creation_time,
+            is_finished=frame_set.record.frame_count is not None,
+            is_drained=run.is_drained,
+            is_complete=run.is_drained and not blocking_frames and not lost_result_count,
+            is_packed=run.is_packed,
+            finish_reason=frame_set.record.finish_reason,
+            frame_count=frame_set.record.frame_count,
+            expected_frame_count=info.expected_frame_count,
+            saved_frame_count=len(frame_set.saved),
+            saved_bytes=frame_set.saved_bytes,
+            missing_frame_count=sum(len(gap_class.frames) for gap_class in gap_classes),
+            pending_frame_count=sum(len(gap_class.frames) for gap_class in gap_classes if gap_class.is_pending),
+            gap_count=sum(len(gap_class.firsts) for gap_class in gap_classes),
+            gaps=list_gaps(gap_classes, 0, gap_limit),
+            under_replicated_frame_count=count_records(locations.under_replicated, True)
+            + locations.count_unreported_single_copies(info.frame_set_id),
+            lost_frame_count=count_records(locations.lost, True) + len(copies.find_lost_frames()),
+            archived_frame_count=len(copies.find_archived_frames()),
+            released_frame_count=len(copies.released.numbers),
+            discarded_frame_count=len(copies.discarded.numbers),
+            hit_frame_count=run.hit_frame_count,
+            unmarked_wedge_count=len(run.completed) - run.marked_wedge_count,
+            unverified_result_count=len(run.completed) - run.complete_result_count,
+            unreadable_wedge_count=self._scheduler.count_unreadable_wedges(run),
+            lost_frames=list_gaps(self.classify_lost_frames(run), 0, gap_limit),
+            under_replicated_object_count=count_records(locations.under_replicated, False),
+            lost_object_count=count_records(locations.lost, False),
+            watermark=run.watermark,
+            wedge_count=wedge_count,
+            completed_wedge_count=len(run.completed),
+            completed_frame_count=run.count_completed_frames(),
+            backlog_wedge_count=run.backlog_wedge_count,
+            leased_wedge_count=len(run.leased),
+            failing_wedge_count=len(run.failing),
+            failing_wedges=self._list_failing_wedges(run, 0, MAX_FAILING_WEDGE_COUNT),
+            sender_count=sum(record.state == SessionState.OPEN for record in frame_set.active_sessions.values()),
+            worker_count=0 if info.processor is None else self.count_workers(info.processor),
+            lost_result_count=lost_result_count,
+            lost_result_wedges=list(itertools.islice(lost_result_wedges, gap_limit)),
+            parent=run.parent.info.name if run.parent else None,
+            stages=[stage.info.name for stage in run.stages],
+            awaiting_parent_wedge_count=len(run.awaiting_parent),
+            is_paused=run.record.is_paused,
+            is_finish_pending=frame_set.record.pending_finish is not None,
+            excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),
+            excluded_frames=list_gaps(exclusions, 0, gap_limit),
+            blocking_frame_count=len(blocking_frames),
+            late_frame_count=run.excluded_gaps.intersection_cardinality(frame_set.saved) if info.processor else 0,
+            is_frame_count_uncertain=frame_set.record.is_frame_count_uncertain,
+            skipped_wedge_count=len(run.skipped),
+            counters=dict(run.counters),
+            group_by=info.group_by,
+            groups=sort_groups(run.groups),
+            ingest_frames_per_second=frame_rate,
+            ingest_bytes_per_second=frame_set.byte_rate.get_rate(now),
+            completed_wedges_per_second=completion_rate,
+            backlog_wedges_per_second=run.full_rate.get_rate(now) - completion_rate,
+            mean_wedge_seconds=run.mean_wedge_seconds,
+            eta_seconds=estimate_remaining_seconds(run, frame_rate, completion_rate),
+            is_exported=is_exported(self._state, run),
+            is_archived=is_archived(self._state, run),
+            conflicting_frames=list_gaps(self._classify_conflicts(run), 0, CONFLICT_LIMIT),
+            awaits_adoption=self._state.awaits_adoption(frame_set),
+            unreadable_directory=copies.find_unreadable_directory(),
+            lacks_archived_objects=copies.lacks_objects(run.run_id),
+            uncounted_record_count=sum(len(locations.unsettled.get(series, ())) for series in series_list),
+        )
+        self._observer.add_observations(run, status)
+        status.findings += self._observer.defects
+        assess_run(status, self._observer.describe_storage(status.findings))
+        return status
+
+
+def has_processor_error(wedge: WedgeRecord) -> bool:
+    """Return whether a worker reported the last failure of `wedge`."""
+    kinds = [kind for kind, *_ in wedge.events if kind in ("failed", "expired", "disconnected")]
+    return not kinds or kinds[-1] == "failed"
+
+
+def estimate_remaining_seconds(run: Run, frame_rate: float, completion_rate: float) -> float | None:
+    """The time until the run is drained. Without an expected frame count, the time for the present backlog."""
+    if run.is_drained:
+        return 0.0
+    if not completion_rate:
+        return None
+    future_frame_count = 0
+    if run.frame_set.record.frame_count is None and frame_rate:
+        future_frame_count = max((run.info.expected_frame_count or 0) - run.frame_set.extent, 0)
+    wedge_count = run.backlog_wedge_count + len(run.awaiting_parent)
+    processing_seconds = (wedge_count + future_frame_count / run.info.wedge_size) / completion_rate
+    return max(processing_seconds, future_frame_count / frame_rate if future_frame_count else 0.0)

@@ -1,0 +1,120 @@
+import itertools
+import json
+import uuid
+from unittest.mock import Mock
+
+import gemmi
+import msgspec
+import pytest
+
+from tests.support import run_cli
+from tests.support.crystals import create_random_crystals, encode_stream
+from wedgeline.client.archive_reader import ArchiveReadError
+from wedgeline.errors import RegistryMismatchError, StorageError, UnavailableError
+from wedgeline.merging import Merger, follow_runs
+
+WEDGE_SIZE = 4
+
+
+@pytest.fixture
+def create_run(client):
+    def create(wedge_count, group_by=None):
+        """Return a finished run, and a lease for each of its wedges."""
+        name = f"merge-{uuid.uuid4().hex}"
+        run = client.create_run(name, processor=name, wedge_size=WEDGE_SIZE, group_by=group_by)
+        with run.open_sender() as sender:
+            for number in range(wedge_count * WEDGE_SIZE):
+                sender.send_frame(number, b"frame")
+        run.finish()
+        return run, [client.claim_wedge(name, timeout=60, lease_duration=600) for _ in range(wedge_count)]
+
+    return create
+
+
+@pytest.fixture
+def merge(shared_cluster):
+    return lambda *arguments, **keywords: run_cli(
+        "merge", *arguments, "--space-group", "P43212", cluster=shared_cluster, **keywords
+    )
+
+
+def commit_crystals(lease, seed):
+    first_frame = lease.wedge_index * WEDGE_SIZE
+    lease.commit(encode_stream(create_random_crystals(range(first_frame, first_frame + WEDGE_SIZE), seed)))
+
+
+def test_following_merge_grows_and_ends_with_the_figures_of_a_new_merge(client, create_run, merge, tmp_path):
+    (first_run, first_leases), (second_run, second_leases) = create_run(2), create_run(2)
+    reports = follow_runs(client, [first_run.name, second_run.name], Merger("P43212"))
+    assert next(reports).total.crystal_count == 0
+    for count, lease in enumerate([second_leases[1], first_leases[0], second_leases[0], first_leases[1]], 1):
+        commit_crystals(lease, count)
+        statistics = next(reports)
+        assert statistics.total.crystal_count == count * WEDGE_SIZE
+    statistics = [statistics, *reports][-1]
+    assert [point.total.crystal_count for point in statistics.history] == [4, 8, 12, 16]
+    assert statistics.history[-1].total.cc_half == statistics.total.cc_half
+    output = merge(second_run.name, first_run.name, "--json", "--output", tmp_path / "out.mtz").stdout
+    assert json.loads(output) == json.loads(msgspec.json.encode(statistics)) | {"history": []}
+    assert gemmi.read_mtz_file(str(tmp_path / "out.mtz")).nreflections == statistics.total.unique_count
+    lines = merge(first_run.name, second_run.name, "--follow").stdout.splitlines()
+    assert lines[-1].split()[:3] == ["total", "16", str(statistics.total.observation_count)]
+
+
+def test_run_that_is_not_drained_is_merged_with_a_worker_credential(shared_cluster, create_run, merge):
+    run, leases = create_run(2)
+    commit_crystals(leases[0], 0)
+    credential_path = shared_cluster.config_path.with_name("worker.toml")
+    assert f"more results are expected from {run.name}" in merge(run.name, "--cluster", credential_path).stdout
+
+
+def test_merge_continues_after_an_outage_in_the_middle_of_a_read(client, create_run, monkeypatch):
+    run, leases = create_run(3)
+    for seed, lease in enumerate(leases):
+        commit_crystals(lease, seed)
+    (expected,) = follow_runs(client, [run.name], Merger("P43212"), follow=False)
+    read_results = type(run).read_results
+
+    def read_first_wedge(self, entries, timeout):
+        for entry in entries:
+            if entry.wedge_index != leases[0].wedge_index:
+                raise UnavailableError("no receiver answers")
+            yield from read_results(self, [entry])
+
+    monkeypatch.setattr(type(run), "read_results", read_first_wedge)
+    reports = follow_runs(client, [run.name], Merger("P43212"))
+    statistics = next(report for report in reports if report.warnings)
+    assert statistics.total.crystal_count == WEDGE_SIZE and "waits for the cluster" in statistics.warnings[0]
+    monkeypatch.undo()
+    assert msgspec.structs.replace(list(reports)[-1], history=[]) == expected
+
+
+def test_result_that_a_restored_registry_has_replaced_stops_the_merge(client, create_run, monkeypatch):
+    run, leases = create_run(2)
+    commit_crystals(leases[0], 0)
+    reports = follow_runs(client, [run.name], Merger("P43212"))
+    next(reports)
+    entries = [msgspec.structs.replace(run.list_accepted_results()[0], wedge_index=leases[1].wedge_index)]
+    monkeypatch.setattr(type(run), "list_accepted_results", lambda self, after: entries.copy())
+    with pytest.raises(RegistryMismatchError, match="start the merge again"):
+        list(itertools.islice(reports, 2))
+
+
+def test_archive_that_is_not_mounted_is_an_error_and_no_loss(client, create_run, monkeypatch):
+    run, (lease,) = create_run(1)
+    commit_crystals(lease, 0)
+    monkeypatch.setattr(type(run), "read_results", Mock(side_effect=ArchiveReadError("mount the archive")))
+    with pytest.raises(StorageError, match="on this host: mount the archive"):
+        list(follow_runs(client, [run.name], Merger("P43212")))
+
+
+def test_invalid_input_is_refused(create_run, merge, tmp_path):
+    run, (lease,) = create_run(1)
+    lease.commit(b"hit list")
+    assert f"wedge 0 of run {run.name} cannot be merged" in merge(run.name, expected_status=1).stderr
+    other_run = run.reprocess(f"{run.name}-b")
+    assert "have the same frames" in merge(run.name, other_run.name, expected_status=2).stderr
+    grouped_names = [create_run(0, key)[0].name for key in ("laser_on", "delay")]
+    assert "groups cannot be merged" in merge(*grouped_names, expected_status=2).stderr
+    assert "at least one run" in merge(expected_status=2).stderr
+    assert "ends in .mtz" in merge(run.name, "--output", tmp_path / "run.h5", expected_status=2).stderr

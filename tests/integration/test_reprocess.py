@@ -1,0 +1,114 @@
+"""`run reprocess` over the hits only, and with a corrected geometry."""
+
+import secrets
+
+import h5py
+import msgspec
+import numpy as np
+import pytest
+
+import wedgeline
+from tests.support import run_cli
+from wedgeline.synthetic.stream_v2 import SyntheticSeries
+
+SHAPE = (16, 24)
+SERIES = SyntheticSeries(10, SHAPE)
+GEOMETRY = wedgeline.Geometry(
+    wavelength=1.3, distance=0.08, pixel_size=75e-6, sensor_thickness=320e-6, beam_center=(12, 8)
+)
+
+
+def create_run(client, is_from_detector=False):
+    name = f"source-{secrets.token_hex(4)}"
+    if is_from_detector:
+        run = client.create_run(name, name, 4, attachments={"start.cbor": SERIES.encode_start()})
+    else:
+        run = client.create_run(name, name, 4, image_format=wedgeline.ImageFormat(SHAPE, "uint16", geometry=GEOMETRY))
+    with run.open_sender() as sender:
+        sender.send_frames(0, map(SERIES.encode_image, range(10)))
+    run.finish()
+    return run
+
+
+def commit_wedges(client, run, hit_frames, incomplete_wedges=()):
+    """Return the frame numbers of each grant."""
+    frame_lists = []
+    while not run.get_status().is_drained:
+        lease = client.claim_wedge(run.processor, timeout=60)
+        frame_lists.append(list(lease.frame_numbers))
+        hits = set(lease.frame_numbers) & set(hit_frames)
+        lease.commit(b"", hit_frames=hits, is_complete=lease.wedge_index not in incomplete_wedges)
+    return frame_lists
+
+
+def test_hits_only_processes_exactly_the_hits_in_any_wedge_size_and_generation(client, shared_cluster):
+    source = create_run(client)
+    commit_wedges(client, source, [0, 2, 9])
+    options = "--hits-only", "--wedge-size", 3
+    output = run_cli("run", "reprocess", source.name, f"{source.name}-b", *options, cluster=shared_cluster)
+    assert ("it excludes 7 frames" in output.stdout, output.stderr) == (True, "")
+    second = client.get_run(f"{source.name}-b")
+    assert commit_wedges(client, second, [2, 9]) == [[0, 2], [9]]
+    assert second.wait_until_complete(60).watermark == 4
+    assert commit_wedges(client, second.reprocess(f"{source.name}-c", hits_only=True), []) == [[2], [9]]
+    assert commit_wedges(client, second.reprocess(f"{source.name}-d", wedge_size=10), []) == [list(range(10))]
+
+
+def test_hits_only_keeps_every_frame_that_no_complete_result_classified(client):
+    source = create_run(client)
+    with pytest.raises(wedgeline.PreconditionError, match="no complete result with hit_frames"):
+        source.reprocess(f"{source.name}-b", hits_only=True)
+    source.exclude_frames([3], "it crashes the processor")
+    commit_wedges(client, source, [0, 5], incomplete_wedges=[1])
+    with pytest.warns(UserWarning, match="only 2 wedges"):
+        second = source.reprocess(f"{source.name}-b", hits_only=True)
+    assert commit_wedges(client, second, []) == [[0, 3], [4, 5, 6, 7]]
+
+
+@pytest.mark.parametrize("is_from_detector", [False, True])
+@pytest.mark.parametrize("uses_command_line", [False, True])
+def test_corrected_geometry_reaches_programs_and_exports(
+    client, shared_cluster, tmp_path, is_from_detector, uses_command_line
+):
+    source = create_run(client, is_from_detector)
+    name = f"{source.name}-b"
+    corrected = msgspec.structs.replace(GEOMETRY, distance=0.066, beam_center=(-3.0, 9.5), wavelength=0.98, modules=())
+    if uses_command_line:
+        options = "--distance", 0.066, "--beam-center", "-3,9.5", "--wavelength", 0.98
+        assert run_cli("run", "reprocess", source.name, name, *options, cluster=shared_cluster).stderr == ""
+    else:
+        source.reprocess(name, geometry=corrected)
+    assert is_from_detector or client.get_run(name).image_format.geometry == corrected
+    options = "--processor", "none", "--command", "cat {geometry}", "--scratch", tmp_path, "--try", f"{name}:0"
+    lines = run_cli("worker", *options, cluster=shared_cluster).stdout.splitlines()
+    values = dict(line.split(" = ") for line in lines if line)
+    assert (values["clen"], values["wavelength"]) == ("0.066 m", "0.98 A")
+    assert [float(values[f"panel0/corner_{axis}"]) for axis in "xy"] == pytest.approx([-3, 9.5])
+    for run_name in (source.name, name):
+        output = run_cli("export", "frames", run_name, tmp_path, "--jobs", 1, cluster=shared_cluster)
+        assert "warning" not in output.stdout + output.stderr
+    for suffix in ("master", "data_000002"):
+        with h5py.File(tmp_path / f"{name}_{suffix}.h5") as file:
+            detector, beam = file["/entry/instrument/detector"], file["/entry/instrument/beam"]
+            assert [detector[key][()] for key in ("distance", "beam_center_x", "beam_center_y")] == [0.066, -3, 9.5]
+            assert beam["incident_wavelength"][()] == 0.98
+            if is_from_detector:
+                assert beam["incident_energy"][()] == pytest.approx(12651.4, abs=0.1)
+                np.testing.assert_array_equal(detector["pixel_mask"], SERIES.pixel_mask)
+    with h5py.File(tmp_path / f"{source.name}_master.h5") as file:
+        assert file["/entry/instrument/detector/distance"][()] == (0.12 if is_from_detector else 0.08)
+
+
+def test_invalid_geometry_option_creates_no_run_and_geometry_in_metadata_is_a_warning(client, shared_cluster):
+    source = create_run(client)
+    arguments = "run", "reprocess", source.name, f"{source.name}-b"
+    for options, message in [
+        (["--distance", "66"], "distance is 66 meters"),
+        (["--distance", "nan"], "distance is nan"),
+        (["--wavelength", "0"], "wavelength is 0"),
+        (["--beam-center", "12"], "expected X,Y"),
+    ]:
+        output = run_cli(*arguments, *options, cluster=shared_cluster, expected_status=None)
+        assert output.returncode != 0 and message in " ".join(output.stderr.split())
+    output = run_cli(*arguments, "--metadata", "detector_distance=0.066", cluster=shared_cluster)
+    assert "'detector_distance' does not change the geometry" in output.stderr

@@ -1,0 +1,79 @@
+"""`create_run(stages=...)` and `simulate --stage` against a real cluster."""
+
+import secrets
+
+import pytest
+
+from tests.support import run_cli
+from wedgeline import ImageFormat, InvalidRequestError, RunExistsError, RunNotFoundError, Stage
+
+
+@pytest.fixture
+def name():
+    return f"staged-{secrets.token_hex(4)}"
+
+
+def test_stage_inherits_from_its_parent_and_reads_only_the_hits(client, name):
+    stage = Stage("index", f"{name}-index", attachments={"b": b"new", "c": b"c"}, metadata={"y": 3})
+    options = {"metadata": {"x": 1, "y": 2}, "attachments": {"a": b"a", "b": b"b"}, "group_by": "laser_on"}
+    parent = client.create_run(name, name, 4, stages=[stage], **options)
+    run = client.get_run(f"{name}.index")
+    assert (run.metadata, run.info.group_by) == ({"x": 1, "y": 3}, "laser_on")
+    assert dict(run.attachments) == {"a": b"a", "b": b"new", "c": b"c"}
+    with parent.open_sender() as sender:
+        sender.send_frames(0, [b"%d" % number for number in range(4)])
+    parent.finish()
+    client.claim_wedge(name, timeout=60, lease_duration=600).commit(b"result", hit_frames=[1, 3])
+    parent.delete(force=True)
+    lease = client.claim_wedge(stage.processor, timeout=60, lease_duration=600)
+    assert [bytes(frame.payload) for frame in lease.iter_frames()] == [b"1", b"3"]
+    lease.commit(b"result")
+    assert run.wait_until_complete(60).completed_frame_count == 2
+    assert client.get_run(run.name).attachments["a"] == b"a"
+
+
+def test_exist_ok_compares_the_stages(client, name):
+    def create_run(*stages):
+        return client.create_run(name, name, exist_ok=True, image_format=ImageFormat((4, 4), "uint16"), stages=stages)
+
+    assert create_run(Stage("index", "a")).info == create_run(Stage("index", "a")).info
+    for stages, parameter in (
+        ([], "stages"),
+        ([Stage("index", "b")], "processor"),
+        ([Stage("index", "a", attachments={"cell": b""})], "attachments"),
+    ):
+        with pytest.raises(RunExistsError, match=f"differs in {parameter}"):
+            create_run(*stages)
+
+
+def test_taken_name_of_a_stage_is_reported(shared_cluster, client, name):
+    client.create_run(f"{name}.index", None)
+    with pytest.raises(RunExistsError, match=rf"{name}\.index already exists"):
+        client.create_run(name, name, exist_ok=True, stages=[Stage("index", "a")])
+    result = run_cli(
+        "simulate", name, "--frames", 1, "--stage", "index=a", cluster=shared_cluster, expected_status=None
+    )
+    assert result.returncode and f"{name}.index already exists" in result.stderr
+    with pytest.raises(RunNotFoundError):
+        client.get_run(name)
+
+
+def test_invalid_stages_are_refused(client, name):
+    with pytest.raises(InvalidRequestError, match="processor of stage index"):
+        Stage("index", "")
+    with pytest.raises(InvalidRequestError, match="expected a list"):
+        client.create_run(name, name, stages=Stage("index", "a"))
+    with pytest.raises(InvalidRequestError, match="needs a processor"):
+        client.create_run(name, None, stages=[Stage("index", "a")])
+    with pytest.raises(InvalidRequestError, match="the run name of a stage"):
+        client.create_run(name, name, stages=[Stage("x" * 128, "a")])
+
+
+def test_simulate_creates_a_stage_that_waits_for_its_parent(shared_cluster, client, name):
+    arguments = ["simulate", name, "--frames", 10, "--frame-size", "1kB", "--processor", name]
+    run_cli(*arguments, "--stage", f"index={name}-index", cluster=shared_cluster)
+    status = client.get_run(f"{name}.index").get_status()
+    assert (status.parent, status.awaiting_parent_wedge_count, status.is_drained) == (name, 1, False)
+    assert "stage of" in run_cli("status", f"{name}.index", cluster=shared_cluster).stdout
+    result = run_cli(*arguments, "--stage", "other=a", cluster=shared_cluster, expected_status=None)
+    assert result.returncode and "without the stage other" in result.stderr

@@ -1,0 +1,48 @@
+"""What the mount tables show about the file system of the archive."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from wedgeline.archive.destination import Destination, open_archive
+from wedgeline.client.export_audit import create_host_path
+from wedgeline.errors import StorageError
+from wedgeline.formats.export_layout import MARKER_NAME
+from wedgeline.protocol import control
+from wedgeline.storage import mounts
+
+
+@pytest.fixture
+def mount_point(tmp_path, monkeypatch):
+    monkeypatch.setattr(mounts, "CONFIGURATION_DIRECTORY", tmp_path)
+    monkeypatch.setattr(mounts, "MOUNTS_PATH", tmp_path / "mounts")
+    (tmp_path / "fstab").write_text(f"server:/data {tmp_path}/gpfs nfs defaults\n")
+    (tmp_path / "gpfs").mkdir()
+    return tmp_path / "gpfs"
+
+
+@pytest.mark.parametrize("stale_markers", [[], [MARKER_NAME]])
+def test_first_start_refuses_a_mount_point_that_is_not_mounted(mount_point, stale_markers):
+    def reply(request):
+        return control.ArchiveSettings(request, 1) if request.marker_id else control.MarkerRequest(False)
+
+    client = SimpleNamespace(registry=SimpleNamespace(call_any=reply))
+    for name in stale_markers:
+        (mount_point / name).write_text("stale")
+    with pytest.raises(StorageError, match="is not mounted"):
+        open_archive(client, mount_point, False, True)
+    assert [path.name for path in mount_point.iterdir()] == stale_markers
+
+
+def test_later_mount_is_a_conflict_that_names_the_hidden_files(mount_point):
+    mounts.MOUNTS_PATH.write_text((mount_point.parent / "fstab").read_text())
+    conflict = Destination(mount_point, "id", create_host_path(mount_point.parents[-1])).find_marker_conflict()
+    assert f"the files {mount_point}/* were written to the file system / of " in conflict
+    assert f"mounting {mount_point} hides them" in conflict
+
+
+def test_host_that_lacks_the_mount_of_the_marker_is_no_conflict(mount_point):
+    destination = Destination(mount_point, "id", create_host_path(mount_point))
+    assert destination.find_marker_conflict() == ""
+    mounts.MOUNTS_PATH.write_text((mount_point.parent / "fstab").read_text())
+    assert f"lacks the file {MARKER_NAME}" in destination.find_marker_conflict()

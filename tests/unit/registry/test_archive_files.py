@@ -1,0 +1,374 @@
+"""The registry's view of the archive's files: identity, generations, losses and adoption. Wedges have 10 frames."""
+
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from tests.unit.registry.harness import Harness, create_rows
+from tests.unit.registry.model_archiver import ModelArchiver, ModelFiles
+from tests.unit.registry.test_archiving import commit_hits, get_counts, list_held_frames
+from tests.unit.registry.test_retention import delete_run, overfill_receivers, release_frames, restore_registry
+from wedgeline.errors import PreconditionError, StaleTokenError
+from wedgeline.protocol import control
+from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION
+from wedgeline.protocol.records import unpack_rows
+from wedgeline.registry.archive.planning import RUN_JOB_INTERVAL
+from wedgeline.registry.archive.scheduler import MAX_BACKOFF
+
+ARCHIVE_PATH = control.HostPath("host", b"/archive")
+
+
+def create_finished_run(admin, name="finished", frame_count=20):
+    run = admin.create_run(name, processor=None)
+    admin.save_frames(run, range(frame_count))
+    admin.finish_run(run)
+    return run
+
+
+def complete_all_jobs(harness, archiver):
+    for _ in range(2):
+        archiver.complete_jobs()
+        harness.advance_time(max(RUN_JOB_INTERVAL, MAX_BACKOFF))
+    archiver.complete_jobs()
+
+
+def report_files(client, run, frames=(), absent_frames=()):
+    (location,) = client.call(control.GetExports(run.run_id)).frame_locations
+    bitmaps = BitMap(frames).serialize(), BitMap(absent_frames).serialize()
+    client.call(control.ReportFiles(run.run_id, location.directory_id, *bitmaps))
+
+
+# Identity
+
+
+def test_path_without_a_marker_gets_one_only_once(admin):
+    request = control.OpenArchive(ARCHIVE_PATH, "", False, False)
+    assert admin.call(request) == control.MarkerRequest(expects_runs=False)
+    for marker_id in ("first", "second", ""):
+        assert admin.call(replace(request, marker_id=marker_id)).options.marker_id == "first"
+
+
+def test_job_on_another_file_system_releases_nothing(harness, admin):
+    run = create_finished_run(admin)
+    overfill_receivers(harness)
+    mounted, unmounted = ModelArchiver(harness), ModelArchiver(harness, files=ModelFiles("under the mount point"))
+    mounted.commit_job(mounted.claim_job())
+    with pytest.raises(StaleTokenError, match="another marker"):
+        unmounted.commit_job(unmounted.claim_wedge())
+    assert get_counts(admin, run) == (0, 0, 0), "recorded in a directory with another marker"
+
+
+def test_marker_conflict_stops_releases_until_it_is_resolved(harness, admin):
+    run = create_finished_run(admin)
+    overfill_receivers(harness)
+    first, second = ModelArchiver(harness), ModelArchiver(harness)
+    job = first.claim_wedge()
+    second.marker_conflict = "no marker on host-2"
+    second.claim_job()
+    first.commit_job(job)
+    assert get_counts(admin, run) == (10, 0, 0)
+    assert "no marker on host-2. Nothing is released" in admin.get_cluster_status().summary
+    second.marker_conflict = ""
+    second.complete_jobs()
+    assert get_counts(admin, run) == (20, 20, 0)
+
+
+@pytest.mark.parametrize("interruption", ["takeover", "disconnect"])
+def test_marker_conflict_outlasts_the_connection_that_reported_it(harness, admin, interruption):
+    run = create_finished_run(admin)
+    overfill_receivers(harness)
+    first, second = ModelArchiver(harness), ModelArchiver(harness)
+    second.marker_conflict = "no marker on host-2"
+    second.claim_job()
+    second.client.disconnect()
+    if interruption == "takeover":
+        harness.restart_coordinator()
+    harness.advance_time(MAX_BACKOFF)
+    first.complete_jobs()
+    assert get_counts(admin, run) == (20, 0, 0)
+    assert "no marker on host-2. Nothing is released" in admin.get_cluster_status().summary
+    harness.advance_time(ARCHIVE_LEASE_DURATION)
+    first.complete_jobs()
+    assert get_counts(admin, run) == (20, 20, 0)
+
+
+def test_archive_keeps_its_records_at_another_path(harness, admin):
+    run = create_finished_run(admin)
+    first = release_frames(harness)
+    assert ModelArchiver(harness, path=b"/mnt/archive", files=first.files).complete_jobs() == []
+    paths = [location.directory.path for location in admin.call(control.GetExports(run.run_id)).frame_locations]
+    assert paths == [b"/mnt/archive/finished", b"/archive/finished"]
+
+
+def test_restored_registry_learns_the_new_path_of_a_moved_archive(harness, admin):
+    run, first = create_finished_run(admin), release_frames(harness)
+    dump = dict(harness.store.values)
+    first.client.disconnect()
+    second = ModelArchiver(harness, path=b"/moved", files=first.files)
+    restore_registry(harness, dump)
+    second.complete_jobs()
+    assert admin.call(control.GetExports(run.run_id)).frame_locations[0].directory.path == b"/moved/finished"
+
+
+def test_earlier_archive_keeps_its_path_until_it_is_forgotten(harness, admin):
+    run = create_finished_run(admin)
+    release_frames(harness).client.disconnect()
+    ModelArchiver(harness, path=b"/other").client.disconnect()
+    empty_disk = ModelFiles("empty disk")
+    archiver = ModelArchiver(harness, files=empty_disk)
+    assert (archiver.settings.options.marker_id, admin.get_status(run).lost_frame_count) == ("/archive", 0)
+    archiver.client.disconnect()
+    admin.call(control.ForgetArchive(ARCHIVE_PATH))
+    assert ModelArchiver(harness, files=empty_disk).settings.options.marker_id == "empty disk"
+    assert admin.get_status(run).lost_frame_count == 20
+
+
+# Generations
+
+
+def test_run_is_archived_only_when_its_master_and_results_are_current(harness, admin, run):
+    archiver = ModelArchiver(harness)
+    admin.save_frames(run, range(20))
+    complete_all_jobs(harness, archiver)
+    assert not admin.get_status(run).is_archived, "archived while open"
+    changes = lambda: admin.finish_run(run), lambda: commit_hits(admin, None), lambda: commit_hits(admin, None)
+    for change in changes:
+        generation = archiver.files.masters[run.run_id][0]
+        change()
+        assert not admin.get_status(run).is_archived
+        complete_all_jobs(harness, archiver)
+        assert archiver.files.masters[run.run_id][0] > generation
+        assert admin.get_status(run).is_archived == (change is changes[-1])
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_master_is_due_after_a_wedge_whichever_job_wrote_it(harness, admin, has_takeover):
+    run, archiver = create_finished_run(admin, frame_count=10), ModelArchiver(harness)
+    job = archiver.claim_wedge()
+    if has_takeover:
+        archiver.write_files(job)
+        harness.restart_coordinator()
+        job = archiver.claim_job()
+    archiver.commit_job(job)
+    status = admin.get_status(run)
+    assert not (status.is_exported or status.is_archived), "current although the master lacks a wedge"
+    archiver.complete_jobs()
+    assert admin.get_status(run).is_archived and archiver.files.masters[run.run_id][1] == list(range(10))
+
+
+def test_master_that_was_written_during_a_wedge_job_is_not_current(harness, admin):
+    run, first, second = create_finished_run(admin, frame_count=10), ModelArchiver(harness), ModelArchiver(harness)
+    commit = first.write_files(first.claim_job())
+    second.commit_job(second.claim_wedge())
+    first.client.call(commit)
+    assert (get_counts(admin, run)[0], admin.get_status(run).is_archived) == (10, False)
+
+
+def test_run_jobs_of_many_runs_leave_slots_to_releases_that_lag(harness, admin):
+    for index in range(3):
+        create_finished_run(admin, f"run-{index}")
+    overfill_receivers(harness)
+    jobs = [ModelArchiver(harness).claim_job() for _ in range(3)]
+    assert list(map(type, jobs)) == [control.RunJob, control.WedgeJob, control.WedgeJob]
+
+
+# Losses
+
+
+def test_reported_loss_is_critical_until_the_file_is_back(harness, admin):
+    run = create_finished_run(admin)
+    archiver = release_frames(harness)
+    for index in range(30):
+        admin.finish_run(admin.create_run(f"newer-{index}"))
+    rows = archiver.files.rows[run.frame_set_id]
+    lost_rows = {number: rows.pop(number) for number in range(10)}
+    report_files(harness.create_client(), run, absent_frames=range(10))
+    harness.restart_coordinator()
+    complete_all_jobs(harness, archiver)
+    status = admin.get_status(run)
+    assert (status.lost_frame_count, status.is_archived, admin.get_cluster_status().health) == (10, False, "critical")
+    rows |= lost_rows
+    complete_all_jobs(harness, archiver)
+    assert (admin.get_status(run).lost_frame_count, admin.get_status(run).is_archived) == (0, True)
+
+
+def test_report_cannot_mark_a_frame_on_the_receivers_as_archived(harness, admin):
+    run, archiver = create_finished_run(admin), ModelArchiver(harness)
+    archiver.commit_job(archiver.claim_job())
+    report_files(admin, run, frames=range(20))
+    assert get_counts(admin, run) == (0, 0, 0)
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_scrub_finds_a_file_that_nobody_reads(is_released):
+    harness = Harness(scrub_interval=5.0)
+    admin = harness.create_client()
+    run = create_finished_run(admin)
+    archiver = release_frames(harness) if is_released else ModelArchiver(harness)
+    complete_all_jobs(harness, archiver)
+    master = archiver.files.masters[run.run_id]
+    complete_all_jobs(harness, archiver)
+    assert archiver.files.masters[run.run_id] == master, "the scrub wrote a current master file again"
+    del archiver.files.rows[run.frame_set_id][13]
+    for _ in range(3):
+        complete_all_jobs(harness, archiver)
+    status = admin.get_status(run)
+    assert (status.lost_frame_count, status.is_archived) == ((1, False) if is_released else (0, True))
+
+
+def test_pause_after_slow_wedge_scrubs_does_not_delay_run_scrubs():
+    harness = Harness(scrub_interval=5.0)
+    admin = harness.create_client()
+    runs = [create_finished_run(admin, f"run-{index}") for index in range(5)]
+    archiver, checked_run_ids, wedge_job_count = ModelArchiver(harness), [], 0
+    complete_all_jobs(harness, archiver)
+    while len(checked_run_ids) < 2 * len(runs):
+        job = archiver.claim_job()
+        if isinstance(job, control.WedgeJob):
+            wedge_job_count += 1
+            harness.advance_time(3.0)  # Two such jobs cause a pause of 150 s, which is 30 times `scrub_interval`.
+        elif job:
+            checked_run_ids.append(job.run_id)
+        if job:
+            archiver.commit_job(job)
+    assert sorted(checked_run_ids) == sorted(2 * [run.run_id for run in runs])
+    assert wedge_job_count == 2
+
+
+def test_scrub_reads_unreleased_files_and_resumes_after_a_takeover():
+    harness = Harness(scrub_interval=5.0)
+    create_finished_run(harness.create_client(), frame_count=50)
+    archiver, indexes = ModelArchiver(harness), []
+    complete_all_jobs(harness, archiver)
+    for _ in range(5):
+        harness.restart_coordinator()
+        for _ in range(100):
+            if job := archiver.claim_wedge():
+                break
+        indexes.append(job.wedge_index)
+        archiver.commit_job(job)
+    assert sorted(indexes) == list(range(5))
+
+
+def test_earlier_archive_is_unreadable_only_if_no_host_can_read_it(harness, admin):
+    run = create_finished_run(admin)
+    release_frames(harness).client.disconnect()
+    complete_all_jobs(harness, ModelArchiver(harness, path=b"/other"))
+    (directory_id,) = admin.call(control.GetExports(run.run_id)).earlier_frames
+    paths = []
+    for host, is_readable in [("first", True), ("second", False), ("first", False), ("second", True)]:
+        admin.call(control.ReportScrub(run.run_id, directory_id, host, is_readable))
+        paths.append(admin.get_status(run).unreadable_directory)
+    assert paths == [None, None, "/archive/finished", None]
+
+
+# Adoption
+
+
+def read_rows(client, run):
+    return unpack_rows(client.wait_for_reply(control.GetFrameTable(run.run_id, 0, 100)).table)
+
+
+@pytest.mark.parametrize("dump_time", ["before the run", "before the frames", "before the release"])
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_forgotten_frames_are_adopted_from_the_archive(harness, admin, dump_time, has_takeover):
+    dumps = {"before the run": dict(harness.store.values)}
+    run = admin.create_run("forgotten", processor=None)
+    dumps["before the frames"] = dict(harness.store.values)
+    admin.save_frames(run, range(20))
+    dumps["before the release"] = dict(harness.store.values)
+    archiver = release_frames(harness)
+    admin.save_frames(run, range(20, 30))
+    archiver.complete_jobs()
+    assert list_held_frames(harness) == list(range(20, 30))
+    restore_registry(harness, dumps[dump_time])
+    harness.advance_time(2)
+    if has_takeover:
+        archiver.claim_wedge()
+        harness.restart_coordinator()
+    complete_all_jobs(harness, archiver)
+    assert [info.name for info in admin.call(control.ListRuns()).runs] == ["forgotten"]
+    assert read_rows(admin, run) == create_rows(range(30))
+    assert (get_counts(admin, run), admin.get_status(run).lost_frame_count) == ((30, 20, 0), 0)
+    assert list_held_frames(harness) == list(range(20, 30)), "adoption released a frame that the receivers held"
+
+
+def test_forgotten_discards_are_adopted_and_their_wedge_is_processed_again(harness, admin, run):
+    dump = dict(harness.store.values)
+    admin.save_frames(run, range(10))
+    commit_hits(admin, [3])
+    archiver = release_frames(harness, keeps_only_hits=True)
+    assert list_held_frames(harness) == []
+    restore_registry(harness, dump)
+    complete_all_jobs(harness, archiver)
+    assert (get_counts(admin, run), admin.get_status(run).missing_frame_count) == ((1, 10, 9), 0)
+    assert [row[0] for row in unpack_rows(admin.claim_wedge().table)] == [3]
+
+
+@pytest.mark.parametrize("dump_time", ["before the run", "before any session", "after a closed session"])
+@pytest.mark.parametrize(("stopped_early", "expected_counts"), [(False, (19, 0, 1)), (True, (19, 1, 0))])
+def test_gaps_of_a_forgotten_sender_are_excluded_only_on_request(
+    harness, admin, dump_time, stopped_early, expected_counts
+):
+    archiver = ModelArchiver(harness)
+    dumps = {"before the run": dict(harness.store.values)}
+    run = admin.create_run("run", on_gap="exclude")
+    dumps["before any session"] = dict(harness.store.values)
+    admin.save_frames(run, range(5))
+    dumps["after a closed session"] = dict(harness.store.values)
+    crashed_session_id = admin.open_session(run)
+    harness.store_frames(run, crashed_session_id, range(6, 20))
+    admin.report_frames(crashed_session_id, range(6, 20))
+    archiver.complete_jobs()
+    restore_registry(harness, dumps[dump_time])
+    complete_all_jobs(harness, archiver)
+    admin.finish_run(run, stopped_early=stopped_early)
+    status = admin.get_status(run)
+    assert (status.saved_frame_count, status.excluded_frame_count, status.blocking_frame_count) == expected_counts
+
+
+def test_restored_reprocessed_run_inherits_excluded_gaps(harness, admin):
+    archiver, source = ModelArchiver(harness), admin.create_run("source", on_gap="exclude")
+    admin.save_frames(source, sorted(set(range(20)) - {5}))
+    admin.finish_run(source)
+    dump = dict(harness.store.values)
+    run = admin.create_run("again", source=source)
+    complete_all_jobs(harness, archiver)
+    restore_registry(harness, dump)
+    complete_all_jobs(harness, archiver)
+    status = admin.get_status(run)
+    assert (status.excluded_frame_count, status.blocking_frame_count) == (1, 0)
+
+
+def test_frames_of_receivers_that_are_down_are_not_adopted_as_released(harness, admin, run):
+    archiver = ModelArchiver(harness, may_release=False)
+    dump = dict(harness.store.values)
+    admin.save_frames(run, range(10))
+    archiver.complete_jobs()
+    for receiver in harness.receivers[:2]:
+        receiver.stop()
+    restore_registry(harness, dump)
+    complete_all_jobs(harness, archiver)
+    for receiver in harness.receivers[:2]:
+        receiver.start()
+    complete_all_jobs(harness, archiver)
+    assert (get_counts(admin, run), list_held_frames(harness)) == ((10, 0, 0), list(range(10)))
+
+
+def test_deletion_waits_for_adoption_and_a_deleted_run_is_not_adopted(harness, admin):
+    deleted_run, run = create_finished_run(admin, "deleted"), admin.create_run("kept", processor=None)
+    archiver = release_frames(harness)
+    admin.call(control.DeleteRun(deleted_run.run_id, True))
+    dump = dict(harness.store.values)
+    admin.save_frames(run, range(10))
+    release_frames(harness)
+    list_held_frames(harness)
+    restore_registry(harness, dump)
+    with pytest.raises(PreconditionError, match="archive files await adoption"):
+        delete_run(admin, run)
+    status = admin.get_status(run)
+    assert (status.health, status.findings[0].title) == ("critical", "Awaiting the archive")
+    complete_all_jobs(harness, archiver)
+    assert not admin.get_status(run).awaits_adoption
+    assert [info.name for info in admin.call(control.ListRuns()).runs] == ["kept"]
+    assert delete_run(admin, run) == control.Done()

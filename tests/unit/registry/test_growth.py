@@ -1,0 +1,103 @@
+"""The registry's bookkeeping does not grow with the age of a cluster."""
+
+from collections import Counter
+
+import pytest
+
+from tests.support.containers import count_entries
+from tests.unit.registry.harness import PACK_DELAY
+from tests.unit.registry.model_archiver import ModelArchiver
+from tests.unit.registry.test_archive_files import complete_all_jobs, create_finished_run
+from tests.unit.registry.test_retention import restore_registry
+from wedgeline.protocol import control
+from wedgeline.protocol.records import Series
+from wedgeline.registry import machine, schema
+from wedgeline.registry.packing import FREE_SMALL_PART_COUNT
+from wedgeline.registry.replicas import orphans
+
+BOUNDED_ATTRIBUTES = ("RateMeter.", "SpaceHistory.", "PartCache._payloads", "Scheduler._credits")  # Each has a limit.
+
+
+def count_keys(harness, record_type):
+    return sum(key.startswith(record_type.format_key()) for key in harness.store.values)
+
+
+def test_tombstone_stays_until_every_receiver_has_deleted_its_records(harness, admin, run, monkeypatch):
+    monkeypatch.setattr(orphans, "TOMBSTONE_SECONDS", 5.0)
+    harness.restart_coordinator()
+    series = Series(run.frame_set_id, admin.save_frames(run, range(10)))
+    harness.receivers[0].stop()
+    admin.call(control.DeleteRun(run.run_id, force=True))
+    harness.advance_time(20)
+    assert count_keys(harness, schema.TombstoneRecord) == 2
+    harness.receivers[0].start()
+    harness.advance_time(20)
+    assert (harness.list_holders(series, 0), count_keys(harness, schema.TombstoneRecord)) == ([], 0)
+    harness.restart_coordinator()
+
+
+def test_only_the_latest_epochs_are_kept_and_a_client_of_an_older_one_is_served(harness, admin, run, monkeypatch):
+    monkeypatch.setattr(machine, "MAX_EPOCH_COUNT", 3)
+    for receiver in harness.receivers:
+        receiver.stop()
+    for _ in range(6):
+        harness.restart_coordinator()
+    assert count_keys(harness, schema.EpochRecord) == 3
+    assert admin.call(control.GetRun(run.run_id)) == run
+
+
+def test_trickle_adds_no_summary_at_each_pause_and_is_packed_once_it_has_ended(harness, admin, run):
+    for index in range(FREE_SMALL_PART_COUNT + 3):
+        admin.save_frames(run, range(10 * index, 10 * index + 10))
+        admin.complete_wedges()
+        harness.advance_time(PACK_DELAY + 2)
+    summary_types = schema.FrameSummaryRecord, schema.RunSummaryRecord
+    assert [count_keys(harness, record_type) for record_type in summary_types] == [FREE_SMALL_PART_COUNT] * 2
+    admin.finish_run(run)
+    harness.advance_time(1)
+    assert admin.get_status(run).is_packed
+
+
+def test_deleted_run_is_not_adopted_from_the_archive_after_its_tombstone_is_removed(harness, admin, monkeypatch):
+    monkeypatch.setattr(orphans, "TOMBSTONE_SECONDS", 5.0)
+    harness.restart_coordinator()
+    archiver, deleted_run = ModelArchiver(harness), create_finished_run(admin, "deleted")
+    complete_all_jobs(harness, archiver)
+    admin.call(control.DeleteRun(deleted_run.run_id, force=True))
+    harness.advance_time(20)
+    assert count_keys(harness, schema.TombstoneRecord) == 0
+    dump = dict(harness.store.values)
+    create_finished_run(admin, "forgotten")
+    complete_all_jobs(harness, archiver)
+    restore_registry(harness, dump)
+    complete_all_jobs(harness, archiver)
+    assert [info.name for info in admin.call(control.ListRuns()).runs] == ["forgotten"]
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_deleted_runs_leave_nothing_in_memory_or_in_etcd(harness, admin, monkeypatch, is_archived):
+    monkeypatch.setattr(orphans, "TOMBSTONE_SECONDS", 1.0)
+    harness.restart_coordinator()
+    archiver = ModelArchiver(harness) if is_archived else None
+
+    def create_and_delete_runs(names):
+        runs = [admin.create_run(name) for name in names]
+        for run in runs:
+            admin.save_frames(run, range(20))
+            admin.finish_run(run)
+        worker = harness.create_client()
+        worker.release_lease(worker.claim_wedge())
+        worker.complete_wedges()
+        worker.disconnect()
+        harness.advance_time(PACK_DELAY + 2)
+        if archiver:
+            complete_all_jobs(harness, archiver)
+        for run in runs:
+            admin.get_status(run)
+            admin.call(control.DeleteRun(run.run_id, force=True))
+        harness.advance_time(15)
+        return count_entries(harness.active_node.core) + Counter(etcd=len(harness.store.values))
+
+    first_counts = create_and_delete_runs("ab")
+    growth = create_and_delete_runs("cdefgh") - first_counts
+    assert not {name: count for name, count in growth.items() if not name.startswith(BOUNDED_ATTRIBUTES)}
