@@ -22,7 +22,7 @@ install: .venv/installed
 	touch $@
 
 test: .venv/installed-dev
-	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal
+	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal --durations 20
 
 mutations: .venv/installed-dev
 	$(BIN)/python -m tests.mutations --jobs $(TEST_PROCESSES)

@@ -93,6 +93,16 @@ def test_server_listens_on_loopback_and_serves_data_only_under_its_secret(url):
             assert send_request(other_url, path)[0] == 403
 
 
+@pytest.mark.parametrize("target", ["?", "?run=a", "/", "/?", "//", "*", "/0", "/api/snapshot?"])
+def test_no_response_reveals_the_secret(url, target):
+    parts = urlsplit(url)
+    with socket.create_connection((parts.hostname, parts.port), timeout=60) as connection:
+        connection.sendall(f"GET {target} HTTP/1.0\r\n\r\n".encode())
+        response = connection.makefile("rb").read()
+    assert response.startswith(b"HTTP/1.0 ")
+    assert parts.path.strip("/").encode() not in response
+
+
 def test_page_without_the_secret_says_so(page, url):
     page.goto(urljoin(url, "/"))
     expect(page.locator("#stale")).to_contain_text("lacks the secret")

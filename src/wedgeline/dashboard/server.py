@@ -130,7 +130,7 @@ class _RequestHandler(BaseHTTPRequestHandler):
         prefix = self.server.path_prefix
         has_secret = hmac.compare_digest(path[: len(prefix)].encode(), prefix.encode())
         path = path.removeprefix(prefix)
-        if not path:  # The page's relative URLs need the final slash.
+        if has_secret and not path:  # The page's relative URLs need the final slash.
             self._send_response(HTTPStatus.FOUND, "text/plain", b"", Location=f"{prefix}/")
         elif path in self.server.files:  # These hold no data, and the page then says that the secret is missing.
             self._send_response(HTTPStatus.OK, *self.server.files[path])

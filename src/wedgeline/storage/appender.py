@@ -55,8 +55,9 @@ class Appender:
             complete = partial(self._complete_write, collection, write.series, numbers, False, on_done)
             self._append_entry(collection, write, complete)
             return
+        deletion_count = self._catalog.deletion_counts[write.series.collection_id]
         try:
-            self._repeat_executor.submit(self._repeat_write, write, numbers, on_done)
+            self._repeat_executor.submit(self._repeat_write, write, numbers, deletion_count, on_done)
         except RuntimeError:
             on_done(StorageError("the store is closed"))
 
@@ -80,10 +81,13 @@ class Appender:
             outcome = EntryLocation(outcome.disk_id)
         on_done(outcome)
 
-    def _repeat_write(self, write: Write, numbers: BitMap, on_done: DoneCallback) -> None:
+    def _repeat_write(self, write: Write, numbers: BitMap, deletion_count: int, on_done: DoneCallback) -> None:
         collection = self._catalog.claim_records(write.series, numbers, is_repeat=True)
         assert collection is not None
         complete = partial(self._complete_write, collection, write.series, numbers, True, on_done)
+        if deletion_count != self._catalog.deletion_counts[collection.collection_id]:
+            complete(StorageError(f"collection {collection.collection_id} was deleted"))
+            return
         try:
             confirmed, disk_id = self._confirm_records(write)
             remainder = None if confirmed == numbers else _remove_records(write, confirmed)

@@ -13,7 +13,7 @@ import itertools
 import logging
 import threading
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -61,6 +61,7 @@ class Collection:
 class Catalog:
     def __init__(self, on_change: ChangeCallback) -> None:
         self.corrupt_record_count = 0
+        self.deletion_counts: Counter[int] = Counter()  # By collection id.
         self._on_change = on_change
         self._change_lock = threading.RLock()
         self._lock = threading.Lock()
@@ -305,6 +306,7 @@ class Catalog:
     def remove_collection(self, collection_id: int) -> list[Segment]:
         """Return the segments whose files the caller must delete."""
         with self._change_lock, self._lock:
+            self.deletion_counts[collection_id] += 1
             collection = self._collections.pop(collection_id, None)
             if collection is None:
                 return []

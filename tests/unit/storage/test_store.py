@@ -263,10 +263,11 @@ def test_concurrent_appends_scans_and_deletes(tmp_path, monkeypatch):
 
     def scan_and_delete():
         while not is_finished.is_set():
-            store.submit_records(deleted_series, batches[0])
+            future = store.submit_records(deleted_series, batches[0])
             assert not any(step.corrupt for collection_id in (7, 8) for step in store.scan(collection_id))
             assert store.read_records(FRAMES).items() <= expected.items()
             store.delete_collection(deleted_series.collection_id)
+            future.result(TIMEOUT)  # Bounds the memory of the queued appends while the disk stalls.
 
     with RecordingStore(tmp_path / "a", tmp_path / "b") as store, ThreadPoolExecutor(8) as pool:
         scanners = [pool.submit(scan_and_delete) for _ in range(2)]
@@ -281,3 +282,15 @@ def test_concurrent_appends_scans_and_deletes(tmp_path, monkeypatch):
     with RecordingStore(tmp_path / "a", tmp_path / "b") as store:
         assert store.get_collection_ids() == [FRAMES.collection_id]
         assert store.read_records(FRAMES) == expected
+
+
+def test_repeat_that_is_pending_at_a_deletion_fails(store, monkeypatch):
+    gate, records = SyncGate(monkeypatch), create_records([0])
+    first_future = store.submit_records(FRAMES, records)
+    gate.wait_for_call()
+    repeat_future = store.submit_records(FRAMES, records)
+    store.delete_collection(FRAMES.collection_id)
+    gate.release.set()
+    assert "deleted" in str(first_future.result(TIMEOUT))
+    assert "deleted" in str(repeat_future.result(TIMEOUT))
+    assert store.get_collection_ids() == []
