@@ -5,6 +5,7 @@ import os
 import random
 import secrets
 import socket
+import struct
 
 import msgspec
 import pytest
@@ -14,7 +15,7 @@ from tests.support import wait_until
 from wedgeline.config import Credential, Role
 from wedgeline.errors import AuthenticationError, WedgelineError
 from wedgeline.protocol import data
-from wedgeline.protocol.codec import encode_message
+from wedgeline.protocol.codec import PREFIX_SIZE, add_prefix, encode_message
 from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, compute_checksum, pack_rows
 from wedgeline.rpc.connection_pool import receive_reply
 from wedgeline.transport.connection import Connection
@@ -78,7 +79,7 @@ def test_batch_with_a_wrong_checksum_is_not_acknowledged(shared_cluster):
 @pytest.mark.parametrize(
     ("message", "expected"),
     [
-        (b"\xff\xff\xff\x7f", "message length"),
+        (struct.pack("<IIQ", 0x7FFF_FFFF, 0x8000_0000, 0), "message length is 2147483647"),
         (encode_message({"type": "Unknown"}), "invalid message"),
         (encode_message(data.ReadRecords(1, None, b"short")), "record table"),
         (encode_message(data.ReadRecords(1, None, pack_rows([(0, 2**31, 0)]))), "size of a batch"),
@@ -103,8 +104,11 @@ def test_random_bytes_kill_no_node(cluster):
     ]
     for node in [*config.receivers, *config.registry_nodes] * 40:
         message = bytearray(generator.choice(valid_messages) + generator.randbytes(200))
+        end = PREFIX_SIZE + int.from_bytes(message[:4], "little")
         for _ in range(generator.randrange(4)):
-            message[generator.randrange(80)] = generator.randrange(256)
+            message[generator.randrange(80 + 2 * PREFIX_SIZE)] = generator.randrange(256)
+        if generator.random() < 0.75:  # With a valid checksum, the mutated bytes reach the decoder.
+            message[:end] = add_prefix(bytes(message[PREFIX_SIZE:end]))
         with socket.create_connection((node.host, node.port), 30) as unauthenticated:
             unauthenticated.sendall(message)
         with contextlib.closing(Connection.open(node, config.load_credential(), 30)) as connection:

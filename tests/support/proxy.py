@@ -1,4 +1,4 @@
-"""A TCP proxy on loopback that can hold the bytes of either direction, as a silent partition does."""
+"""A TCP proxy on loopback that can change the bytes of either direction, or hold them as a silent partition does."""
 
 import contextlib
 import socket
@@ -6,7 +6,8 @@ import threading
 
 
 class PartitionProxy:
-    def __init__(self, target_port):
+    def __init__(self, target_port, transform=bytes):
+        self._transform = transform
         self.passes_requests, self.passes_replies = threading.Event(), threading.Event()
         self.heal_partition()
         self._target_port = target_port
@@ -32,12 +33,12 @@ class PartitionProxy:
                 server = socket.create_connection(("127.0.0.1", self._target_port))
                 self._sockets += [client, server]
                 for arguments in ((client, server, self.passes_requests), (server, client, self.passes_replies)):
-                    threading.Thread(target=copy_bytes, args=arguments, daemon=True).start()
+                    threading.Thread(target=copy_bytes, args=(*arguments, self._transform), daemon=True).start()
 
 
-def copy_bytes(source, destination, is_passing):
+def copy_bytes(source, destination, is_passing, transform):
     with contextlib.suppress(OSError):
         while (data := source.recv(1 << 16)) and is_passing.wait():
-            destination.sendall(data)
+            destination.sendall(transform(data))
         is_passing.wait()
         destination.shutdown(socket.SHUT_RDWR)

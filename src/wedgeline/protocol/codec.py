@@ -1,15 +1,23 @@
-"""Framing: a 4-byte little-endian length, then one MessagePack value."""
+"""Framing: a prefix with a length and a checksum, then one MessagePack value.
+
+TCP's 16-bit checksum passes some corruption, and a message says which record a payload is, and what its checksum is. So
+no byte of a message is decoded before it is verified. The length is verified by itself, because a reader that believed
+a corrupt one would wait for bytes that never come. A corrupt message ends its connection, and its sender repeats it.
+"""
 
 import numbers
+import struct
 from typing import Generic, Self, TypeVar
 
 import msgspec
 
 from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
-from wedgeline.protocol.records import Payload
+from wedgeline.protocol.records import Payload, compute_checksum
 
-PREFIX_SIZE = 4
+_PREFIX = struct.Struct("<IIQ")  # The length of the value, the bitwise complement of that, and the value's checksum.
+_LENGTH_MASK = 0xFFFF_FFFF
+PREFIX_SIZE = _PREFIX.size
 
 _Message = TypeVar("_Message")
 
@@ -29,15 +37,20 @@ def encode_value(value: object) -> bytes:
 
 
 def encode_message(message: object) -> bytes:
-    encoded = encode_value(message)
-    return len(encoded).to_bytes(PREFIX_SIZE, "little") + encoded
+    return add_prefix(encode_value(message))
+
+
+def add_prefix(encoded: bytes) -> bytes:
+    return _PREFIX.pack(len(encoded), len(encoded) ^ _LENGTH_MASK, compute_checksum(encoded)) + encoded
 
 
 def decode_length(prefix: Payload, size_limit: int) -> int:
-    length = int.from_bytes(prefix, "little")
+    length, complement, _ = _PREFIX.unpack(prefix)
+    if length != complement ^ _LENGTH_MASK:
+        raise ProtocolError("the message length does not match its complement: it was corrupted in transit")
     if not 0 < length <= size_limit:
         raise ProtocolError(f"message length is {length} bytes, expected 1 to {size_limit}")
-    return length
+    return int(length)
 
 
 def decode_message(decoder: "msgspec.msgpack.Decoder[_Message]", data: Payload | msgspec.Raw) -> _Message:
@@ -82,6 +95,8 @@ class MessageParser(Generic[_Message]):
         if len(self._buffer) < end:
             raise StopIteration
         encoded = self._buffer[PREFIX_SIZE:end]
+        if compute_checksum(encoded) != _PREFIX.unpack_from(self._buffer)[2]:
+            raise ProtocolError("the message does not match its checksum: it was corrupted in transit")
         del self._buffer[:end]
         return decode_message(self._decoder, encoded)
 

@@ -12,6 +12,7 @@ from tests.support.registry_invariants import check_invariants, describe_durable
 from wedgeline.config import Role
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
+from wedgeline.protocol.codec import PREFIX_SIZE
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer, RecordSet, RecordTable, Series, pack_rows
@@ -401,7 +402,7 @@ class Harness:
 
     def _execute_output(self, node, output):
         if isinstance(output, SendAnswer):
-            self.clients[output.connection_id].receive_answer(control.answer_decoder.decode(output.data[4:]))
+            self.clients[output.connection_id].receive_answer(control.answer_decoder.decode(output.data[PREFIX_SIZE:]))
         elif isinstance(output, CloseConnection):
             self.clients[output.connection_id].disconnect()
         elif isinstance(output, ReadPart | WritePart):
