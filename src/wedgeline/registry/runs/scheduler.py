@@ -24,6 +24,7 @@ from pyroaring import BitMap
 from wedgeline.backoff import compute_backoff
 from wedgeline.errors import InvalidRequestError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control, limits
+from wedgeline.protocol.fingerprints import describe_mismatch, matches_pin
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.model.packed_parts import PartMissError
@@ -112,7 +113,7 @@ class Scheduler:
         runs, now = self._state.runs, self._state.clock.service
         wedge_indexes = {}
         for run in self._state.list_undrained_runs(request.processor):
-            if run.record.fingerprint in (None, request.fingerprint) and not run.record.is_paused:
+            if matches_pin(request.fingerprint, run.record.fingerprint) and not run.record.is_paused:
                 omitted_wedges = self._find_unreadable_wedges(request, run)
                 if request.writes_drafts and run.archiving:
                     archiving_wedges = BitMap(index for index, deadline in run.archiving.items() if deadline > now)
@@ -187,7 +188,7 @@ class Scheduler:
         wedge_count = open_run_count = 0
         reason = None
         for run in self._state.list_undrained_runs(request.processor):
-            has_same_fingerprint = run.record.fingerprint in (None, request.fingerprint)
+            has_same_fingerprint = matches_pin(request.fingerprint, run.record.fingerprint)
             if has_same_fingerprint and run.record.is_paused:
                 open_run_count += 1
                 if run.backlog_wedge_count:
@@ -199,10 +200,7 @@ class Scheduler:
                     reason = f"run {run.info.name} has wedges that are only in the archive; mount it on this host"
                 open_run_count += not run.frame_set.is_closed or run.expects_parent_result
             elif run.backlog_wedge_count:
-                reason = (
-                    f"run {run.info.name} is pinned to the fingerprint {run.record.fingerprint!r}, and this worker has "
-                    f"{request.fingerprint!r}; start the same program, or use `wedgeline run reprocess`"
-                )
+                reason = f"run {run.info.name} {describe_mismatch(request.fingerprint, run.record.fingerprint or '')}"
         return control.NoWork(wedge_count, open_run_count, reason)
 
     def count_unreadable_wedges(self, run: Run) -> int:
@@ -211,7 +209,7 @@ class Scheduler:
             return 0
         processor, fingerprint = run.info.processor, run.record.fingerprint
         claims = (
-            claim for claim in self._state.parked.list_claims(processor) if fingerprint in (None, claim.fingerprint)
+            claim for claim in self._state.parked.list_claims(processor) if matches_pin(claim.fingerprint, fingerprint)
         )
         leases = (lease for lease in self.leases.values() if lease.run.info.processor == processor)
         worker_count = 0
@@ -283,7 +281,7 @@ class Scheduler:
 
     def _pin_fingerprint(self, run: Run, fingerprint: str | None) -> None:
         for lease in self.list_leases(run, run.leased):
-            if lease.terms.fingerprint != fingerprint:
+            if not matches_pin(lease.terms.fingerprint or "", fingerprint):
                 self.revoke_lease(lease, "a worker with another fingerprint committed the first result of the run")
         run.record.fingerprint = fingerprint
         self._state.batches.put_record(run.record)
