@@ -32,6 +32,7 @@ STALL_FACTOR = 3
 SLOW_WEDGE_FACTOR = 10
 MANY_LEASES_COUNT = 4  # So many wedges are not all late by chance.
 PERSISTENT_FAILURE_COUNT = 3
+MIN_FAILED_CRYSTAL_COUNT = 5  # Fewer can all fail by chance.
 # Nothing is known to be wrong with a run that has work, but nothing shows that it keeps up either.
 UNCONFIRMED_TITLES = ("Starting", "Waiting for results", "At capacity", "Measuring", "Archive lagging")
 
@@ -159,6 +160,17 @@ def check_failures(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         yield _create_blocker(Health.CRITICAL, "Processor failing", detail)
     else:
         yield _create_blocker(Health.WARNING, "Retrying", detail, needs_action=is_persistent)
+
+
+def check_integration(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
+    """The counters are those of `worker --format dials`, which judges one wedge at a time."""
+    failed_count, indexed_count = run.counters.get("failed", 0), run.counters.get("indexed", 0)
+    if run.counters.get("integrated") == 0 and failed_count >= max(MIN_FAILED_CRYSTAL_COUNT, indexed_count):
+        detail = (
+            f"{format_count(failed_count, 'frame')} failed in refinement or integration, and none was integrated; "
+            f"check the parameters and the workers' memory, then use `wedgeline run reprocess {run.name} NEW`"
+        )
+        yield Finding(Health.WARNING, "Nothing integrated", detail, needs_action=True)
 
 
 def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
@@ -328,6 +340,7 @@ RULES = (
     check_gaps,
     check_conflicts,
     check_failures,
+    check_integration,
     check_stall,
     check_archive_access,
     check_workers,
