@@ -2,6 +2,7 @@
 
 import logging
 import os
+import signal
 import sys
 from typing import NoReturn
 
@@ -56,6 +57,9 @@ def _exit_with_error(message: object, exit_status: int) -> NoReturn:
 
 
 def main() -> None:
+    # Both settings survive exec. If SIGCHLD is ignored, `subprocess` reports status 0 for a child that has crashed.
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_SETMASK, [])
     # With PYTHONUNBUFFERED, Python's own stream discards the rest of a write that a signal has cut short.
     sys.stdout = open(sys.stdout.fileno(), "w", 1, sys.stdout.encoding, sys.stdout.errors, closefd=False)  # noqa: SIM115
     try:
