@@ -1,6 +1,11 @@
 """Structured logs and Prometheus metrics for a node process."""
 
+import atexit
+import contextlib
 import logging
+import os
+import sys
+import threading
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
@@ -8,6 +13,12 @@ from typing import Any
 from pythonjsonlogger.msgspec import MsgspecFormatter
 
 from wedgeline.errors import ConfigurationError, WedgelineError
+from wedgeline.log_stream import DEFAULT_WRITE_TIMEOUT, LogStream
+
+STDERR_DESCRIPTOR = 2
+FLUSH_TIMEOUT = 2.0
+END_OF_OUTPUT_TIMEOUT = 0.5
+MAX_LINE_SIZE = 1 << 20  # A longer line of a child is split.
 
 Labels = tuple[tuple[str, str], ...]  # Pairs of name and value.
 MetricValue = float | Mapping[Labels, float]
@@ -27,13 +38,56 @@ class LoggingExecutor(ThreadPoolExecutor):
         return future
 
 
-def configure_logging(node_name: str) -> None:
-    """Write one JSON object per log record to stderr. The `extra` of a record becomes fields."""
-    handler = logging.StreamHandler()
-    handler.setFormatter(
-        MsgspecFormatter("%(levelname)s %(name)s %(message)s", static_fields={"node": node_name}, timestamp=True)
+def configure_logging(node_name: str, write_timeout: float = DEFAULT_WRITE_TIMEOUT) -> None:
+    """Write one JSON object per log record to stderr. The `extra` of a record becomes fields.
+
+    `sys.stderr` becomes a `LogStream`, so neither a record nor a warning waits longer than `write_timeout` for it.
+    """
+    formatter = MsgspecFormatter(
+        "%(levelname)s %(name)s %(message)s", static_fields={"node": node_name}, timestamp=True
     )
+
+    def describe_loss(byte_count: int) -> str:
+        message = "output was dropped, because the log was blocked or not writable"
+        record = logging.LogRecord(__name__, logging.WARNING, __file__, 0, message, (), None)
+        vars(record).update(event="log_dropped", byte_count=byte_count)
+        return formatter.format(record)
+
+    sys.stderr = LogStream(STDERR_DESCRIPTOR, describe_loss, write_timeout)
+    atexit.register(flush_log)
+    handler = logging.StreamHandler()
+    handler.setFormatter(formatter)
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+def flush_log() -> None:
+    """Wait a limited time for the output that is queued. Call it before `os._exit`."""
+    if isinstance(sys.stderr, LogStream):
+        sys.stderr.wait_until_written(FLUSH_TIMEOUT)
+
+
+@contextlib.contextmanager
+def forward_output(read_descriptor: int) -> Iterator[None]:
+    """Copy the lines of a child's pipe to the log, so that the log can neither block the child nor fail its writes.
+
+    The pipe is closed at its end of file, for which the end of the block waits a limited time.
+    """
+
+    def copy_lines() -> None:
+        with open(read_descriptor, "rb") as pipe:
+            while line := pipe.readline(MAX_LINE_SIZE):
+                if isinstance(sys.stderr, LogStream):
+                    sys.stderr.write_child_output(line.removesuffix(b"\n") + b"\n")
+                else:
+                    with contextlib.suppress(OSError):
+                        os.write(STDERR_DESCRIPTOR, line)
+
+    thread = threading.Thread(target=copy_lines, name="child output", daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        thread.join(END_OF_OUTPUT_TIMEOUT)
 
 
 def start_metrics_server(

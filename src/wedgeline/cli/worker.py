@@ -14,6 +14,7 @@ from wedgeline.cli.common import DEFAULT_TIMEOUT, LOOPBACK_HOST, SIZE, ClusterFi
 from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.client.client import DEFAULT_LEASE_DURATION, connect
 from wedgeline.errors import InvalidRequestError, WedgelineError
+from wedgeline.observability import flush_log
 from wedgeline.synthetic.integration import SYNTHETIC_PROCESSOR
 from wedgeline.units import format_duration, format_size
 from wedgeline.worker import messages
@@ -113,6 +114,7 @@ def run_worker(
         return
     supervise_worker(settings, cluster, metrics_host, metrics_port)
     # A normal exit would restore the default action of SIGTERM, and join threads that wait for a hung receiver.
+    flush_log()
     os._exit(0)
 
 

@@ -7,7 +7,6 @@ import os
 import shutil
 import socket
 import subprocess
-import sys
 import threading
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
@@ -22,6 +21,7 @@ from wedgeline.cluster.hosts import listen_on
 from wedgeline.cluster.parent_death import add_parent_death_signal
 from wedgeline.config import ClusterConfig, RegistryNodeConfig, format_address
 from wedgeline.errors import UnavailableError
+from wedgeline.observability import forward_output
 from wedgeline.registry.etcd import load_tls_credentials
 
 logger = logging.getLogger(__name__)
@@ -83,7 +83,7 @@ def start_etcd(command: list[str], output_file: IO[bytes] | None = None) -> Iter
         subprocess.Popen(
             add_parent_death_signal(command),
             env=environment | {"NO_PROXY": "*"},
-            stdout=output_file or sys.__stderr__,
+            stdout=output_file or _open_record_pipe(stack),
             stderr=output_file or _open_log_pipe(stack),
             process_group=0,
         ) as process,
@@ -92,6 +92,14 @@ def start_etcd(command: list[str], output_file: IO[bytes] | None = None) -> Iter
             yield process
         finally:
             process.kill()
+
+
+def _open_record_pipe(stack: contextlib.ExitStack) -> int:
+    """Return a descriptor, closed by `stack`, for etcd's own records. etcd would die of SIGPIPE on a closed log."""
+    read_descriptor, write_descriptor = os.pipe()
+    stack.enter_context(forward_output(read_descriptor))
+    stack.callback(os.close, write_descriptor)
+    return write_descriptor
 
 
 def _open_log_pipe(stack: contextlib.ExitStack) -> int:

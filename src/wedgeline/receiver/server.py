@@ -18,7 +18,7 @@ from typing import NoReturn
 
 from wedgeline.config import IS_FREE_THREADED, ClusterConfig, Role
 from wedgeline.errors import AuthenticationError, WedgelineError
-from wedgeline.observability import configure_logging, start_metrics_server
+from wedgeline.observability import configure_logging, flush_log, start_metrics_server
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE
@@ -83,6 +83,7 @@ class Receiver:
             await asyncio.sleep(MAINTENANCE_INTERVAL)
         context.store.finish_appends()  # Other threads use the directories until the exit unlocks them.
         logger.info("stopped")
+        flush_log()
         os._exit(0 if is_stopping.is_set() else 1)  # Threads that are blocked on peers hold nothing that needs saving.
 
     async def _serve_connection(self, tcp_socket: socket.socket, role: Role) -> None:
@@ -197,6 +198,7 @@ def _run_or_exit(task: Callable[[], None]) -> None:
         task()
     except Exception:
         logger.exception("a background thread failed")
+        flush_log()
         os._exit(1)
 
 

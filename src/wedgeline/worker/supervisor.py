@@ -23,6 +23,7 @@ from wedgeline.worker.slot import Slot, WorkerContext
 
 STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 CHECK_INTERVAL = 0.25
+LOG_TIMEOUT = 1.0  # A worker drops no frame while it waits, and its log is the evidence of each commit.
 REGISTRY_WARNING_DELAY = 1.0
 SHUTDOWN_CHECK_INTERVAL = 0.02
 RELEASE_TIMEOUT = 2.0  # After that the process exits, and the registry revokes the leases of a closed connection.
@@ -40,7 +41,7 @@ def supervise_worker(
     start_child = partial(ChildProcess, settings, config.load_credential())
     with contextlib.ExitStack() as stack:
         children = [stack.enter_context(contextlib.closing(start_child())) for _ in range(settings.slot_count)]
-        configure_logging(settings.name)  # After the forks: a processor configures its own logging.
+        configure_logging(settings.name, LOG_TIMEOUT)  # After the forks: a processor configures its own logging.
         client = stack.enter_context(Client(config, settings.archive_directory))
         context = WorkerContext(settings, client, _receive_fingerprint(children), start_child)
         _wait_for_registry(client, None if settings.idle_timeout is None else DEFAULT_TIMEOUT)
