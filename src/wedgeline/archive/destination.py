@@ -124,12 +124,13 @@ class ExportDestination(Destination):
     """The directory of one run. Its description identifies it, and takes the place of a marker."""
 
     marker_id: str = ""
+    data_name: str | None = None
 
     def validate_marker(self) -> str:
         return self.marker_id
 
     def choose_directory(self, description: RunDescription) -> ExportDirectory:
-        directory = ExportDirectory(self.path, description.name, description.name)
+        directory = ExportDirectory(self.path, description.name, self.data_name or description.name)
         if not directory.is_claimed_by(description):
             raise StorageError(f"{directory.description_path} is gone; mount {self.path}, and repeat the command")
         return directory

@@ -13,6 +13,8 @@ from wedgeline.client.export_audit import read_attachment
 from wedgeline.client.run import Run
 from wedgeline.errors import PreconditionError, StorageError
 from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.formats.wedge_file import FileOrigin, read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import validate_name
 from wedgeline.storage.disk_reader import evict_file
@@ -35,6 +37,10 @@ class RunDescription(msgspec.Struct, frozen=True):
     registry_id: str | None = None
     info: control.RunInfo | None = None
 
+    @property
+    def origin(self) -> FileOrigin | None:
+        return FileOrigin(self.registry_id or "", self.info.frame_set_id) if self.info else None
+
     @classmethod
     def fetch(cls, client: Client, run: Run) -> "RunDescription":
         creation_time, registry_id = run.get_status(0).creation_time, client.registry.registry_id
@@ -51,12 +57,14 @@ def read_description(path: Path) -> RunDescription | None:
 
 
 class ExportDirectory(ExportLayout):
-    def prepare(self, client: Client, run: Run, description: RunDescription) -> list[str]:
+    def prepare(
+        self, client: Client, run: Run, description: RunDescription, awaits_receivers: bool = False
+    ) -> list[str]:
         """Claim the run's file names, and write its metadata and attachments. Return the names of lost attachments."""
         with name_path_in_errors("write to", self.path):
             if read_description(self.description_path) != description:
                 update_file(self.description_path, partial(self._claim_names, description))
-            lost_names = self._write_attachments(client, run.info)
+            lost_names = self._write_attachments(client, run.info, awaits_receivers)
             _sync_ancestors(self.path)
         return lost_names
 
@@ -71,6 +79,25 @@ class ExportDirectory(ExportLayout):
         paths = (self.description_path, self.master_path, self.attachment_directory)
         has_files = any(map(Path.exists, paths)) or bool(self.list_wedge_indexes())
         return has_files and not self.is_claimed_by(description)  # Another slot can have claimed it meanwhile.
+
+    def validate_data_name(self, description: RunDescription) -> None:
+        """Refuse an export whose wedge files would have the names that files or results use for other frames."""
+        origin, data_name = description.origin, self.data_name or self.run_name
+        with name_path_in_errors("read", self.path):
+            others = list(filter(None, map(read_description, self.path.glob("*_run.json"))))
+            is_taken = any(
+                other.origin != origin and other.info.file_run_name == data_name
+                for other in others
+                if other.info and (other.name == data_name or START_ATTACHMENT in other.info.attachments)
+            )
+            if data_name != self.run_name and not any(other.name == data_name for other in others):
+                paths = list(map(self.get_wedge_path, self.list_wedge_indexes()))
+                is_ours = (contents.origin == origin for contents in map(read_contents, paths) if contents)
+                is_taken |= bool(paths) and not any(is_ours)
+        if is_taken:
+            raise PreconditionError(
+                f"in {self.path}, the names {data_name}_data_*.h5 belong to other frames; choose another directory"
+            )
 
     def read_attachments(self, run: control.RunInfo) -> dict[str, bytes]:
         """Return the attachments of which the directory has an intact copy."""
@@ -91,7 +118,7 @@ class ExportDirectory(ExportLayout):
             )
         _write_verified_file(self.description_path, msgspec.json.encode(description) + b"\n", staging)
 
-    def _write_attachments(self, client: Client, run: control.RunInfo) -> list[str]:
+    def _write_attachments(self, client: Client, run: control.RunInfo, awaits_receivers: bool) -> list[str]:
         reader = Run(client.registry, client.records, run).objects
         absent_names = sorted(run.attachments.keys() - self.read_attachments(run).keys())
         for name, payload in iter_readable(
@@ -100,6 +127,7 @@ class ExportDirectory(ExportLayout):
             absent_names.copy(),
             lambda names, timeout: (reader.read_attachment(name, timeout) for name in names),
             lambda lost_records, name: lost_records.has_object(run.attachments[name]),
+            awaits_receivers,
         ):
             self.attachment_directory.mkdir(exist_ok=True)
             path = self.attachment_directory / name

@@ -1,14 +1,17 @@
 """Exports the frames of a run: opens a destination for it, runs slots until it has no job, and reports on it."""
 
+import logging
+import time
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
 import msgspec
+from pyroaring import BitMap
 
 from wedgeline.archive.destination import ExportDestination
 from wedgeline.archive.directory import ExportDirectory, RunDescription, create_directory
-from wedgeline.archive.jobs import Slot
+from wedgeline.archive.jobs import MAX_BACKOFF, Slot
 from wedgeline.archive.master import get_frame_extent
 from wedgeline.archive.pool import SlotExit, SlotPool, resolve_process_count
 from wedgeline.archive.run_files import UNREADABLE_REASON
@@ -17,12 +20,15 @@ from wedgeline.client.client import Client
 from wedgeline.client.export_audit import create_host_path
 from wedgeline.client.run import Run
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import IncompleteRunError, WedgelineError
+from wedgeline.errors import IncompleteRunError, UnavailableError, WedgelineError
 from wedgeline.formats.nxmx import list_missing_fields
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import format_gaps, list_intervals, list_unexcluded_gaps
 from wedgeline.protocol.placement import Partition
+from wedgeline.protocol.records import format_numbers
 from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, Gap, RunStatus
+
+logger = logging.getLogger(__name__)
 
 
 class FrameExport(msgspec.Struct, kw_only=True):
@@ -47,11 +53,13 @@ class FrameExport(msgspec.Struct, kw_only=True):
     warnings: list[str]
 
 
-def export_attachments(client: Client, run: Run, output_directory: Path) -> tuple[ExportDirectory, list[str]]:
+def export_attachments(
+    client: Client, run: Run, output_directory: Path, awaits_receivers: bool = False
+) -> tuple[ExportDirectory, list[str]]:
     """Prepare `output_directory` for `run` and record it. Return it with the names of the lost attachments."""
     directory = ExportDirectory(output_directory.resolve(), run.name)
     create_directory(directory.path)
-    lost_names = directory.prepare(client, run, RunDescription.fetch(client, run))
+    lost_names = directory.prepare(client, run, RunDescription.fetch(client, run), awaits_receivers)
     request = control.OpenExport(run.info.run_id, create_host_path(directory.path), frame_set_id=run.info.frame_set_id)
     client.registry.call(request, control.ExportOpened)
     return directory, lost_names
@@ -74,23 +82,62 @@ def export_frames(
     """
     job_count, partition = resolve_process_count("the number of jobs", job_count), partition or Partition()
     run = client.get_run(run_name)
-    status = run.get_status()
-    if not (follow or allow_incomplete):
-        _require_complete(status, [])
-    destination = ExportDestination(export_attachments(client, run, output_directory)[0].path)
+    while True:
+        status = run.get_status()
+        if not (follow or allow_incomplete):
+            _require_complete(status, [])
+        settings = control.ExportSettings(
+            run.info.run_id, 0, partition, get_frame_extent(status), follow, allow_incomplete
+        )
+        export, omitted_frames = _export_once(
+            client, run, status, output_directory, settings, job_count, report_progress
+        )
+        if not (omitted_frames and export.is_finished):
+            return export
+        # A frame that fills a gap after the last job of its wedge needs another pass.
+        if run.get_status(0).saved_frame_count == status.saved_frame_count:
+            raise IncompleteRunError(
+                f"frames {format_numbers(omitted_frames)} of run {run.name} are saved, but in no intact file of "
+                f"{output_directory}; repeat the command"
+            )
+
+
+def _open_export(
+    client: Client, run: Run, output_directory: Path, settings: control.ExportSettings
+) -> tuple[control.ExportSettings, ExportDestination]:
+    """Return `settings` with the id of the directory."""
+    path = export_attachments(client, run, output_directory, settings.follows)[0].path
     request = control.OpenExport(
-        run.info.run_id, create_host_path(destination.path), partition, frame_set_id=run.info.frame_set_id
+        run.info.run_id, create_host_path(path), settings.partition, frame_set_id=run.info.frame_set_id
     )
-    settings = control.ExportSettings(
-        run.info.run_id,
-        client.registry.call(request, control.ExportOpened).directory_id,
-        partition,
-        get_frame_extent(status),
-        follow,
-        allow_incomplete,
-    )
-    final_slot = Slot(client, msgspec.structs.replace(settings, is_final=True), destination)
-    files = final_slot.open_run_files(run.info.run_id)
+    opened = client.registry.call(request, control.ExportOpened)
+    ExportDirectory(path, run.name, opened.data_name).validate_data_name(RunDescription.fetch(client, run))
+    settings = msgspec.structs.replace(settings, directory_id=opened.directory_id)
+    return settings, ExportDestination(path, data_name=opened.data_name)
+
+
+def _export_once(
+    client: Client,
+    run: Run,
+    status: RunStatus,
+    output_directory: Path,
+    settings: control.ExportSettings,
+    job_count: int,
+    report_progress: Callable[[int, int], None],
+) -> tuple[FrameExport, BitMap]:
+    """Also return the saved frames of the partition that are neither in a file nor listed as gaps."""
+    partition, follow = settings.partition, settings.follows
+    while True:
+        try:
+            settings, destination = _open_export(client, run, output_directory, settings)
+            final_slot = Slot(client, msgspec.structs.replace(settings, is_final=True), destination)
+            files = final_slot.open_run_files(run.info.run_id)
+            break
+        except UnavailableError as error:
+            if not follow:
+                raise
+            logger.warning("the export to %s waits for the cluster: %s", output_directory, error)
+            time.sleep(MAX_BACKOFF)
     frame_counts: dict[int, int] = {}  # This and the next are by wedge index, because a job can be repeated.
     written_sizes: dict[int, int] = {}
     with SlotPool(partial(_iter_outcomes, client.config, settings, destination)) as pool:
@@ -109,9 +156,11 @@ def export_frames(
     next(final_slot.iter_outcomes())
     assert final_slot.last_master is not None
     master, status = final_slot.last_master
-    if not allow_incomplete:
+    if not settings.allows_incomplete:
         _require_complete(status, master.gaps)
-    return FrameExport(
+    wedge_size = run.wedge_size if destination.data_name == run.name else run.info.file_wedge_size
+    omitted_frames = BitMap(number for number in master.unexported_frames if number // wedge_size in partition)
+    export = FrameExport(
         master_file=str(files.directory.master_path),
         is_finished=status.is_finished,
         frame_count=master.frame_count,
@@ -130,6 +179,7 @@ def export_frames(
         missing_start_fields=list_missing_fields(files.exporter.start) if master.channels else [],
         warnings=master.warnings,
     )
+    return export, omitted_frames
 
 
 def _iter_outcomes(

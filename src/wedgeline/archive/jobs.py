@@ -20,6 +20,7 @@ from wedgeline.backoff import compute_backoff
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import RunNotFoundError, StaleTokenError, StorageError, UnavailableError, WedgelineError
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, MAX_TEXT_LENGTH
 from wedgeline.protocol.records import RecordSet, decode_bitmap, format_numbers, pack_rows
@@ -117,7 +118,8 @@ class Slot:
 
     def _create_run_files(self, run_id: int, directory: ExportDirectory) -> RunFiles:
         is_archive = isinstance(self._settings, control.ArchiveSettings)
-        return RunFiles(self._client, *self._get_run(run_id), directory, is_archive)
+        follows = isinstance(self._settings, control.ExportSettings) and self._settings.follows
+        return RunFiles(self._client, *self._get_run(run_id), directory, is_archive, awaits_receivers=follows)
 
     def open_run_files(self, run_id: int) -> RunFiles:
         """The directory is chosen for each job, because a user can have renamed it, and another run have its name."""
@@ -137,6 +139,8 @@ class Slot:
 
     def _write_wedge(self, job: control.WedgeJob) -> tuple[control.CommitArchiveJob, WedgeOutcome]:
         files, *others = run_files = list(map(self.open_run_files, job.run_ids))
+        if START_ATTACHMENT in files.lost_attachments:  # Its receivers may be back.
+            files.prepare_directory()
         frame_numbers, path = range(job.first_frame, job.stop_frame), files.directory.get_wedge_path(job.wedge_index)
         if not path.exists():
             files.link_absent_files(self._destination.iter_directories(job.sources), [job.wedge_index])

@@ -12,6 +12,7 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 
 # A read that finds the last copy corrupt is what tells the registry of the loss, so the first attempts are short.
 READ_TIMEOUTS = (2.0, 4.0, DEFAULT_TIMEOUT - 6.0)
+OUTAGE_MESSAGE = "some records are only on receivers that are down; start those, or export without --follow"
 
 _Key = TypeVar("_Key")
 _Value = TypeVar("_Value")
@@ -24,6 +25,7 @@ class LostRecords:
         reply = client.registry.call(control.GetLostRecords(run_id), control.LostRecordList, DEFAULT_TIMEOUT)
         self._numbers = {records.series: records.decode_numbers() for records in reply.objects}
         self.frames = decode_bitmap(reply.frames)
+        self.is_final = reply.is_final
 
     def has_object(self, pointer: ObjectPointer) -> bool:
         return pointer.row[0] in self._numbers.get(pointer.series, ())
@@ -35,13 +37,19 @@ def iter_readable(
     keys: Sequence[_Key],
     read_values: Callable[[list[_Key], float], Iterable[_Value]],
     is_lost: Callable[[LostRecords, _Key], bool],
+    awaits_receivers: bool = False,
 ) -> Iterator[tuple[_Key, _Value]]:
-    """Yield each of `keys` that is not lost, in order, with its value from `read_values(keys, timeout)`."""
+    """Yield each of `keys` that is not lost, in order, with its value from `read_values(keys, timeout)`.
+
+    With `awaits_receivers`, a key is skipped only if no receiver can return with it. Otherwise the caller must retry.
+    """
     failure_count = 0
     while keys:
         lost_records = LostRecords(client, run_id)
-        keys = [key for key in keys if not is_lost(lost_records, key)]
-        if not keys:
+        readable_keys = [key for key in keys if not is_lost(lost_records, key)]
+        if awaits_receivers and len(readable_keys) < len(keys) and not lost_records.is_final:
+            raise UnavailableError(OUTAGE_MESSAGE)
+        if not (keys := readable_keys):
             return
         read_count = 0
         try:

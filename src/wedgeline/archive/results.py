@@ -3,7 +3,10 @@
 Rules:
 - A replacement takes each result that is intact in the old file from there, because it can be the last copy.
 - A result that the cluster cannot supply again is never removed. An export refuses to replace its file, and the archive
-  keeps that file under another name.
+  keeps that file under another name. So does any writer with a file that has no valid index, unless the new file has
+  all of its bytes.
+- A file whose results only the cluster will hold keeps another name until the registry knows that it is replaced, since
+  a concurrent deletion may have verified it. registry/retention/deletion.py has the argument.
 - The results of a lost packed table are *unlisted*: they are accepted, but the registry cannot describe them. They
   count as lost, and the archive does not replace a file that holds them unless it has a listed result to add.
 - The export of one group holds no whole result. It is not recorded as a copy, and no result is taken from it.
@@ -27,7 +30,7 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.archive import group_selection
-from wedgeline.archive.losses import LostRecords, iter_readable
+from wedgeline.archive.losses import OUTAGE_MESSAGE, LostRecords, iter_readable
 from wedgeline.client.client import Client
 from wedgeline.client.export_audit import create_host_path
 from wedgeline.client.lease import decode_frame_numbers
@@ -67,6 +70,7 @@ logger = logging.getLogger(__name__)
 MIN_POLL_INTERVAL = 0.25  # Between these two, a following export pauses for as long as its last update took.
 MAX_POLL_INTERVAL = 5.0
 SUPERSEDED_INFIX = ".superseded-"
+COMPARISON_SIZE = 1 << 20
 
 
 def describe_missing(index: ResultIndex) -> list[str]:
@@ -121,6 +125,11 @@ def _link_files(source: Path, path: Path, staging: Staging) -> None:
         staging.link_file(get_index_path(source), get_index_path(path))
 
 
+def _is_prefix(path: Path, other_path: Path) -> bool:
+    with path.open("rb") as file, other_path.open("rb") as other_file:
+        return all(block == other_file.read(len(block)) for block in iter(partial(file.read, COMPARISON_SIZE), b""))
+
+
 class ResultExporter:
     def __init__(
         self,
@@ -146,6 +155,7 @@ class ResultExporter:
         self._inode = 0  # Of that file.
         self._entries: list[AcceptedResult] = []  # In commit order.
         self._unlisted_wedges = BitMap()
+        self._awaits_receivers = False
 
     def replace_file(self, allow_incomplete: bool = True) -> ResultIndex:
         """Replace the file with the results in wedge order, and record its location."""
@@ -186,20 +196,17 @@ class ResultExporter:
             start_time = time.monotonic()
             try:
                 status = self._run.get_status(0)
-                if status.is_drained and not status.completed_wedge_count:
-                    self.replace_file()
-                elif status.is_drained or status.completed_wedge_count > len(self._index.results):
+                if status.is_drained:
+                    self._finish_file(status)
+                    break
+                if status.completed_wedge_count > len(self._index.results):
                     update_file(self._path, self._append_results)
                     self._record_location()
                 elif self._format != "crystfel" and self._group is None and not self._inode:
                     self.replace_file()
-                if status.is_drained:
-                    wedge_indexes = [part.wedge_index for part in self._index.results]
-                    if wedge_indexes != sorted(wedge_indexes):
-                        self.replace_file()
-                    break
             except UnavailableError as error:
                 logger.warning("the export to %s waits for the cluster: %s", self._path, error)
+                time.sleep(MAX_POLL_INTERVAL)
                 continue
             time.sleep(max(MIN_POLL_INTERVAL, min(time.monotonic() - start_time, MAX_POLL_INTERVAL)))
         if self._group is not None:
@@ -207,6 +214,19 @@ class ResultExporter:
         if not allow_incomplete:
             _require_complete(self._index)
         return self._index
+
+    def _finish_file(self, status: RunStatus) -> None:
+        """Give the file exactly the accepted results, in wedge order. Raise if a receiver can return with one."""
+        is_loss_final = LostRecords(self._client, self._run.info.run_id).is_final
+        self._entries, self._awaits_receivers = [], True  # A restore of the registry can have replaced results.
+        if status.completed_wedge_count:
+            update_file(self._path, self._append_results)
+            self._record_location()
+        expected_results = sorted((entry.wedge_index, entry.pointer.object_id) for entry in self._entries)
+        if not expected_results or expected_results != [(part.wedge_index, part.token) for part in self._index.results]:
+            self.replace_file()
+        if self._unlisted_wedges and not (is_loss_final and LostRecords(self._client, self._run.info.run_id).is_final):
+            raise UnavailableError(OUTAGE_MESSAGE)
 
     def _record_location(self) -> None:
         """Tell the registry where the file is, and the readers of `_requested_path` where its index is."""
@@ -218,6 +238,8 @@ class ResultExporter:
 
     def _refresh_entries(self) -> RunStatus:
         status = self._run.get_status()
+        if self._unlisted_wedges:  # Their table may be readable again, and its cursors precede the last one.
+            self._entries = []
         self._entries += self._run.list_accepted_results(after=self._entries[-1].cursor if self._entries else 0)
         if len(self._entries) < status.completed_wedge_count:  # The listing may be what has revealed the loss.
             listed_wedges = BitMap(entry.wedge_index for entry in self._entries)
@@ -270,10 +292,15 @@ class ResultExporter:
     def _publish_files(self, old_file: ResultFile, staging: Staging) -> None:
         path, backup_path = self._path, get_backup_path(self._path)
         old_path = old_file.path if old_file.index else path
-        if problem := self._describe_last_copies(old_file.index):
-            if self._generation is None:
-                raise PreconditionError(f"{path} {problem}; choose another file, or remove this one")
-            _link_files(old_path, path.with_name(f"{path.name}{SUPERSEDED_INFIX}{secrets.token_hex(4)}"), staging)
+        kept_path = path.with_name(f"{path.name}{SUPERSEDED_INFIX}{secrets.token_hex(4)}")
+        problem, supplying_run = self._describe_last_copies(old_file.index)
+        if problem and self._generation is None:
+            raise PreconditionError(f"{path} {problem}; choose another file, or remove this one")
+        is_unknown = old_file.index is None and path.exists() and not _is_prefix(path, staging.get_temporary_path(path))
+        if problem or supplying_run or is_unknown:
+            _link_files(old_path, kept_path, staging)
+        if is_unknown:
+            logger.warning("%s has no valid index, and is kept as %s", path, kept_path)
         if old_file.index and old_path == path:
             _link_files(path, backup_path, staging)
         staging.remove_file(get_index_path(path))
@@ -281,6 +308,18 @@ class ResultExporter:
         staging.publish_file(get_index_path(path))
         staging.remove_file(get_index_path(backup_path))
         staging.remove_file(backup_path)
+        if supplying_run and not problem:
+            self._withdraw_export(supplying_run, kept_path)
+
+    def _withdraw_export(self, run: control.RunInfo, kept_path: Path) -> None:
+        try:
+            request = control.WithdrawResultExport(run.run_id, frame_set_id=run.frame_set_id)
+            self._client.registry.call(request, control.Done, DEFAULT_TIMEOUT)
+        except (RunNotFoundError, PreconditionError):
+            logger.warning("run %s was deleted meanwhile, so its results are kept as %s", run.name, kept_path)
+        else:
+            get_index_path(kept_path).unlink()
+            kept_path.unlink()
 
     def _append_results(self, staging: Staging) -> None:
         """Replace the file instead unless it is exactly as this exporter left it."""
@@ -325,6 +364,7 @@ class ResultExporter:
             entries,
             lambda entries, timeout: (result.payload for result in self._run.read_results(entries, timeout)),
             lambda lost_records, entry: lost_records.has_object(entry.pointer),
+            self._awaits_receivers,
         )
 
     def _write_results(self, output_file: BinaryIO, results: Iterator[tuple[AcceptedResult, bytes]]) -> None:
@@ -384,35 +424,36 @@ class ResultExporter:
         staging.get_temporary_path(get_index_path(self._path)).write_bytes(msgspec.json.encode(self._index) + b"\n")
         return written_wedges
 
-    def _describe_last_copies(self, old_index: ResultIndex | None) -> str | None:
-        """Return None unless the old file may hold a result that neither the new one nor the cluster has."""
+    def _describe_last_copies(self, old_index: ResultIndex | None) -> tuple[str | None, control.RunInfo | None]:
+        """Describe what neither the new file nor the cluster has, and return the run that supplies the rest."""
         if old_index is None:
             if self._index.lost_wedges and self._path.exists() and self._path.stat().st_size:
                 wedges = format_intervals(self._index.lost_wedges)
-                return f"has no valid index, and may hold the lost results of wedges {wedges}"
-            return None
-        results = {(part.wedge_index, part.token) for part in old_index.results}
+                return f"has no valid index, and may hold the lost results of wedges {wedges}", None
+            return None, None
+        results, supplying_run = {(part.wedge_index, part.token) for part in old_index.results}, None
         is_same_run = old_index.run_name == self._run.name and old_index.creation_time in (
             None,
             self._index.creation_time,
         )
         if is_same_run and self._group in (None, old_index.group):
             results -= {(part.wedge_index, part.token) for part in self._index.results}
-        else:
-            results -= self._list_readable_results(old_index)
+        elif results:
+            readable_results, supplying_run = self._list_readable_results(old_index)
+            results -= readable_results
         if not results:
-            return None
+            return None, supplying_run
         wedges = format_numbers(wedge_index for wedge_index, _ in results)
-        return f"holds results of run {old_index.run_name} (wedges {wedges}) that the cluster cannot supply again"
+        return f"holds results of run {old_index.run_name} (wedges {wedges}) that the cluster cannot supply again", None
 
-    def _list_readable_results(self, index: ResultIndex) -> set[tuple[int, int]]:
-        """Return the wedge index and token of each result that the cluster holds for the run of `index`."""
+    def _list_readable_results(self, index: ResultIndex) -> tuple[set[tuple[int, int]], control.RunInfo | None]:
+        """Return the wedge index and token of each readable result of the run of `index`, and that run."""
         try:
             run = self._client.get_run(index.run_name)
             if index.creation_time not in (None, run.get_status(0).creation_time):
-                return set()
+                return set(), None
             lost_records = LostRecords(self._client, run.info.run_id)
             entries = [entry for entry in run.list_accepted_results() if not lost_records.has_object(entry.pointer)]
         except (RunNotFoundError, InvalidRequestError):
-            return set()
-        return {(entry.wedge_index, entry.pointer.object_id) for entry in entries}
+            return set(), None
+        return {(entry.wedge_index, entry.pointer.object_id) for entry in entries}, run.info

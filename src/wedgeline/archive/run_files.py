@@ -40,8 +40,15 @@ def _create_run_directory(path: Path) -> None:
 
 class RunFiles:
     def __init__(
-        self, client: Client, run: Run, description: RunDescription, directory: ExportDirectory, is_archive: bool
+        self,
+        client: Client,
+        run: Run,
+        description: RunDescription,
+        directory: ExportDirectory,
+        is_archive: bool,
+        awaits_receivers: bool = False,
     ) -> None:
+        self._awaits_receivers = awaits_receivers
         self._is_archive = is_archive
         self.run = run
         self.directory = directory
@@ -60,8 +67,12 @@ class RunFiles:
                 _create_run_directory(self.directory.path)
             else:
                 self.directory.path.mkdir(exist_ok=True)
-        self.lost_attachments = self.directory.prepare(self._client, self.run, self._description)
-        self.exporter = WedgeExporter(self._client, self.run.info, self.directory, self._is_archive)
+        self.lost_attachments = self.directory.prepare(
+            self._client, self.run, self._description, self._awaits_receivers
+        )
+        self.exporter = WedgeExporter(
+            self._client, self.run.info, self.directory, self._is_archive, self._awaits_receivers
+        )
         self.master_writer = MasterWriter(self.directory, self.exporter.start, self.exporter.origin)
 
     def update_attachments(self) -> None:
@@ -69,7 +80,7 @@ class RunFiles:
             self.prepare_directory()
 
     def add_outcome(self, outcome: WedgeOutcome) -> None:
-        self._skipped_frames |= outcome.skipped_frames
+        self._skipped_frames = (self._skipped_frames - outcome.verified_frames) | outcome.skipped_frames
         if outcome.summary:
             self.master_writer.add_summary(outcome.wedge_index, outcome.summary)
 

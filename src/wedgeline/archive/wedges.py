@@ -106,8 +106,14 @@ class WedgeExporter:
     """`directory` must have been prepared for the run."""
 
     def __init__(
-        self, client: Client, run_info: control.RunInfo, directory: ExportDirectory, is_archive: bool = False
+        self,
+        client: Client,
+        run_info: control.RunInfo,
+        directory: ExportDirectory,
+        is_archive: bool = False,
+        awaits_receivers: bool = False,
     ) -> None:
+        self._awaits_receivers = awaits_receivers
         self._client = client
         self._is_archive = is_archive
         self._run_info = run_info
@@ -319,6 +325,7 @@ class WedgeExporter:
             rows,
             read_frames,
             lambda lost_records, row: row[0] in lost_records.frames or row[0] in unreadable_frames,
+            self._awaits_receivers,
         ):
             fetched_rows.add(row)
             yield frame.number, frame.payload

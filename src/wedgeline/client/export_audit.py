@@ -5,7 +5,9 @@ import os
 import socket
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
+import msgspec
 from pyroaring import BitMap
 
 from wedgeline.client.archive_reader import (
@@ -28,6 +30,10 @@ MAX_LISTED_PROBLEM_COUNT = 3
 
 # `map`, or the `map` of a process pool. Threads would not help: h5py holds one lock for every call into HDF5.
 FileMapper = Callable[[Callable[[Path], set[Row] | str], Iterable[Path]], Iterator[set[Row] | str]]
+
+
+class _StoredDescription(msgspec.Struct):
+    metadata: dict[str, Any]
 
 
 def create_host_path(path: Path) -> control.HostPath:
@@ -67,18 +73,32 @@ class ExportAudit:
 
     def verify_contents(self) -> control.RunContents:
         """Return the part of what a deletion would remove that has a whole copy at a recorded location."""
-        contents = self._registry.call(
-            control.PlanDeletion(self._run.run_id, frame_set_id=self._run.frame_set_id),
-            control.RunContents,
-            self._timeout,
-        )
+        request = control.PlanDeletion(self._run.run_id, frame_set_id=self._run.frame_set_id)
+        contents = self._registry.call(request, control.RunContents, self._timeout)
         exports = self._registry.call(control.GetExports(self._run.run_id), control.ExportList, self._timeout)
+        frames = self.verify_frames(decode_bitmap(contents.frames), exports.frame_locations)
+        # Again, because reading the frames can take hours, and a takeover invalidates the `verification_id`.
+        contents = self._registry.call(request, control.RunContents, self._timeout)
         return control.RunContents(
-            self.verify_frames(decode_bitmap(contents.frames), exports.frame_locations).serialize(),
+            frames.serialize(),
             self._verify_results(decode_bitmap(contents.result_wedges), exports.result_files).serialize(),
             [name for name in contents.attachments if self._verify_attachment(name, exports.frame_locations)],
             self.verify_stubs(decode_bitmap(contents.non_hits), exports.frame_locations).serialize(),
+            contents.has_metadata and any(map(self._verify_metadata, exports.frame_locations)),
+            contents.verification_id,
         )
+
+    def _verify_metadata(self, location: control.FrameLocation) -> bool:
+        path = get_layout(location).description_path
+        with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+            if path.is_file():
+                evict_file(path)
+                metadata = msgspec.json.decode(path.read_bytes(), type=_StoredDescription).metadata
+                if metadata == msgspec.json.decode(self._run.metadata_json):
+                    return True
+        if location.run_id == self._run.run_id:
+            self._add_problem(path, location.directory.host, None)
+        return False
 
     def verify_stubs(self, frames: BitMap, locations: list[control.FrameLocation]) -> BitMap:
         """Return those of `frames` whose metadata a wedge file holds."""

@@ -305,6 +305,7 @@ class OpenExport(RunRequest, frozen=True):
 
 class ExportOpened(Message, frozen=True):
     directory_id: int
+    data_name: str  # The run after which the wedge files are named.
 
 
 class ReportFiles(Message, frozen=True):
@@ -322,6 +323,12 @@ class RecordResultExport(Message, frozen=True):
 
     run_id: Identifier
     file: HostPath
+
+
+class WithdrawResultExport(RunRequest, frozen=True):
+    """Reply: `Done`. A file with results of the run was replaced, so a deletion must read its exports again."""
+
+    run_id: Identifier
 
 
 class GetExports(RunRequest, frozen=True):
@@ -352,6 +359,7 @@ class LostRecordList(Message, frozen=True):
 
     frames: bytes  # Roaring bitmap.
     objects: list[RecordSet]
+    is_final: bool  # False while a receiver can return with a copy.
 
 
 class PlanDeletion(RunRequest, frozen=True):
@@ -365,6 +373,8 @@ class RunContents(Message, frozen=True):
     result_wedges: bytes  # Roaring bitmap.
     attachments: list[str]
     non_hits: bytes = EMPTY_BITMAP  # Discarded frames that the receivers still hold. A file needs only their metadata.
+    has_metadata: bool = False  # Of the run.
+    verification_id: int = 0  # Of the `PlanDeletion` that preceded the reads of the results.
 
 
 class DeleteRun(RunRequest, frozen=True):
@@ -947,6 +957,7 @@ WorkerRequest = (
     | GetExports
     | GetArchivedObjects
     | RecordResultExport
+    | WithdrawResultExport
     | ReportFiles
     | GetClusterStatus
 )

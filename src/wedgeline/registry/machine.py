@@ -152,6 +152,7 @@ class StateMachine:
             control.CommitArchiveJob: archive.commit_job,
             control.AdoptRun: archive.adopt_run,
             control.PlanDeletion: deleter.plan_deletion,
+            control.WithdrawResultExport: deleter.withdraw_result_export,
             control.DeleteRun: deleter.delete_run,
             control.ResolveConflicts: lambda _call, request: resolve_conflicts(state, request),
             control.FinishRun: self._finisher.finish_run,

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from pyroaring import AbstractBitMap
 
 from wedgeline.errors import InvalidRequestError
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import RecordSet, decode_bitmap
@@ -85,15 +86,24 @@ class Destinations:
     def open_export(self, run: Run, path: control.HostPath) -> schema.DirectoryRecord:
         copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
         exports = [record for record in copies.directories.values() if record.archive_id is None]
+        data_name, wedge_size = self._choose_wedge_files(run)
         for record in exports:
-            if record.run_id == run.run_id and record.export_path and record.export_path.path == path.path:
+            is_same_export = (record.run_id, record.data_name) == (run.run_id, data_name)
+            if is_same_export and record.export_path and record.export_path.path == path.path:
                 return record
         if len(exports) >= MAX_LOCATION_COUNT:
             self._forget_directory(copies, exports[0])
-        directory = self._create_directory(run, run.info.name, run.info.name, run.info.wedge_size)
+        directory = self._create_directory(run, run.info.name, data_name, wedge_size)
         directory.export_path = path
         self._save_record(directory)
         return directory
+
+    def _choose_wedge_files(self, run: Run) -> tuple[str, int]:
+        """Results name the wedge files of the original run, so its successors export those once it is deleted."""
+        has_original = any(other.info.original_run is None for other in self._state.list_runs(run.frame_set))
+        if has_original or START_ATTACHMENT not in run.info.attachments:
+            return run.info.name, run.info.wedge_size
+        return run.info.file_run_name, run.info.file_wedge_size
 
     def _forget_directory(self, copies: FrameCopies, record: schema.DirectoryRecord) -> None:
         batches = self._state.batches
@@ -185,4 +195,5 @@ class Destinations:
             locations.assess_series(series)
             if series in locations.lost:
                 objects.append(RecordSet(series, bitmaps.serialize_bitmap(locations.lost[series])))
-        return control.LostRecordList(bitmaps.serialize_bitmap(frames), objects)
+        is_final = locations.is_loss_final and locations.has_all_inventories()
+        return control.LostRecordList(bitmaps.serialize_bitmap(frames), objects, is_final)

@@ -81,7 +81,9 @@ class Jobs:
 
     def _plan_wedge_job(self, job: Job, run: Run, wedge_index: int) -> control.WedgeJob:
         frame_set, copies = run.frame_set, self._state.copies.get_frame_copies(run.info.frame_set_id)
-        wedge_size = run.info.wedge_size if job.key.export_id else run.info.file_wedge_size
+        wedge_size = (
+            self.get_export(run, job.key.export_id).wedge_size if job.key.export_id else run.info.file_wedge_size
+        )
         numbers = _select_existing_numbers(run, bitmaps.expand_blocks(BitMap([wedge_index]), wedge_size))
         if job.key.export_id:
             non_hits = numbers & copies.discarded.numbers & copies.released.numbers

@@ -218,11 +218,10 @@ class Planner:
 
     def iter_export_jobs(self, run: Run, settings: control.ExportSettings) -> Iterator[JobKey]:
         frame_set, copies = run.frame_set, self._state.copies.get_frame_copies(run.info.frame_set_id)
-        exported_frames, wedge_size = copies.get_bitmap(settings.directory_id).numbers, run.info.wedge_size
+        directory = copies.directories[settings.directory_id]
+        exported_frames, wedge_size = copies.get_frames(directory), directory.wedge_size
         is_following = settings.follows and frame_set.record.frame_count is None
-        is_outdated = exported_frames and not has_current_files(
-            self._state, run, copies.directories[settings.directory_id]
-        )
+        is_outdated = exported_frames and not has_current_files(self._state, run, directory)
         is_paused = self._run_job_times.get((run.run_id, settings.directory_id), 0.0) > self._state.clock.service
         if settings.is_final or (is_following and is_outdated and not is_paused):
             yield JobKey(run.run_id, None, settings.directory_id)

@@ -152,14 +152,14 @@ class ArchiveScheduler:
         directory = self._destinations.open_export(run, request.directory)
         if request.partition:  # Its frames count as absent, and so are due, until they are verified again.
             wedges = bitmaps.select_partition(
-                bitmaps.find_overlapping_blocks(run.frame_set.saved, run.info.wedge_size), request.partition
+                bitmaps.find_overlapping_blocks(run.frame_set.saved, directory.wedge_size), request.partition
             )
-            self._destinations.record_frames(directory, BitMap(), bitmaps.expand_blocks(wedges, run.info.wedge_size))
+            self._destinations.record_frames(directory, BitMap(), bitmaps.expand_blocks(wedges, directory.wedge_size))
             bitmaps.remove_numbers(self._planner.ended_wedges, directory.directory_id, wedges)
             self._failures = {
                 key: each for key, each in self._failures.items() if key.export_id != directory.directory_id
             }
-        return control.ExportOpened(directory.directory_id)
+        return control.ExportOpened(directory.directory_id, directory.data_name)
 
     # Grants
 

@@ -4,13 +4,20 @@ The registry cannot see files. The caller asks what a deletion would remove, rea
 sends what it found with the request. The comparison and the deletion are one step, so a frame or result that arrived
 during the verification blocks the deletion. `last_copy` decides, the tombstone persists that, and the reconciler passes
 it to each receiver. A guessed run id gets no tombstone, because the id and its objects may be those of another run.
+
+An export may replace a results file of a run that the cluster still has. It keeps the old file under another name until
+`WithdrawResultExport` succeeds. That fails if the deletion came first, and otherwise invalidates the `verification_id`
+of every deletion that may have read the old file. The ids are not persisted, so a takeover invalidates them too.
 """
+
+import itertools
 
 from pyroaring import BitMap
 
 from wedgeline.errors import PreconditionError
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol import control
-from wedgeline.protocol.records import decode_bitmap, format_numbers
+from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap, format_numbers
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets.forgotten import has_guessed_id
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -50,6 +57,8 @@ class Deleter:
         self._scheduler = scheduler
         self._guard = guard
         self._discards = discards
+        self._verification_ids: dict[int, int] = {}  # By run id.
+        self._verification_counter = itertools.count(1)
 
     def plan_deletion(self, _: PendingCall, request: control.PlanDeletion) -> control.Reply | Topic:
         run = self._state.get_run(request.run_id)
@@ -58,12 +67,23 @@ class Deleter:
         self._require_no_obstacle(run)
         frames, names = self._list_last_copies(run)
         discarded_frames = self._state.copies.get_frame_copies(run.info.frame_set_id).discarded.numbers
+        verification_id = (self._state.head.position.epoch << ID_COUNTER_BITS) + next(self._verification_counter)
         return control.RunContents(
             bitmaps.serialize_bitmap(frames - discarded_frames),
             bitmaps.serialize_bitmap(run.completed),
             names,
             bitmaps.serialize_bitmap(frames & discarded_frames),
+            self._has_last_metadata(run),
+            self._verification_ids.setdefault(run.run_id, verification_id),
         )
+
+    def withdraw_result_export(self, _: PendingCall, request: control.WithdrawResultExport) -> control.Reply:
+        self._verification_ids.pop(self._state.get_run(request.run_id).run_id, None)
+        return control.Done()
+
+    def _has_last_metadata(self, run: Run) -> bool:
+        other_runs = (other_run for other_run in self._state.list_runs(run.frame_set) if other_run is not run)
+        return run.info.metadata_json not in (b"", b"{}", *(other_run.info.metadata_json for other_run in other_runs))
 
     def _require_no_obstacle(self, run: Run) -> None:
         if obstacle := self._guard.find_obstacle(run.frame_set, None) or self._find_unlinked_frames(run):
@@ -83,7 +103,10 @@ class Deleter:
         )
 
     def _list_last_copies(self, run: Run) -> tuple[BitMap, list[str]]:
-        """Return the frames and attachments that the cluster would no longer supply after the deletion of `run`."""
+        """Return the frames and attachments that the cluster would no longer supply after the deletion of `run`.
+
+        The results of every run over a set of images name the wedge files of the original run, so those must exist.
+        """
         state, frame_set = self._state, run.frame_set
         other_runs = [other_run for other_run in state.list_runs(frame_set) if other_run is not run]
         kept_contents = {
@@ -93,8 +116,9 @@ class Deleter:
             if not (state.locations.is_object_lost(pointer) or state.locations.is_object_released(pointer))
         }
         copies = state.copies.get_frame_copies(frame_set.frame_set_id)
+        are_frames_kept = other_runs and (run.info.original_run or START_ATTACHMENT not in run.info.attachments)
         return (
-            BitMap() if other_runs else frame_set.saved - (copies.discarded.numbers & copies.released.numbers),
+            BitMap() if are_frames_kept else frame_set.saved - (copies.discarded.numbers & copies.released.numbers),
             [name for name, pointer in run.info.attachments.items() if pointer.row[1:] not in kept_contents],
         )
 
@@ -117,9 +141,17 @@ class Deleter:
             )
             if count
         ]
+        if self._has_last_metadata(run) and not verified.has_metadata:
+            phrases.append("its metadata (use `wedgeline export attachments`)")
         if phrases:
             raise PreconditionError(
                 f"run {run.info.name} is not deleted without --force: no verified export holds {' and '.join(phrases)}"
+            )
+        has_result_exports = run.completed and self._state.copies.result_files.get(run.run_id)
+        if has_result_exports and verified.verification_id != self._verification_ids.get(run.run_id):
+            raise PreconditionError(
+                f"run {run.info.name} is not deleted without --force: an export of its results may have been "
+                "replaced during the verification; repeat the deletion"
             )
 
     def delete_run(self, _: PendingCall, request: control.DeleteRun) -> control.Reply | Topic:
@@ -136,6 +168,7 @@ class Deleter:
             self._require_copies(run, request.verified or NO_CONTENTS)
             self._discards.protect_hits(run)
         self._scheduler.forget_run(run)
+        self._verification_ids.pop(run.run_id, None)
         state.remove_run(run)
         self._delete_collection(run.run_id, RUN_RECORD_TYPES, needs_tombstone=not has_guessed_id(run.info))
         if not frame_set.run_ids:
