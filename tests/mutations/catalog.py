@@ -124,8 +124,8 @@ MUTATIONS = {
         [
             Replacement(
                 "registry/runs/scheduler.py",
-                "self._find_lease(pointer.collection_id, request.wedge_index, pointer.object_id)",
-                "next((x for x in self.leases.values() if x.wedge.wedge_index == request.wedge_index), None)",
+                "self._find_lease(pointer.collection_id, wedge_index, pointer.object_id)",
+                "next((x for x in self.leases.values() if x.wedge.wedge_index == wedge_index), None)",
             )
         ],
     ),

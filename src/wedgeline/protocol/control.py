@@ -708,6 +708,17 @@ class ReleaseLease(Message, frozen=True):
     error: Text | None = None
 
 
+class PermitResult(Message, frozen=True):
+    """Reply: `WritePermit`, or `StaleTokenError`. Fixes the only result that the lease may write and commit."""
+
+    wedge_index: Count
+    result: ObjectPointer
+
+
+class WritePermit(Message, frozen=True):
+    permit: bytes
+
+
 class CommitResult(Message, frozen=True):
     """Reply: `Done` (also for a repeat of the winning commit), or `StaleTokenError`.
 
@@ -888,6 +899,7 @@ class SyncReceiver(Message, frozen=True):
     boot_id: str = ""  # Of its kernel. Cloned hosts share /etc/machine-id, and containers have names of their own.
     has_configured_domain: bool = False
     archive: ArchiveRegistration | None = None  # The last one in a directive.
+    has_hung_disk: bool = False
 
 
 class Copy(Message, frozen=True):
@@ -944,6 +956,7 @@ WorkerRequest = (
     | CancelClaim
     | RenewLease
     | ReleaseLease
+    | PermitResult
     | CommitResult
     | GetRunStatus
     | GetGaps
@@ -1004,6 +1017,7 @@ Reply = (
     | FrameTable
     | Grant
     | NoWork
+    | WritePermit
     | RunStatusReply
     | GapList
     | FaultList

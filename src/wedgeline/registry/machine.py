@@ -162,6 +162,7 @@ class StateMachine:
             control.CancelClaim: scheduler.cancel_claim,
             control.RenewLease: scheduler.renew_lease,
             control.ReleaseLease: scheduler.release_lease,
+            control.PermitResult: scheduler.permit_result,
             control.CommitResult: scheduler.commit_result,
             control.GetFrameTable: queries.get_frame_table,
             control.GetConflictingFrames: queries.get_conflicting_frames,

@@ -2,7 +2,7 @@
 
 Rules:
 - A token is valid only while it is the open lease of its wedge. Checking it and accepting a result are one step.
-- Grants, revocations and commits are persisted. Renewals are not.
+- Grants, permits, revocations and commits are persisted. Renewals are not.
 - The first accepted result pins the fingerprint of a run. The leases of other fingerprints are revoked before it.
 - Each unfinished run gets grants in proportion to its priority. All finished runs together compete as one.
 - After a wedge has failed again, wedges that failed more than once yield to all others for as long as that attempt
@@ -25,7 +25,8 @@ from wedgeline.backoff import compute_backoff
 from wedgeline.errors import InvalidRequestError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.fingerprints import describe_mismatch, matches_pin
-from wedgeline.protocol.records import decode_bitmap
+from wedgeline.protocol.permits import compute_write_permit
+from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.run import COUNTER_LIMIT, Run
@@ -61,6 +62,7 @@ class Lease:
     start_time: float
     deadline: float
     unreadable_run_ids: tuple[int, ...] = ()  # From the claim. Not persisted.
+    result: ObjectPointer | None = None  # The one that it has a permit for.
 
 
 def select_weighted(weights: dict[int, int], credits: dict[int, int]) -> int:
@@ -236,17 +238,30 @@ class Scheduler:
             self._end_attempt(lease, "released" if request.error is None else "failed", request.error)
         return control.Done()
 
+    def permit_result(self, call: PendingCall, request: control.PermitResult) -> control.Reply:
+        pointer = request.result
+        if lease := self._find_lease_for_result(request.wedge_index, pointer):
+            if lease.terms.client_id != call.client_id:
+                raise StaleTokenError(f"token {pointer.object_id} belongs to the lease of another client")
+            lease.result = pointer
+        return control.WritePermit(compute_write_permit(self._state.settings.admin_key, pointer))
+
+    def _find_lease_for_result(self, wedge_index: int, pointer: ObjectPointer) -> Lease | None:
+        """Return None if `pointer` is the accepted result. Raise unless that or an open lease allows it."""
+        lease = self._find_lease(pointer.collection_id, wedge_index, pointer.object_id)
+        if lease:
+            expected = lease.result or pointer
+        else:
+            expected = self._get_winning_result(pointer.collection_id, wedge_index, pointer.object_id).pointer
+        if pointer != expected:
+            raise InvalidRequestError(f"token {pointer.object_id} has already committed a different result")
+        limits.validate_range("result size", pointer.size, 0, limits.MAX_OBJECT_SIZE)
+        return lease
+
     def commit_result(self, _: PendingCall, request: control.CommitResult) -> control.Reply:
         pointer = request.result
-        lease = self._find_lease(pointer.collection_id, request.wedge_index, pointer.object_id)
-        if lease is None:
-            if (
-                self._get_winning_result(pointer.collection_id, request.wedge_index, pointer.object_id).pointer
-                != pointer
-            ):
-                raise InvalidRequestError(f"token {pointer.object_id} has already committed a different result")
+        if (lease := self._find_lease_for_result(request.wedge_index, pointer)) is None:
             return control.Done()
-        limits.validate_range("result size", pointer.size, 0, limits.MAX_OBJECT_SIZE)
         limits.validate_range("counter count", len(request.counters), 0, limits.MAX_COUNTER_COUNT)
         for name, value in request.counters.items():
             limits.validate_name("counter name", name)

@@ -1,0 +1,14 @@
+"""The permit with which the worker credential writes a result to a receiver.
+
+The coordinator issues one only to the holder of a lease, and for one content in the whole life of that lease. So the
+worker credential can write no other object, and can never give the address of its own result a second content.
+"""
+
+import hmac
+
+from wedgeline.protocol.records import ObjectPointer
+
+
+def compute_write_permit(admin_key: bytes, pointer: ObjectPointer) -> bytes:
+    message = f"write {pointer.collection_id} {pointer.object_id} {pointer.size} {pointer.checksum.hex()}"
+    return hmac.digest(admin_key, message.encode(), "sha256")
