@@ -61,12 +61,15 @@ class OpenRelay(Message, frozen=True):
 class Ping(Message, frozen=True):
     """Reply: `Pong`."""
 
+    padding: bytes = b""  # The `Pong` repeats it, which tests the path for large packets.
+
 
 class Pong(Message, frozen=True):
     is_active: bool
     epoch: int
     detail: str = ""  # Why this coordinator is not active.
     active_name: str = ""  # This node if it is active, or else the node to which it would relay, if any.
+    padding: bytes = b""
 
 
 class NotActive(Message, frozen=True):
