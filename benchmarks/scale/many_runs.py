@@ -68,6 +68,8 @@ async def copy_run_keys(config, offsets):
     for offset in offsets:
         writes = {copy.key: schema.encode_stored(copy) for copy in (shift_record(record, offset) for record in records)}
         await store.commit_transaction(Transaction(head.value, head.value, writes))
+    new_head = schema.encode_stored(replace(schema.decode_stored(head.value, schema.Head), digest=None))
+    await store.commit_transaction(Transaction(head.value, new_head))  # The next load computes the digest.
     await store.close()
 
 

@@ -19,14 +19,16 @@ from pathlib import Path
 
 import msgspec
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
+from xxhash import xxh3_64_digest
 
 import wedgeline
 from tests.compatibility.archived_run import ARCHIVE_NAME, write_archived_run
 from tests.support import run_cli, wait_until
 from wedgeline.cluster.etcd_member import EtcdMember
 from wedgeline.cluster.local import LocalCluster
+from wedgeline.registry.dump import describe_corruption, update_digest
 from wedgeline.registry.etcd import EtcdStore
-from wedgeline.registry.schema import HEAD_KEY
+from wedgeline.registry.schema import CHECKSUM_FORMAT_VERSION, CHECKSUM_SIZE, HEAD_KEY
 from wedgeline.registry.store import Transaction
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("archives")
@@ -106,7 +108,14 @@ def write_archive(path, write_contents=write_runs):
 def replace_field(records, old_value, new_value):
     """The length may change, because a MessagePack array counts its items and not its bytes."""
     old_bytes, new_bytes = map(msgspec.msgpack.encode, (old_value, new_value))
-    return {key: value.replace(old_bytes, new_bytes) for key, value in records.items()}
+    changed = {key: value.replace(old_bytes, new_bytes) for key, value in records.items() if old_bytes in value}
+    if records[HEAD_KEY][0] < CHECKSUM_FORMAT_VERSION:
+        return records | changed
+    assert describe_corruption(records) is None
+    bodies = {key: value[1:-CHECKSUM_SIZE] for key, value in changed.items()}
+    return update_digest(
+        records | {key: changed[key][:1] + body + xxh3_64_digest(body) for key, body in bodies.items()}
+    )
 
 
 def relocate_archive(records, cluster, old_root, new_root):

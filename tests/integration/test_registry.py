@@ -20,7 +20,7 @@ from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import ObjectPointer, pack_rows
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.recovery import raise_epoch
-from wedgeline.registry.schema import HEAD_KEY, RunRecord
+from wedgeline.registry.schema import HEAD_KEY
 from wedgeline.registry.store import ReadPage, Transaction
 from wedgeline.rpc.registry_client import RegistryClient
 from wedgeline.transport.connection import Connection
@@ -192,7 +192,8 @@ def test_history_is_compacted_and_a_successor_still_loads(cluster, registry):
 
 def test_rollback_halts_every_coordinator_until_the_epoch_is_raised(cluster, registry):
     create_run(registry, 10)
-    old_head = call_store(cluster, lambda store: store.commit_transaction(Transaction(None, b"refused"))).value
+    old_records = call_store(cluster, lambda store: store.read_prefix(b"wedgeline/"))
+    old_head = old_records.pop(HEAD_KEY)
     forgotten_id = registry.call_any(control.ReserveRun("forgotten", 0)).run_id
     registry.call_any(control.CreateRun(forgotten_id, "forgotten", "processor", 10, b"{}", {}))
     names = [node.name for node in cluster.get_nodes() if node.role == "coordinator"]
@@ -202,7 +203,8 @@ def test_rollback_halts_every_coordinator_until_the_epoch_is_raised(cluster, reg
     async def roll_back(store):
         head_value = None
         while head_value != old_head:
-            transaction = Transaction(head_value, old_head, {RunRecord.format_key(forgotten_id): None})
+            keys = (await store.read_prefix(b"wedgeline/")).keys() - {HEAD_KEY}
+            transaction = Transaction(head_value, old_head, dict.fromkeys(keys) | old_records)
             head_value = (await store.commit_transaction(transaction)).value
 
     call_store(cluster, roll_back)

@@ -46,7 +46,7 @@ class Coordinator:
         self._credential = credential = config.load_credential()
         receivers = [ReceiverInfo(entry.name, entry.host, entry.port, entry.domain) for entry in config.receivers]
         settings = Settings(receivers, config.repair_delay, config.pack_delay, credential.key)
-        self._core = CoordinatorCore(node_name, settings, secrets.token_hex(16))
+        self._core = CoordinatorCore(node_name, settings, secrets.token_hex(16), member_count=len(self._peers) + 1)
         self._store = EtcdStore(config, node_name)
         self._records = RecordClient(credential, self._get_membership)
         self._listener = Listener(node_name, node.bind_host, node.port, credential, self._serve_connection)

@@ -7,15 +7,19 @@ Rules:
 - At most one transaction is in flight. It is conditional on the head that this coordinator wrote last, and after a
   timeout the identical transaction is sent again.
 - An answer that depends on state leaves only when its batch is confirmed. A deposed coordinator confirms nothing.
+- Records are served only if they match the digest in the head. Otherwise each etcd member is read in turn. If none
+  matches, only a load that can name the damaged records, and skip them, is served.
 - Service time, on which everything expires, stops while a batch is overdue or this process is stalled.
 
 The driver calls `advance_time` before other events and at least every `TICK_INTERVAL`, and `take_outputs` after them.
 It reports the outcome of each store and part request exactly once, in any order, with the same request object.
 """
 
+import copy
 import enum
 import hmac
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from typing import get_args
 
 import msgspec
@@ -29,7 +33,8 @@ from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.registry import election, migration, schema
 from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, Batch, BatchQueue
 from wedgeline.registry.clock import Clock
-from wedgeline.registry.damaged_records import DamagedRecords
+from wedgeline.registry.damaged_records import REMEDY, DamagedRecords, LoadError
+from wedgeline.registry.digest import RecordDigest
 from wedgeline.registry.machine import HandlerError, StateMachine
 from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 from wedgeline.registry.quota import QUOTA_HINT
@@ -91,15 +96,29 @@ class InFlight:
     age: float = 0.0  # Excludes stalls of this process.
 
 
+@dataclass(slots=True)
+class Load:
+    revision: int
+    member_indexes: Sequence[int | None]  # The source of this attempt, then those of the next. None: any member.
+    record_types: list[type[schema.Record]]  # Still to be loaded.
+    error: Exception | None = None  # Raised only if no other member has other records.
+
+
 class CoordinatorCore:
     def __init__(
-        self, node_name: str, settings: Settings, random_seed: str, operation_limit: int = BATCH_OPERATION_LIMIT
+        self,
+        node_name: str,
+        settings: Settings,
+        random_seed: str,
+        operation_limit: int = BATCH_OPERATION_LIMIT,
+        member_count: int = 1,
     ) -> None:
         """`random_seed` differs for each start of each node. `operation_limit` is the size at which a batch closes."""
         self._node_name = node_name
         self._settings = settings
         self._random_seed = random_seed
         self._operation_limit = operation_limit
+        self._member_count = member_count
         self.phase = Phase.STANDBY
         self.halt_reason: str | None = None  # Being persisted; in the phase HALTED, persisted.
         self.machine: StateMachine | None = None
@@ -114,8 +133,10 @@ class CoordinatorCore:
         self._takeover_count = 0
         self._in_flight: InFlight | None = None
         self._read: ReadHead | ReadPage | None = None
-        self._record_types: list[type[schema.Record]] = []  # Still to be loaded.
+        self._load = Load(0, [], [])
+        self._digest = RecordDigest()  # Of the records that are loaded, or written by a batch that has started.
         self._damaged_records = DamagedRecords()  # What the loads since the last complete one have met.
+        self._damaged_digest_matched = False  # Those records are as written, so every member has the same.
         self._load_error: str | None = None  # Of the last load.
         self._part_requests: list[ReadPart | WritePart] = []
         self._is_store_reachable = False
@@ -305,7 +326,9 @@ class CoordinatorCore:
         if not is_transaction and request is not self._read:
             return
         self._is_store_reachable = result is not None
-        if result is None:
+        if result is None and isinstance(request, ReadPage) and request.member_index is not None:
+            self._load_from_next_member()
+        elif result is None:
             self._detector.record_failed_read()
             self._outputs.append(request)
         elif isinstance(result, Page):
@@ -341,11 +364,15 @@ class CoordinatorCore:
             writer_id = f"{self._random_seed}-{self._takeover_count}"
             head = election.create_first_head(previous, epoch, writer_id, self._node_name)
             self.phase = Phase.TAKING_OVER
-            self._start_transaction(InFlight(election.create_takeover(value, head), head, None))
+            takeover = election.create_takeover(value, head)
+            self._start_transaction(InFlight(takeover, schema.decode_stored(takeover.new_head, schema.Head), None))
 
     def _start_batch(self, batch: Batch) -> None:
         assert self.head is not None
         head = msgspec.structs.replace(self.head, position=batch.position, halt_reason=self.halt_reason)
+        if self.phase == Phase.ACTIVE and not self.halt_reason:  # A load writes nothing until it is complete.
+            self._digest.apply_writes(batch.writes, batch.deleted_prefixes)
+            head = msgspec.structs.replace(head, digest=self._digest.value)
         expected_head, new_head = schema.encode_stored(self.head), schema.encode_stored(head)
         transaction = Transaction(expected_head, new_head, batch.writes, batch.deleted_prefixes)
         if self.halt_reason:
@@ -410,28 +437,60 @@ class CoordinatorCore:
     def _start_loading(self, head: schema.Head) -> None:
         """Heartbeats continue meanwhile, so that a long load is not taken for a failure."""
         self.phase = Phase.LOADING
-        batches = BatchQueue(head.position, self._operation_limit)
-        state = State(head, self._settings, self.clock, batches)
-        state.damaged_records = self._damaged_records
-        self.machine = StateMachine(state, self.store_status)
-        self._record_types = list(migration.LOAD_ORDER)
-        self._read_first_page(self.revision)
+        member_indexes = [None, *range(self._member_count), None] if self._member_count > 1 else [None]
+        self._start_load_attempt(head, BatchQueue(head.position, self._operation_limit), self.revision, member_indexes)
 
-    def _read_first_page(self, revision: int) -> None:
-        record_type = self._record_types[0]
-        self._start_read(ReadPage(record_type.format_key(), record_type.format_key(), record_type.PAGE_SIZE, revision))
+    def _start_load_attempt(
+        self, head: schema.Head, batches: BatchQueue, revision: int, member_indexes: Sequence[int | None]
+    ) -> None:
+        state = State(head, self._settings, self.clock, batches)
+        # Only the last attempt skips what earlier loads have met: a member that matches may have it intact.
+        if len(member_indexes) == 1 or self._damaged_digest_matched:
+            state.damaged_records = copy.deepcopy(self._damaged_records)
+        self.machine = StateMachine(state, self.store_status)
+        self._load, self._digest = Load(revision, member_indexes, list(migration.LOAD_ORDER)), RecordDigest()
+        self._read_first_page()
+
+    def _load_from_next_member(self) -> None:
+        assert self.machine is not None
+        state = self.machine.state
+        self._start_load_attempt(state.head, state.batches, self._load.revision, self._load.member_indexes[1:])
+
+    def _read_first_page(self) -> None:
+        load = self._load
+        prefix, page_size = load.record_types[0].format_key(), load.record_types[0].PAGE_SIZE
+        self._start_read(ReadPage(prefix, prefix, page_size, load.revision, load.member_indexes[0]))
 
     def _load_page(self, request: ReadPage, page: Page) -> None:
         machine, self._read = self.machine, None
         assert machine is not None
-        machine.restore_page(self._record_types[0], page.values, is_retry=self._load_error is not None)
+        load = self._load
+        self._digest.apply_writes(page.values)
+        try:
+            if load.error is None:
+                machine.restore_page(load.record_types[0], page.values, is_retry=self._load_error is not None)
+        except Exception as error:
+            load.error = error
         if page.next_key is not None:
-            self._start_read(ReadPage(request.prefix, page.next_key, request.limit, request.revision))
+            self._start_read(replace(request, start_key=page.next_key))
             return
-        del self._record_types[0]
-        if self._record_types:
-            self._read_first_page(request.revision)
-            return
+        del load.record_types[0]
+        if load.record_types:
+            self._read_first_page()
+        elif machine.state.head.digest not in (None, self._digest.value) and len(load.member_indexes) > 1:
+            self._load_from_next_member()
+        else:
+            self._finish_loading(machine)
+
+    def _finish_loading(self, machine: StateMachine) -> None:
+        self._damaged_records, digest = machine.state.damaged_records, machine.state.head.digest
+        self._damaged_digest_matched = digest in (None, self._digest.value)
+        if self._load.error:
+            raise self._load.error
+        if digest is not None and not self._damaged_digest_matched:
+            if not self._damaged_records.errors:
+                raise LoadError(f"a record is changed or missing on every etcd member that answers; {REMEDY}")
+            self._digest.accept_damage(digest, self._damaged_records.errors)
         machine.finish_restore()
         self._damaged_records, self._load_error = DamagedRecords(), None
         self.phase = Phase.ACTIVE

@@ -18,10 +18,12 @@ from wedgeline.protocol.messages import Position
 from wedgeline.registry import migration, schema
 from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, BATCH_SIZE_LIMIT
 from wedgeline.registry.damaged_records import DamagedRecords, LoadError
+from wedgeline.registry.digest import compute_digest
 from wedgeline.registry.election import RESTORE_HALT_REASON, create_first_head, decode_head
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.recovery import EPOCH_MARGIN, retry_until_available
 from wedgeline.registry.store import Transaction
+from wedgeline.registry.verification import DIGEST_MISMATCH, describe_corrupt_value
 
 MAGIC = b"wedgeline registry dump 1\n"
 KEY_PREFIX = b"wedgeline/"
@@ -47,6 +49,26 @@ def decode_dump(content: bytes, file_name: str) -> Dump:
 def count_runs(dump: Dump) -> int:
     prefix = schema.RunRecord.format_key()
     return sum(key.startswith(prefix) for key in dump)
+
+
+def describe_corruption(dump: Dump) -> str | None:
+    if problem := describe_corrupt_value(dump):
+        return problem
+    head = decode_head(dump.get(schema.HEAD_KEY))
+    is_intact = head.digest in (None, compute_digest(_select_records(dump))) if head else not dump
+    return None if is_intact else DIGEST_MISMATCH
+
+
+def _select_records(dump: Dump) -> Dump:
+    prefixes = tuple(record_type.format_key() for record_type in migration.LOAD_ORDER)
+    return {key: value for key, value in dump.items() if key.startswith(prefixes)}
+
+
+def update_digest(dump: Dump) -> Dump:
+    """Return `dump` with a head that accepts its present records."""
+    head = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head)
+    head = msgspec.structs.replace(head, digest=compute_digest(_select_records(dump)))
+    return dump | {schema.HEAD_KEY: schema.encode_stored(head)}
 
 
 def omit_damaged_records(dump: Dump) -> Dump:
@@ -79,12 +101,18 @@ def omit_damaged_records(dump: Dump) -> Dump:
         if isinstance(record, schema.ArchiveRecord):  # An archiver must not take the omitted runs for deleted ones.
             record.deleted_id_bound = min(record.deleted_id_bound, min(damaged_records.collection_ids) - 1)
             remainder[key] = schema.encode_stored(record)
-    return remainder
+    return update_digest(remainder)
 
 
 async def read_dump(config: ClusterConfig) -> Dump:
+    """Return the records of a member that has them intact, or if there is none, those of any member."""
     async with EtcdStore(config) as store:
         dump = await retry_until_available(store.read_prefix, KEY_PREFIX)
+        for member_index in range(len(config.registry_nodes)) if describe_corruption(dump) else ():
+            with contextlib.suppress(UnavailableError):
+                if not describe_corruption(member_dump := await store.read_prefix(KEY_PREFIX, member_index)):
+                    dump = member_dump
+                    break
     head = decode_head(dump.get(schema.HEAD_KEY))
     if head is None or head.halt_reason == RESTORE_HALT_REASON:
         raise UnavailableError(RESTORE_HALT_REASON if head else "the registry is empty: no coordinator has run yet")
@@ -102,6 +130,12 @@ async def restore_dump(config: ClusterConfig, dump: Dump, seen_epoch: int, force
         return (await _write_records(store, head, last_writes, None)).position.epoch
 
 
+def create_marked_head(dumped_head: schema.Head, epoch: int) -> schema.Head:
+    """Return a head that keeps coordinators from taking over. Its digest is that of the complete dump."""
+    head = create_first_head(dumped_head, epoch, secrets.token_hex(16), None)
+    return msgspec.structs.replace(head, recovery_epoch=epoch, halt_reason=RESTORE_HALT_REASON)
+
+
 async def _mark_head(store: EtcdStore, dumped_head: schema.Head, seen_epoch: int, force: bool) -> schema.Head:
     """Delete every record, and return the head that keeps coordinators from taking over."""
     value = (await retry_until_available(store.read_head)).value
@@ -117,8 +151,7 @@ async def _mark_head(store: EtcdStore, dumped_head: schema.Head, seen_epoch: int
     while True:  # A transaction that is refused returns the present head.
         previous = decode_head(value)
         epoch = max(seen_epoch, previous.position.epoch if previous else 0) + EPOCH_MARGIN
-        head = create_first_head(dumped_head, epoch, secrets.token_hex(16), None)
-        head = msgspec.structs.replace(head, recovery_epoch=epoch, halt_reason=RESTORE_HALT_REASON)
+        head = create_marked_head(dumped_head, epoch)
         transaction = Transaction(value, schema.encode_stored(head), deleted_prefixes=prefixes)
         value = (await retry_until_available(store.commit_transaction, transaction)).value
         if value == transaction.new_head:

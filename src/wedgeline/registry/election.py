@@ -5,9 +5,11 @@ many times in a row. A failed read starts the count again, so an etcd outage cau
 host slows the standby as much as the active coordinator. Safety depends on none of this, only on the comparison.
 """
 
+import msgspec
 import xxhash
 
 from wedgeline.protocol.messages import Position
+from wedgeline.registry.digest import DIGEST_MODULUS, hash_record
 from wedgeline.registry.schema import EpochRecord, Head, decode_stored, encode_stored
 from wedgeline.registry.store import Transaction
 
@@ -35,15 +37,18 @@ def create_first_head(previous: Head | None, epoch: int, writer_id: str, node_na
         writer_id,
         node_name,
         previous.recovery_epoch if previous else 0,
+        digest=previous.digest if previous else 0,
     )
 
 
 def create_takeover(previous_value: bytes | None, head: Head) -> Transaction:
-    """Return the transaction that writes `head` and records where the previous epoch ended."""
+    """Return the transaction that records where the previous epoch ended, and writes `head` with the new digest."""
     writes: dict[bytes, bytes | None] = {}
     if previous := decode_head(previous_value):
         record = EpochRecord(previous.position.epoch, previous.first_batch, previous.position.batch)
-        writes[record.key] = encode_stored(record)
+        writes[record.key] = value = encode_stored(record)
+        if head.digest is not None:
+            head = msgspec.structs.replace(head, digest=(head.digest + hash_record(record.key, value)) % DIGEST_MODULUS)
     return Transaction(previous_value, encode_stored(head), writes)
 
 

@@ -21,7 +21,7 @@ from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import ConfigurationError, UnavailableError
 from wedgeline.registry.etcd_space import MemberSpace, SpaceReport
-from wedgeline.registry.schema import HEAD_KEY
+from wedgeline.registry.schema import HEAD_KEY, is_corrupt
 from wedgeline.registry.store import HeadValue, Page, ReadPage, Transaction
 
 logger = logging.getLogger(__name__)
@@ -61,6 +61,13 @@ _ERROR_TYPES = {
 
 def compute_prefix_end(prefix: bytes) -> bytes:
     return prefix[:-1] + bytes([prefix[-1] + 1])
+
+
+def _has_corrupt_head(response: Any) -> bool:
+    """The member has then also evaluated the comparison wrongly. A head is only read by a lone operation."""
+    return len(response.responses) == 1 and any(
+        is_corrupt(entry.value) for entry in response.responses[0].response_range.kvs
+    )
 
 
 def load_tls_credentials(config: ClusterConfig) -> Any:
@@ -161,17 +168,17 @@ class EtcdStore:
             revision=page.revision,
             serializable=True,
         )
-        response = await self._call_members("Range", request, PAGE_HEDGE_DELAY, REQUEST_TIMEOUT)
+        response = await self._call_members("Range", request, PAGE_HEDGE_DELAY, REQUEST_TIMEOUT, page.member_index)
         values = {entry.key: entry.value for entry in response.kvs}
-        return Page(values, response.kvs[-1].key + b"\0" if response.more else None)
+        return Page(values, response.kvs[-1].key + b"\0" if response.more else None, response.header.revision)
 
-    async def read_prefix(self, prefix: bytes) -> dict[bytes, bytes]:
+    async def read_prefix(self, prefix: bytes, member_index: int | None = None) -> dict[bytes, bytes]:
         """Return the present keys and values under `prefix`. gRPC limits them to 2 GiB in all."""
         revision = await self._read_revision()
         request = rpc_pb2.RangeRequest(
             key=prefix, range_end=compute_prefix_end(prefix), revision=revision, serializable=True
         )
-        response = await self._call_members("Range", request, REQUEST_TIMEOUT, PREFIX_READ_TIMEOUT)
+        response = await self._call_members("Range", request, REQUEST_TIMEOUT, PREFIX_READ_TIMEOUT, member_index)
         return {entry.key: entry.value for entry in response.kvs}
 
     async def compact_history(self, revision: int) -> None:
@@ -195,18 +202,19 @@ class EtcdStore:
         await self._members[self._member_index].space.clear_space_alarms()
         self._next_reclaim_time = loop.time() + RECLAIM_INTERVAL
 
-    async def _call_members(self, method_name: str, request: Any, hedge_delay: float, timeout: float) -> Any:
+    async def _call_members(
+        self, method_name: str, request: Any, hedge_delay: float, timeout: float, only_index: int | None = None
+    ) -> Any:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout
         attempts: dict[asyncio.Future[Any], int] = {}  # With the index of the member.
         error = "timed out"
         try:
             for _ in range(ATTEMPT_COUNT):
-                method: Callable[..., Awaitable[Any]] = getattr(
-                    self._members[self._member_index].key_value, method_name
-                )
+                member_index = self._member_index if only_index is None else only_index
+                method: Callable[..., Awaitable[Any]] = getattr(self._members[member_index].key_value, method_name)
                 call = method(request, timeout=deadline - loop.time(), metadata=METADATA)
-                attempts[asyncio.ensure_future(call)] = self._member_index
+                attempts[asyncio.ensure_future(call)] = member_index
                 finished, _ = await asyncio.wait(attempts, timeout=hedge_delay, return_when=asyncio.FIRST_COMPLETED)
                 for attempt in finished:
                     member_index = attempts.pop(attempt)
@@ -217,6 +225,9 @@ class EtcdStore:
                         if error_type := _ERROR_TYPES.get(rpc_error.details()):
                             raise error_type(error) from None
                     else:
+                        if method_name == "Txn" and _has_corrupt_head(response):
+                            error = f"{self._members[member_index].name}: its database has a corrupt head"
+                            continue
                         self._member_index = member_index
                         return response
                 self._member_index = (self._member_index + 1) % len(self._members)

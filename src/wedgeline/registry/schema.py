@@ -1,12 +1,14 @@
 """What the registry stores in etcd and in packed parts. docs/registry-format.md describes it.
 
 Every value is one byte of format version, then MessagePack. Fields are positional: add new ones last, with a default.
+From format 3 on, a value in etcd ends with the XXH3-64 of its MessagePack. The checksum of a part is in its pointer.
 """
 
 import enum
 from typing import Any, ClassVar, TypeVar
 
 import msgspec
+import xxhash
 from pyroaring import BitMap
 
 from wedgeline.errors import RegistryMismatchError
@@ -18,13 +20,23 @@ from wedgeline.protocol.records import ObjectPointer, RecordSet, decode_bitmap
 
 FORMAT_VERSION = 3
 OLDEST_FORMAT_VERSION = 1
+CHECKSUM_FORMAT_VERSION = 3
+CHECKSUM_SIZE = 8
 HEAD_KEY = b"wedgeline/head"
 
 _Value = TypeVar("_Value")
 
 
 def encode_stored(value: object) -> bytes:
-    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(value)
+    body = msgspec.msgpack.encode(value)
+    checksum = xxhash.xxh3_64_digest(body) if getattr(value, "HAS_CHECKSUM", False) else b""
+    return b"".join((bytes([FORMAT_VERSION]), body, checksum))
+
+
+def is_corrupt(data: bytes) -> bool:
+    """Whether the checksum shows that a value of etcd has changed. A valid one contradicts an older version byte."""
+    has_valid_checksum = xxhash.xxh3_64_digest(memoryview(data)[1:-CHECKSUM_SIZE]) == data[-CHECKSUM_SIZE:]
+    return not data or (data[0] <= FORMAT_VERSION and has_valid_checksum != (data[0] >= CHECKSUM_FORMAT_VERSION))
 
 
 def decode_stored(data: bytes, value_type: type[_Value]) -> _Value:
@@ -32,12 +44,18 @@ def decode_stored(data: bytes, value_type: type[_Value]) -> _Value:
         raise RegistryMismatchError(
             f"the registry holds format version {data[0]}, expected {FORMAT_VERSION}; upgrade wedgeline on this node"
         )
-    return msgspec.msgpack.decode(memoryview(data)[1:], type=value_type)
+    body = memoryview(data)[1:]
+    if data[0] >= CHECKSUM_FORMAT_VERSION and getattr(value_type, "HAS_CHECKSUM", False):
+        if is_corrupt(data):
+            raise msgspec.DecodeError("the checksum of the value does not match")
+        body = body[:-CHECKSUM_SIZE]
+    return msgspec.msgpack.decode(body, type=value_type)
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):
     """The value that every transaction compares and replaces."""
 
+    HAS_CHECKSUM: ClassVar[bool] = True
     registry_id: str
     position: Position
     first_batch: int  # Of this epoch. It is random, so that an epoch that is reused after a rollback is detected.
@@ -45,11 +63,13 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
     node_name: str | None  # None after a recovery: any coordinator may take over at once.
     recovery_epoch: int = 0  # Earlier epochs may have lost writes, and an operator has accepted that.
     halt_reason: str | None = None
+    digest: int | None = None  # Of all records. None until the first load of a registry of format 1 or 2.
 
 
 class Record(msgspec.Struct, array_like=True, gc=False):
     """A value whose key is its `KIND` and its first `KEY_FIELD_COUNT` fields."""
 
+    HAS_CHECKSUM: ClassVar[bool] = True
     KIND: ClassVar[str]
     KEY_FIELD_COUNT: ClassVar[int] = 1
     PAGE_SIZE: ClassVar[int] = 1000  # Keys in one read.
@@ -323,6 +343,7 @@ class StoredLease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     worker_id: str
     duration: float
     fingerprint: str | None = None  # Stored only if the run was not pinned at the grant.
+    result: ObjectPointer | None = None  # The only one that may be written and committed, once it has a permit.
 
 
 class StoredGroups(msgspec.Struct, frozen=True, array_like=True, gc=False):

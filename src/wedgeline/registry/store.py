@@ -29,7 +29,8 @@ class ReadPage:
     prefix: bytes
     start_key: bytes
     limit: int
-    revision: int
+    revision: int  # 0: the member's latest.
+    member_index: int | None = None  # The only member to ask. None: any.
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,6 +43,7 @@ class HeadValue:
 class Page:
     values: dict[bytes, bytes]  # By key, in key order.
     next_key: bytes | None  # None after the last page.
+    revision: int = 0  # The member's latest.
 
 
 StoreRequest = ReadHead | Transaction | ReadPage

@@ -7,6 +7,7 @@ from tests.unit.registry.harness import PACK_DELAY, Harness
 from tests.unit.registry.test_run_control import exclude_frames, list_frame_numbers
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
+from wedgeline.registry.dump import update_digest
 from wedgeline.registry.runs.exclusion import BLOCK_SIZE
 
 
@@ -49,6 +50,7 @@ def test_reported_gap_blocks_its_wedge_by_default(admin, run):
 def test_successor_repeats_an_exclusion_that_was_not_stored(harness, admin, excluding_run):
     report_gaps(admin, send_frames(admin, excluding_run, range(1, 10), is_final=False), [0])
     harness.store.values = {key: value for key, value in harness.store.values.items() if b"/exclusion/" not in key}
+    harness.store.values = update_digest(harness.store.values)
     harness.restart_coordinator()
     assert list_frame_numbers(admin.claim_wedge()) == list(range(1, 10))
 

@@ -14,6 +14,7 @@ from wedgeline.client.run import Run
 from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.records import ObjectPointer, Series, decode_bitmap, pack_rows
+from wedgeline.registry.dump import update_digest
 from wedgeline.registry.replicas.orphans import TOMBSTONE_SECONDS
 from wedgeline.registry.schema import MembershipRecord, decode_stored, encode_stored
 
@@ -452,6 +453,7 @@ def test_deletion_waits_for_receivers_whose_first_sync_the_dump_lacks(harness, a
     dump = dict(harness.store.values)
     membership = decode_stored(dump[MembershipRecord.format_key()], MembershipRecord)
     dump[membership.key] = encode_stored(MembershipRecord(1, [(info, None) for info, _ in membership.receivers[1:]]))
+    dump = update_digest(dump)
     admin.save_frames(run, range(10))
     for receiver in harness.receivers[:2]:
         receiver.stop()
