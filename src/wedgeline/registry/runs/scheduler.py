@@ -62,7 +62,6 @@ class Lease:
     start_time: float
     deadline: float
     unreadable_run_ids: tuple[int, ...] = ()  # From the claim. Not persisted.
-    result: ObjectPointer | None = None  # The one that it has a permit for.
 
 
 def select_weighted(weights: dict[int, int], credits: dict[int, int]) -> int:
@@ -243,14 +242,15 @@ class Scheduler:
         if lease := self._find_lease_for_result(request.wedge_index, pointer):
             if lease.terms.client_id != call.client_id:
                 raise StaleTokenError(f"token {pointer.object_id} belongs to the lease of another client")
-            lease.result = pointer
+            lease.terms = lease.wedge.lease = msgspec.structs.replace(lease.terms, result=pointer)
+            self._state.batches.put_record(lease.wedge)
         return control.WritePermit(compute_write_permit(self._state.settings.admin_key, pointer))
 
     def _find_lease_for_result(self, wedge_index: int, pointer: ObjectPointer) -> Lease | None:
         """Return None if `pointer` is the accepted result. Raise unless that or an open lease allows it."""
         lease = self._find_lease(pointer.collection_id, wedge_index, pointer.object_id)
         if lease:
-            expected = lease.result or pointer
+            expected = lease.terms.result or pointer
         else:
             expected = self._get_winning_result(pointer.collection_id, wedge_index, pointer.object_id).pointer
         if pointer != expected:
