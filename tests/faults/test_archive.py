@@ -225,3 +225,4 @@ def test_only_hits_are_kept_and_the_others_are_listed(cluster, client, archive, 
         assert file["/entry/frames/gaps"][0].tolist() == (5, 6, b"discarded: no hit")
     status = process_run(client, run.reprocess("again")).get_status()
     assert (status.is_complete, status.completed_frame_count, status.excluded_frame_count) == (True, 11, 49)
+    assert status.omitted_non_hit_count == 49

@@ -97,10 +97,12 @@ def _render_groups(run: RunStatus) -> Iterator[RenderableType]:
             render_text(name),
             f"{group.frame_count:,}",
             f"{group.hit_count:,}",
-            f"{group.hit_count / group.frame_count:.1%}",
+            indicators.format_group_hit_rate(run, group),
             *((indicators.NO_VALUE,) * len(indexing_cells) if is_indexed_by_stage else indexing_cells),
         )
     yield table
+    if run.omitted_non_hit_count:
+        yield render_text(indicators.describe_omitted_non_hits(run))
     if OVERFLOW_GROUP in run.groups:
         yield render_text(
             f"{run.group_by} has more than {MAX_GROUP_COUNT} values; {OVERFLOW_GROUP} sums the later ones"

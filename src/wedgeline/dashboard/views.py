@@ -182,8 +182,8 @@ def _format_share(count: int, total_count: int) -> str:
     return f"{count / total_count:.1%}" if total_count else indicators.NO_VALUE
 
 
-def _format_group_row(label: str, own: GroupStatus, indexing: GroupStatus | None) -> list[str]:
-    row = [label, f"{own.frame_count:,}", f"{own.hit_count:,}", _format_share(own.hit_count, own.frame_count)]
+def _format_group_row(label: str, own: GroupStatus, hit_rate: str, indexing: GroupStatus | None) -> list[str]:
+    row = [label, f"{own.frame_count:,}", f"{own.hit_count:,}", hit_rate]
     if indexing is None:
         return row + [indicators.NO_VALUE] * 3
     rate = _format_share(indexing.indexed_count, indexing.hit_count)
@@ -207,12 +207,22 @@ def create_group_table(run: RunStatus, indexing_run: RunStatus | None) -> GroupT
         is_joinable = OVERFLOW_GROUP not in {*run.groups, *indexing_groups}
     if OVERFLOW_GROUP in run.groups:
         notes.append(f"there are more than {MAX_GROUP_COUNT} values, and {OVERFLOW_GROUP} sums the later ones")
+    if run.omitted_non_hit_count:
+        notes.append(indicators.describe_omitted_non_hits(run))
     rows = [
-        _format_group_row(name, group, indexing_groups.get(name, GroupStatus()) if is_joinable else None)
+        _format_group_row(
+            name,
+            group,
+            indicators.format_group_hit_rate(run, group),
+            indexing_groups.get(name, GroupStatus()) if is_joinable else None,
+        )
         for name, group in run.groups.items()
     ]
     indexing_total = sum(indexing_groups.values(), GroupStatus()) if indexing_run else None
-    total_row = _format_group_row("All frames", sum(run.groups.values(), GroupStatus()), indexing_total)
+    total = sum(run.groups.values(), GroupStatus(run.omitted_non_hit_count))
+    total_row = _format_group_row(
+        "All frames", total, _format_share(total.hit_count, total.frame_count), indexing_total
+    )
     return GroupTable("; ".join(notes), GROUP_COLUMNS, [total_row, *rows])
 
 

@@ -10,6 +10,7 @@ from wedgeline.health.demand import is_read_bound
 from wedgeline.health.findings import SEVERITIES, shorten_reason
 from wedgeline.health.history import RECENT_SECONDS
 from wedgeline.health.run_rules import UNCONFIRMED_TITLES, is_ingesting
+from wedgeline.protocol.groups import GroupStatus
 from wedgeline.protocol.limits import MAX_COUNTER_COUNT
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import (
@@ -126,7 +127,7 @@ def get_counter_key(name: str) -> str:
 
 def compute_recent_rate(run: RunStatus, name: str) -> float | None:
     """Return the counter's value for each frame, over the latest results."""
-    if name not in run.recent_counters or not run.recent_frame_count:
+    if name not in run.recent_counters or not run.recent_frame_count or run.omitted_non_hit_count:
         return None
     return run.recent_counters[name] / run.recent_frame_count
 
@@ -135,17 +136,31 @@ def _format_rate(run: RunStatus, name: str, rate: float) -> str:
     return f"{rate:.1%}" if 0 <= run.counters[name] <= run.completed_frame_count else f"{rate:.3g}/frame"
 
 
+def _count_rated_frames(run: RunStatus, name: str) -> int:
+    """A discarded frame is known not to be a hit. Its other counters are unknown."""
+    return run.completed_frame_count + (run.omitted_non_hit_count if name == "hits" else 0)
+
+
+def format_group_hit_rate(run: RunStatus, group: GroupStatus) -> str:
+    is_known = group.frame_count and not run.omitted_non_hit_count
+    return f"{group.hit_count / group.frame_count:.1%}" if is_known else NO_VALUE
+
+
+def describe_omitted_non_hits(run: RunStatus) -> str:
+    return f"{format_count(run.omitted_non_hit_count, 'discarded non-hit')} in no group, so the groups have no hit rate"
+
+
 def format_mean_rate(run: RunStatus, name: str) -> str:
     if name not in run.counters or not run.completed_frame_count:
         return NO_VALUE
-    return _format_rate(run, name, run.counters[name] / run.completed_frame_count)
+    return _format_rate(run, name, run.counters[name] / _count_rated_frames(run, name))
 
 
 def _describe_counter(run: RunStatus, name: str) -> Indicator:
     label, mean = "Hit rate" if name == "hits" else name, format_mean_rate(run, name)
     if mean == NO_VALUE:
         return Indicator(label, NO_VALUE, f"no {name} counter so far")
-    total = f"{run.counters[name]:,} in {format_count(run.completed_frame_count, 'frame')}"
+    total = f"{run.counters[name]:,} in {format_count(_count_rated_frames(run, name), 'frame')}"
     if run.is_finished or (rate := compute_recent_rate(run, name)) is None:
         return Indicator(label, mean, f"mean, {total}")
     period = f"last {RECENT_SECONDS:g} s" if run.seconds_since_result < RECENT_SECONDS else "last results"

@@ -171,6 +171,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     archived_frame_count: int = 0  # In a verified file of `wedgeline archive`.
     released_frame_count: int = 0  # No longer on the receivers. Each is archived or discarded.
     discarded_frame_count: int = 0  # Left out of the archive by `--keep hits`.
+    omitted_non_hit_count: int = 0  # Discarded before their wedge was processed. They count in rates, but in no group.
     hit_frame_count: int = 0  # Marked by complete results.
     unverified_result_count: int = 0  # Results that are not known to account for every frame of their wedge.
     unmarked_wedge_count: int = 0  # Results that mark no frames or may be incomplete. They permit no discard.

@@ -5,9 +5,12 @@ import pytest
 from pyroaring import BitMap
 
 from tests.unit.registry.harness import PACK_DELAY
+from wedgeline.dashboard.views import create_group_table
 from wedgeline.errors import InvalidRequestError, StaleTokenError
+from wedgeline.health.indicators import NO_VALUE, format_mean_rate
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import MISSING_GROUP, OVERFLOW_GROUP, FrameGroup, GroupStatus
+from wedgeline.protocol.status import DISCARDED_REASON
 
 
 def create_group(frames, indexed_count=0, crystal_count=0):
@@ -89,3 +92,17 @@ def test_first_64_values_in_commit_order_keep_their_counts_through_takeovers_and
 
 def test_reprocessed_run_inherits_the_key(admin):
     assert admin.create_run("second", source=create_grouped_run(admin, 10)).group_by == "key"
+
+
+def test_discarded_non_hits_count_in_the_hit_rate_of_the_run_and_of_no_group(admin):
+    run = create_grouped_run(admin, 20)
+    discarded_frames = BitMap(range(20)) - BitMap([10, 11])  # As a restore excludes them.
+    admin.wait_for_reply(control.ExcludeFrames(run.run_id, discarded_frames.serialize(), DISCARDED_REASON))
+    request = format_commit(admin, admin.claim_wedge(), {"a": create_group([10, 11])}, [10, 11])
+    admin.wait_for_reply(msgspec.structs.replace(request, counters={"hits": 2}))
+    status = admin.get_status(run)
+    assert format_mean_rate(status, "hits") == "10.0%"
+    assert [row[:4] for row in create_group_table(status, None).rows] == [
+        ["All frames", "20", "2", "10.0%"],
+        ["a", "2", "2", NO_VALUE],
+    ]

@@ -16,6 +16,7 @@ from wedgeline.errors import UnavailableError
 from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.protocol.groups import GroupStatus, add_group_counts
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.protocol.status import DISCARDED_REASON
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.activity import WorkerActivity
@@ -221,6 +222,13 @@ class Run:
             self._counted_short_wedges.add(index)
             self._omitted_frame_count += wedge_size - len(self.get_wedge_frames(index))
         return len(self.completed) * wedge_size - self._omitted_frame_count
+
+    def count_omitted_non_hits(self) -> int:
+        """Count the discarded frames that processing has passed. The rates of a stage are shares of the hits alone."""
+        if self.info.parent_run_id is not None or DISCARDED_REASON not in self.exclusions:
+            return 0
+        frames = bitmaps.expand_blocks(self.completed | bitmaps.create_range(0, self.watermark), self.info.wedge_size)
+        return frames.intersection_cardinality(self.exclusions[DISCARDED_REASON])
 
     def find_optional_frames(self) -> BitMap:
         """Return the frames whose absence blocks no wedge. A wedge of a stage also needs the frames of its parent's."""

@@ -53,7 +53,7 @@ class Overview:
         runs = [run for run in self._state.runs.values() if request.text.lower() in run.info.name.lower()]
         runs.sort(key=lambda run: -run.run_id)
         if request.is_sorted_by_hit_rate:
-            runs.sort(key=lambda run: -run.counters.get("hits", -math.inf) / max(run.count_completed_frames(), 1))
+            runs.sort(key=_compute_hit_rate, reverse=True)
         page = runs[request.offset : request.offset + request.limit]
         return control.RunSearchResult([self._summarize_run(run) for run in page], len(runs))
 
@@ -140,3 +140,7 @@ class Overview:
         status = self._reporter.describe_run(run, GAP_LIMIT)
         del status.failing_wedges[FAILING_WEDGE_LIMIT:]
         return status
+
+
+def _compute_hit_rate(run: Run) -> float:
+    return run.counters.get("hits", -math.inf) / max(run.count_completed_frames() + run.count_omitted_non_hits(), 1)

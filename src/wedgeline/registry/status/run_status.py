@@ -123,6 +123,7 @@ class RunReporter:
             wedge_count=wedge_count,
             completed_wedge_count=len(run.completed),
             completed_frame_count=run.count_completed_frames(),
+            omitted_non_hit_count=run.count_omitted_non_hits(),
             backlog_wedge_count=run.backlog_wedge_count,
             leased_wedge_count=len(run.leased),
             failing_wedge_count=len(run.failing),
