@@ -5,7 +5,8 @@ Rules:
 - Every unanswered call is repeated on each new route.
 - A route is never closed before another has answered, because closing it would revoke the client's leases.
 - A route that answers no `Ping` gives way to any route to the same coordinator. One that answers, but confirms no call,
-  gives way only to a higher epoch. A relay also gives way to a direct route.
+  gives way only to a higher epoch. A relay also gives way to a direct route. A new connection along the path of the
+  present route must first carry a large `Ping` both ways, because that path may drop only large packets.
 - Pings and searches add load to a coordinator that is merely busy. The timers of a client that claims wedges are
   therefore longer in proportion to the number of clients, which bounds that load. Senders and receivers keep theirs.
 
@@ -153,6 +154,7 @@ class ControlChannel:
             self._search.problems[self.route.node_name] = describe_error(error)
             self._actions.append(CloseConnection(connection_id))
             self.route = None
+            self._search.suspect_names = set()
             self._search.stop_rounds()  # The next search starts at once, and without backoff.
         elif connection_id in self._search.probes:
             self._search.fail_probe(connection_id, error)
@@ -247,6 +249,7 @@ class ControlChannel:
                 if len(call.encoded_request) > LARGE_REQUEST_SIZE or self._search.time_scale > 1:
                     call.pong_timeout = min(2 * call.pong_timeout, MAX_PONG_TIMEOUT)
         self.route = route
+        self._search.suspect_names = {route.node_name, route.active_name}
         self._search.problems[route.node_name] = "active, but has not confirmed the request"
         if route.is_relay:
             self._search.problems[route.node_name] = (

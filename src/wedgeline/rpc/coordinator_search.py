@@ -17,6 +17,7 @@ from wedgeline.transport.connection import describe_error
 PROBE_TIMEOUT = 2.0
 MAX_PROBE_TIMEOUT = 16.0
 RELAY_DELAY = 0.1
+PROBE_PADDING = bytes(10 << 10)  # Larger than a jumbo frame.
 MIN_ROUND_INTERVAL = 0.1
 MAX_ROUND_INTERVAL = 1.0
 ROUND_BACKOFF = 1 / 8  # The interval between two rounds, as a fraction of the duration of the search.
@@ -56,6 +57,8 @@ class CoordinatorSearch:
         # A handshake that its client has given up still costs the server, so retries could keep a busy one saturated.
         self.doubles_probe_timeouts = False
         self._probe_timeouts: dict[tuple[str, bool], float] = {}  # By node name and `is_relay`, until a route is found.
+        # A path that drops large packets answers a small `Ping`. These nodes must prove that theirs does not.
+        self.suspect_names: set[str] = set()
         self.problems: dict[str, str] = {}  # By node name.
         self._authentication_errors: dict[str, AuthenticationError] = {}
         self._connection_ids = itertools.count()
@@ -110,7 +113,7 @@ class CoordinatorSearch:
             connection_id = next(self._connection_ids)
             self.probes[connection_id] = Probe(node_name, now + self._get_probe_timeout(node_name, False))
             self._emit_action(OpenConnection(connection_id, node_name))
-            self._send_request(connection_id, control.Ping())
+            self._send_request(connection_id, control.Ping(PROBE_PADDING if node_name in self.suspect_names else b""))
 
     def accept_probe(self, connection_id: int) -> None:
         """Leave the connection open for the caller."""

@@ -12,6 +12,7 @@ from wedgeline.protocol.codec import MessageParser
 from wedgeline.protocol.handshake import CHALLENGE, ClientHandshake
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.transport.connection import Endpoint, configure_socket
+from wedgeline.transport.resolver import resolve_host_async
 
 READ_SIZE = 1 << 18
 
@@ -20,7 +21,7 @@ _Message = TypeVar("_Message")
 
 async def open_stream(endpoint: Endpoint, credential: Credential) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
     """Connect and authenticate. The caller sets the timeout."""
-    reader, writer = await asyncio.open_connection(endpoint.host, endpoint.port, limit=READ_SIZE)
+    reader, writer = await _connect_stream(endpoint)
     try:
         configure_socket(writer.get_extra_info("socket"))
         handshake = ClientHandshake(credential, endpoint.name)
@@ -34,6 +35,14 @@ async def open_stream(endpoint: Endpoint, credential: Credential) -> tuple[async
         await abort_stream(reader, writer)
         raise
     return reader, writer
+
+
+async def _connect_stream(endpoint: Endpoint) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    *addresses, last_address = await resolve_host_async(endpoint.host)
+    for address in addresses:
+        with contextlib.suppress(OSError):
+            return await asyncio.open_connection(address, endpoint.port, limit=READ_SIZE)
+    return await asyncio.open_connection(last_address, endpoint.port, limit=READ_SIZE)
 
 
 async def abort_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -24,6 +24,7 @@ from wedgeline.protocol.handshake import CHALLENGE, ClientHandshake
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.records import Payload
 from wedgeline.transport.memory import allocate_bytes
+from wedgeline.transport.resolver import resolve_host
 
 CONNECT_TIMEOUT = 2.0
 DEAD_LINK_TIMEOUT = 10  # Seconds without a TCP acknowledgment, or with a zero window, until the kernel gives up.
@@ -94,6 +95,14 @@ def describe_error(error: BaseException) -> str:
     return (error.strerror if isinstance(error, OSError) else None) or str(error)
 
 
+def _connect_socket(endpoint: Endpoint, timeout: float) -> socket.socket:
+    *addresses, last_address = resolve_host(endpoint.host)
+    for address in addresses:
+        with contextlib.suppress(OSError):
+            return socket.create_connection((address, endpoint.port), timeout)
+    return socket.create_connection((last_address, endpoint.port), timeout)
+
+
 class Connection:
     """One thread may send while another receives. Any thread may call `shutdown`."""
 
@@ -103,7 +112,7 @@ class Connection:
     @classmethod
     def open(cls, endpoint: Endpoint, credential: Credential, timeout: float = CONNECT_TIMEOUT) -> "Connection":
         """Connect and authenticate. `timeout` stays in force until `set_timeouts` is called."""
-        connection = cls(socket.create_connection((endpoint.host, endpoint.port), timeout))
+        connection = cls(_connect_socket(endpoint, timeout))
         try:
             connection.socket.setblocking(True)
             configure_socket(connection.socket)

@@ -1,5 +1,7 @@
 """`ControlChannel` against three model nodes, on a virtual clock."""
 
+import math
+
 import pytest
 
 from wedgeline.errors import AuthenticationError
@@ -17,6 +19,8 @@ class ModelNetwork:
         self.now = 0.0
         self.active_name, self.epoch = "a", 1
         self.unreachable_names = set()  # From the client only.
+        self.size_limits = {}  # In bytes, by name. A larger request blocks a connection to that node for good.
+        self.blocked_connection_ids = set()
         self.errors = {}  # Raised by a connection to the node, by name.
         self.confirms_calls = True
         self.client_count = 1
@@ -43,7 +47,9 @@ class ModelNetwork:
             del self.paths[action.connection_id]
         elif (path := self.paths[action.connection_id])[0] in self.errors:
             self.channel.fail_connection(action.connection_id, self.errors[path[0]])
-        elif path[0] not in self.unreachable_names:
+        elif len(action.call.request) > self.size_limits.get(path[0], math.inf):
+            self.blocked_connection_ids.add(action.connection_id)
+        elif path[0] not in self.unreachable_names and action.connection_id not in self.blocked_connection_ids:
             self._answer_call(action.connection_id, path, action.call)
 
     def _answer_call(self, connection_id, path, call):
@@ -141,3 +147,15 @@ def test_worker_abandons_ever_fewer_handshakes_with_nodes_that_do_not_answer():
     network.start_call(control.ClaimWedge("key", "worker", "p", "v1", 10, 0))
     network.advance_time(29)
     assert network.connection_count == 3 * 4  # With timeouts of 2, 4, 8 and 16 s.
+
+
+@pytest.mark.parametrize("limited_names", ["a", "ab"])
+def test_path_that_drops_large_packets_gives_way_to_a_relay(network, limited_names):
+    network.size_limits = dict.fromkeys(limited_names, 1500)
+    for call_count in (1, 2, 3):
+        network.start_call(control.GetRun("x" * 2000))
+        network.advance_time(5)
+        assert network.replies == [control.Done()] * call_count
+    network.size_limits = {}
+    network.advance_time(6)
+    assert not network.channel.route.is_relay
