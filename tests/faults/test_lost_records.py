@@ -104,3 +104,39 @@ def test_archive_keeps_the_results_of_a_deleted_run_that_a_restore_brings_back(c
             assert (index.results, index.missing_wedges, index.lost_wedges) == ([], [], [(0, 1)])
         assert (tmp_path / "results").read_bytes() == b"<result 0><result 1>"
         assert not find_paths(tmp_path, "*.superseded-*")
+
+
+@pytest.mark.usefixtures("default_registry_timeout")
+@pytest.mark.parametrize("is_other_receiver_down", [False, True])
+def test_iterator_that_finds_a_loss_yields_the_intact_records_first(create_cluster, is_other_receiver_down):
+    cluster = create_cluster(receiver_count=2)
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", "processor", wedge_size=2)
+        with run.open_sender() as sender:
+            sender.send_frames(0, map(create_payload, range(8)))
+        for _ in range(4):
+            lease = client.claim_wedge("processor", timeout=60, lease_duration=600)
+            lease.commit(b"<result %d>" % lease.wedge_index)
+        for name in ("receiver-0", "receiver-1"):  # Empties their caches.
+            cluster.signal_node(name, signal.SIGKILL)
+            cluster.start_node(name)
+        if is_other_receiver_down:
+            name = cluster.add_receiver()
+            wait_until(lambda: sum(receiver.is_up for receiver in client.get_status().receivers) == 3)
+            cluster.signal_node(name, signal.SIGKILL)
+        wait_until(lambda: sum(receiver.is_up for receiver in client.get_status().receivers) == 2)
+        corrupt_every_copy(cluster, create_payload(1))
+        corrupt_every_copy(cluster, b"<result 1>")
+
+        def list_records(iterator, message):
+            payloads = []
+            with pytest.raises(wedgeline.UnavailableError, match=message):
+                payloads.extend(record.payload for record in iterator)
+            return payloads
+
+        frames = list_records(run.iter_frames(range(8), timeout=8), "frame 1 of run")
+        assert frames == [create_payload(number) for number in range(8) if number != 1]
+        if is_other_receiver_down:  # It might return with the result, which a later cursor would then skip.
+            assert list_records(run.iter_results(after=0, timeout=8), "object") == [b"<result 0>"]
+        results = list_records(run.iter_results(None if is_other_receiver_down else 0, timeout=8), "wedges 1 ")
+        assert results == [b"<result 0>", b"<result 2>", b"<result 3>"]

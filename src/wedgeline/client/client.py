@@ -1,11 +1,12 @@
 """The entry point of the library."""
 
 import functools
-import math
 import os
 import secrets
 import socket
+import threading
 import time
+import weakref
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -18,7 +19,7 @@ from wedgeline.client.stage import Stage
 from wedgeline.config import ClusterConfig, load_config
 from wedgeline.errors import RunExistsError, RunNotFoundError
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import validate_name
+from wedgeline.protocol.limits import convert_timeout, validate_name, validate_type
 from wedgeline.protocol.records import Payload
 from wedgeline.protocol.status import ClusterStatus
 from wedgeline.rpc.record_client import RecordClient
@@ -53,6 +54,7 @@ class Client:
         self.records = RecordClient(credential, self.registry.get_membership)
         self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
         self._archive_access = ArchiveAccess(archive_directory)
+        self._cancellations = weakref.WeakValueDictionary[str, threading.Event]()  # Of the waiting claims, by key.
         self._first_run_info: control.RunInfo | None = None  # From the first grant.
         self._get_run_info = functools.lru_cache(256)(self._fetch_run_info)
 
@@ -91,9 +93,11 @@ class Client:
         """
         request = build_run_request(name, processor, wedge_size, metadata or {}, expected_frame_count, on_gap, group_by)
         all_attachments = attachments = attachments or {}
+        validate_type("attachments", attachments, Mapping)
         if image_format is not None:
-            from wedgeline.formats.image_format import encode_attachments  # Imports NumPy, which is slow.
+            from wedgeline.formats.image_format import ImageFormat, encode_attachments  # Imports NumPy, which is slow.
 
+            validate_type("image_format", image_format, ImageFormat)
             all_attachments = {**attachments, **encode_attachments(image_format, attachments)}
         stage_requests = build_stage_requests(request, all_attachments, stages)
         try:
@@ -144,7 +148,11 @@ class Client:
         Wedges that are only in an archive which this host cannot read are left to other workers.
         `writes_drafts` is for `wedgeline worker`: it makes archivers wait for the draft of the wedge.
         """
-        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        deadline = time.monotonic() + convert_timeout(timeout)
+        is_cancelled = threading.Event()
+        if request_key:
+            validate_type("request_key", request_key, str)
+            self._cancellations[request_key] = is_cancelled
         while True:
             remaining_seconds = max(deadline - time.monotonic(), 0)
             request = control.ClaimWedge(
@@ -160,7 +168,7 @@ class Client:
             )
             grace_seconds = max(remaining_seconds - request.wait_seconds, CLAIM_GRACE_SECONDS)
             try:
-                reply = self.registry.call_any(request, None if timeout is None else grace_seconds)
+                reply = self.registry.call_any(request, grace_seconds)
                 if isinstance(reply, control.Grant):
                     self._archive_access.add_local_paths(reply)
                     lease = Lease(self.registry, self.records, self._get_granted_run(reply), reply)
@@ -174,12 +182,14 @@ class Client:
                 self.cancel_claim(request.request_key)
                 raise
             assert isinstance(reply, control.NoWork)
-            if remaining_seconds <= MAX_WAIT_SECONDS or time.monotonic() >= deadline or request_key:
+            if remaining_seconds <= MAX_WAIT_SECONDS or time.monotonic() >= deadline or is_cancelled.is_set():
                 self.last_refusal = reply
                 return None
 
     def cancel_claim(self, request_key: str) -> None:
         """Withdraw a claim in the background. If it was granted already, the lease is released."""
+        if is_cancelled := self._cancellations.get(str(request_key)):
+            is_cancelled.set()
         self.registry.start_call(control.CancelClaim(request_key))
 
     def get_status(self, timeout: float = DEFAULT_TIMEOUT) -> ClusterStatus:

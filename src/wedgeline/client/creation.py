@@ -10,8 +10,9 @@ from wedgeline.client.run_reader import RunReader
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import control, limits
+from wedgeline.protocol.codec import convert_number
 from wedgeline.protocol.groups import validate_group_key
-from wedgeline.protocol.limits import validate_name, validate_range
+from wedgeline.protocol.limits import convert_timeout, validate_name, validate_range
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum
 from wedgeline.rpc.record_client import RecordClient
@@ -29,10 +30,16 @@ class StageRequest(NamedTuple):
 
 def _encode_metadata(metadata: Mapping[str, Any]) -> bytes:
     try:
-        metadata_json = msgspec.json.encode(dict(metadata))
-    except (TypeError, ValueError) as error:
+        metadata_json = msgspec.json.encode(dict(metadata), enc_hook=convert_number)
+        values = [msgspec.json.decode(metadata_json)]
+    except (TypeError, ValueError, RecursionError) as error:
         raise InvalidRequestError(f"metadata is not JSON data: {error}") from None
     validate_range("the size of metadata", len(metadata_json), 0, limits.MAX_METADATA_SIZE)
+    depth = 0
+    while containers := [value for value in values if isinstance(value, dict | list)]:
+        values = [value for parent in containers for value in (parent.values() if isinstance(parent, dict) else parent)]
+        depth += 1
+    validate_range("the nesting depth of metadata", depth, 0, limits.MAX_METADATA_DEPTH)
     return metadata_json
 
 
@@ -48,7 +55,7 @@ def build_run_request(
     validate_name("run name", name)
     validate_range("wedge_size", wedge_size, 1, limits.MAX_WEDGE_SIZE)
     validate_group_key(group_by)
-    if on_gap not in get_args(control.GapPolicy):
+    if not isinstance(on_gap, str) or on_gap not in get_args(control.GapPolicy):
         raise InvalidRequestError(f"on_gap is {on_gap!r:.200}, expected 'wait' or 'exclude'")
     metadata_json = _encode_metadata(metadata)
     return control.CreateRun(
@@ -112,7 +119,7 @@ def register_run(
 
     attachments = _validate_attachments(attachments)
     start_time = time.monotonic()
-    while timeout is None or time.monotonic() - start_time <= max(timeout, DEFAULT_TIMEOUT):
+    while time.monotonic() - start_time <= max(convert_timeout(timeout), DEFAULT_TIMEOUT):
         reservation = reserve_run(request.name, attachments, bool(stages))
         try:
             request = msgspec.structs.replace(

@@ -15,7 +15,7 @@ from wedgeline.client.validation import encode_hit_frames, validate_counters
 from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundError, StaleTokenError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import FrameGroup
-from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
+from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, convert_timeout, validate_range, validate_type
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.records import ROW, ObjectPointer, Payload, Row, decode_bitmap, pack_rows, unpack_rows
 from wedgeline.rpc.record_client import PREFETCH_BYTES, RETRY_DELAY, RecordClient
@@ -169,6 +169,8 @@ class Lease:
 
     def release(self, error: str | None = None, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Give the wedge back. With `error`, the attempt counts as failed, and status shows the text."""
+        if error is not None:
+            validate_type("error", error, str)
         text = error and error[-MAX_TEXT_LENGTH:].encode(errors="replace").decode()
         request = control.ReleaseLease(self.grant.run_id, self.wedge_index, self.token, text)
         self._registry.call(request, control.Done, timeout)
@@ -195,10 +197,10 @@ class Lease:
         """
         if groups is None:
             groups = self._collect_groups(crystal_counts or {}, indexed_frames, timeout)
-        deadline = time.monotonic() + timeout
+        deadline = time.monotonic() + convert_timeout(timeout)
         view = get_byte_view("result", result)
         validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
-        valid_counters = validate_counters(counters or {})
+        valid_counters = validate_counters({} if counters is None else counters)
         encoded_hit_frames = encode_hit_frames(hit_frames, self.frame_numbers)
         pointer = ObjectPointer.create(self.grant.run_id, self.token, view)
         with self._commit_lock:

@@ -18,7 +18,7 @@ from wedgeline.errors import (
     UnavailableError,
 )
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.limits import validate_range
+from wedgeline.protocol.limits import validate_range, validate_type
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import (
     Payload,
@@ -112,8 +112,7 @@ class Run(RunReader):
         return len(decode_bitmap(self._request_exclusion(None, reason, timeout).frames))
 
     def _request_exclusion(self, frames: bytes | None, reason: str, timeout: float | None) -> control.ExcludedFrames:
-        if not isinstance(reason, str):
-            raise InvalidRequestError(f"reason is {type(reason).__name__}, expected a string")
+        validate_type("reason", reason, str)
         validate_range("the length of reason", len(reason), 0, limits.MAX_TEXT_LENGTH)
         request = control.ExcludeFrames(self.info.run_id, frames, reason)
         return self._call(request, control.ExcludedFrames, timeout)
@@ -145,6 +144,8 @@ class Run(RunReader):
         from wedgeline.formats.geometry_correction import replace_geometry  # Imports NumPy, as does the next line.
         from wedgeline.formats.stream_v2 import START_ATTACHMENT
 
+        validate_type("attachments", attachments or {}, Mapping)
+        validate_type("metadata", metadata or {}, Mapping)
         if not (processor or self.processor):
             raise InvalidRequestError(f"run {self.name} has no processor to inherit; name one for run {name!s:.200}")
         inherited = {key: self.attachments[key] for key in self.attachments if key not in (attachments or {})}

@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import math
 import time
 from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -15,12 +14,13 @@ from wedgeline.client.lease import Frame, decode_frame_numbers, iter_table_frame
 from wedgeline.client.object_reader import Attachments, ObjectReader
 from wedgeline.errors import (
     IncompleteRunError,
+    InvalidRequestError,
     UnavailableError,
 )
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.data import BULK_READ_PRIORITY
-from wedgeline.protocol.gaps import format_gaps
-from wedgeline.protocol.limits import validate_range
+from wedgeline.protocol.gaps import format_gaps, get_gap_frames
+from wedgeline.protocol.limits import convert_timeout, convert_to_integer, validate_range, validate_type
 from wedgeline.protocol.records import (
     Row,
     decode_bitmap,
@@ -38,6 +38,7 @@ if TYPE_CHECKING:
 PAGE_SIZE = 50_000
 DAMAGED_PAGE_SIZE = 1000  # After a lost archive file, because each further one costs another page.
 LOSS_POLL_INTERVAL = 0.5
+LOSS_QUERY_TIMEOUT = 10.0
 
 _Reply = TypeVar("_Reply")
 
@@ -67,7 +68,6 @@ class RunReader:
         self.name = info.name
         self.processor = info.processor
         self.wedge_size = info.wedge_size
-        self.metadata: dict[str, Any] = msgspec.json.decode(info.metadata_json)
         request = control.GetArchivedObjects(info.run_id)
         locate_objects = functools.partial(registry.call, request, control.ArchivedObjects)
         self.objects = ObjectReader(records, info, locate_objects, lambda: report_losses(registry, info.run_id))
@@ -82,6 +82,14 @@ class RunReader:
         return self.registry.call(request, reply_type, timeout)
 
     @functools.cached_property
+    def metadata(self) -> dict[str, Any]:
+        """Decoded on first use, so that a run that 0.2.0 stored with deeper nesting can be listed and deleted."""
+        try:
+            return msgspec.json.decode(self.info.metadata_json, type=dict[str, Any])
+        except RecursionError:
+            raise InvalidRequestError(f"the metadata of run {self.name} is nested too deeply to decode") from None
+
+    @functools.cached_property
     def image_format(self) -> "ImageFormat | None":
         """The format that `create_run` was given. It is fetched on first use."""
         from wedgeline.formats.image_format import load_image_format
@@ -90,6 +98,7 @@ class RunReader:
 
     def get_status(self, gap_limit: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> RunStatus:
         """Return the status with every gap, lost frame and excluded frame, or `gap_limit` ranges of each."""
+        gap_limit = None if gap_limit is None else convert_to_integer("gap_limit", gap_limit)
         page_size = PAGE_SIZE if gap_limit is None else min(gap_limit, PAGE_SIZE)
         request = control.GetRunStatus(self.info.run_id, page_size)
         status = self._call(request, control.RunStatusReply, timeout).status
@@ -111,7 +120,7 @@ class RunReader:
 
     def wait_until_complete(self, timeout: float | None = None, allow_gaps: bool = False) -> RunStatus:
         """Wait until the run is finished and every wedge that can have a result has one."""
-        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        deadline = time.monotonic() + convert_timeout(timeout)
         loss_deadline = deadline
         while True:
             wait_seconds = min(max(deadline - time.monotonic(), 0), MAX_WAIT_SECONDS)
@@ -139,21 +148,25 @@ class RunReader:
 
     def get_result(self, wedge_index: int, timeout: float = DEFAULT_TIMEOUT) -> Result | None:
         validate_range("wedge_index", wedge_index, 0, limits.MAX_FRAME_COUNT)
-        reply = self._call(control.GetResult(self.info.run_id, wedge_index), control.ResultList, timeout)
-        if any(entry.is_lost for entry in reply.results):
+        entries = self._list_wedge_results(wedge_index, timeout)
+        if any(entry.is_lost for entry in entries):
             raise UnavailableError(self._describe_lost_results([wedge_index]))
-        return next(self.read_results(reply.results, timeout), None)
+        return next(self.read_results(entries, timeout), None)
+
+    def _list_wedge_results(self, wedge_index: int, timeout: float) -> list[control.AcceptedResult]:
+        return self._call(control.GetResult(self.info.run_id, wedge_index), control.ResultList, timeout).results
 
     def iter_results(
         self, after: int | None = None, follow: bool = False, timeout: float = DEFAULT_TIMEOUT
     ) -> Iterator[Result]:
         """Yield the results after the cursor `after`, in commit order. With `follow`, until the run is drained.
 
-        Results that are lost for good raise `UnavailableError` only after all the others.
+        Lost results raise `UnavailableError` only after all the others. One that a receiver may still bring back
+        raises at once if `after` or `follow` is given, because a caller that resumed at a later cursor would miss it.
         """
-        lost_count, archive_error = 0, None
-        for page in self._iter_result_pages(after or 0, follow, timeout):
-            readable_entries = [entry for entry in page.results if not entry.is_lost]
+        lost_count, archive_error, skipped_wedges = 0, None, BitMap()
+        for page in self._iter_result_pages(0 if after is None else after, follow, timeout):
+            readable_entries = [e for e in page.results if not e.is_lost and e.wedge_index not in skipped_wedges]
             lost_count += page.lost_count + len(page.results) - len(readable_entries)
             while readable_entries:
                 read_count = 0
@@ -165,11 +178,26 @@ class RunReader:
                     if not error.directory_ids:  # The archive is not mounted here, so nothing is known to be lost.
                         raise
                     archive_error, read_count = archive_error or error, read_count + 1
+                except UnavailableError as error:
+                    wedge_index = readable_entries[read_count].wedge_index
+                    lost_wedges = BitMap(self._get_status_after(error, timeout).lost_result_wedges)
+                    if wedge_index not in lost_wedges:
+                        raise
+                    if after is None and not follow:
+                        skipped_wedges |= lost_wedges
+                    elif any(entry.is_lost for entry in self._list_wedge_results(wedge_index, timeout)):
+                        skipped_wedges.add(wedge_index)
+                    else:
+                        raise
+                    remaining = [e for e in readable_entries[read_count:] if e.wedge_index not in skipped_wedges]
+                    lost_count += len(readable_entries) - read_count - len(remaining)
+                    readable_entries[read_count:] = remaining
                 del readable_entries[:read_count]
         if archive_error:
             raise archive_error
         if lost_count:
-            raise UnavailableError(self._describe_lost_results(self.get_status(100, timeout).lost_result_wedges))
+            lost_wedges = skipped_wedges | BitMap(self.get_status(100, timeout).lost_result_wedges)
+            raise UnavailableError(self._describe_lost_results(lost_wedges))
 
     def _describe_lost_results(self, wedge_indexes: Iterable[int]) -> str:
         return (
@@ -202,6 +230,7 @@ class RunReader:
 
     def read_frame(self, frame_number: int, timeout: float = DEFAULT_TIMEOUT) -> bytes | None:
         """Return None if the frame is not saved. A saved frame without a readable copy is an `UnavailableError`."""
+        frame_number = convert_to_integer("frame_number", frame_number)
         frame = next(self._iter_frames(range(frame_number, frame_number + 1), timeout, skips_discarded=False), None)
         return frame.payload if frame else None
 
@@ -210,6 +239,7 @@ class RunReader:
 
         Frames that are lost for good raise `UnavailableError` only after all the others.
         """
+        validate_type("frame_numbers", frame_numbers, range)
         return self._iter_frames(frame_numbers, timeout, skips_discarded=True)
 
     def _iter_frames(self, frame_numbers: range, timeout: float, skips_discarded: bool) -> Iterator[Frame]:
@@ -248,11 +278,32 @@ class RunReader:
                     raise
                 archive_error, first_frame = archive_error or error, min(error.frame_numbers)
                 unreadable_frames.update(error.frame_numbers)
+            except UnavailableError as error:
+                remaining_frames = BitMap(row[0] for row in unpack_rows(page.table) if row[0] >= first_frame)
+                if len(remaining_frames) <= 1 and stop == frame_numbers.stop and not (lost_frames or archive_error):
+                    raise
+                found_frames = get_gap_frames(self._get_status_after(error, timeout).lost_frames)
+                if not remaining_frames or remaining_frames.min() not in found_frames:
+                    raise
+                unreadable_frames |= found_frames
+                lost_frames |= found_frames & BitMap(
+                    range(first_frame, min(frame_numbers.stop, limits.MAX_FRAME_COUNT))
+                )
         if archive_error:
             raise archive_error
         if lost_frames:
             numbers = format_numbers(lost_frames)
-            raise UnavailableError(f"no receiver has a valid copy of frame {numbers} of run {self.name}; send it again")
+            raise UnavailableError(
+                f"no receiver has a valid copy of frame {numbers} of run {self.name}; "
+                "start those that are down, or send it again"
+            )
+
+    def _get_status_after(self, read_error: UnavailableError, timeout: float) -> RunStatus:
+        """Return the status, which knows the losses that the failed read has found. Without it, raise `read_error`."""
+        try:
+            return self.get_status(None, min(convert_timeout(timeout), LOSS_QUERY_TIMEOUT))
+        except UnavailableError:
+            raise read_error from None
 
     def iter_conflicting_frames(self, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
         """Yield the unsaved version of each frame of which the receivers hold two since a registry restore."""
@@ -278,6 +329,7 @@ class RunReader:
         return self._call(control.GetWedgeMap(self.info.run_id), control.WedgeMap, timeout).states
 
     def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[control.ResultList]:
+        after = convert_to_integer("after", after)
         while True:
             request = control.ListResults(self.info.run_id, after, MAX_WAIT_SECONDS if follow else 0)
             page = self._call(request, control.ResultList, timeout)

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -17,6 +16,7 @@ from wedgeline.protocol.gaps import list_intervals
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import Series, count_overlaps, decode_bitmap
 from wedgeline.rpc.connection_pool import receive_reply
+from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
 
@@ -77,7 +77,7 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
         except CONNECTION_ERRORS as error:
             scan.error = describe_error(error)
 
-    executor = ThreadPoolExecutor(max(len(scans), 1))
+    executor = DaemonExecutor(len(scans), "wedgeline-verification")
     try:
         list(executor.map(scan_receiver, scans))
     finally:

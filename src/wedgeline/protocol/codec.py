@@ -22,7 +22,7 @@ PREFIX_SIZE = _PREFIX.size
 _Message = TypeVar("_Message")
 
 
-def _convert_number(value: object) -> int | float:
+def convert_number(value: object) -> int | float:
     """Accept NumPy scalars and subclasses of `int` and `float` from callers."""
     if isinstance(value, numbers.Real):
         return int(value) if isinstance(value, numbers.Integral) else float(value)
@@ -31,7 +31,7 @@ def _convert_number(value: object) -> int | float:
 
 def encode_value(value: object) -> bytes:
     try:
-        return msgspec.msgpack.encode(value, enc_hook=_convert_number)
+        return msgspec.msgpack.encode(value, enc_hook=convert_number)
     except (TypeError, OverflowError, UnicodeEncodeError) as error:
         raise InvalidRequestError(f"cannot encode {type(value).__name__}: {error}") from None
 

@@ -1,5 +1,7 @@
 """Stated limits, and the checks that both clients and servers apply."""
 
+import math
+import operator
 import re
 
 from wedgeline.errors import InvalidRequestError
@@ -11,6 +13,7 @@ MAX_WEDGE_SIZE = 100_000
 MAX_BATCH_RECORD_COUNT = 4096
 MAX_REPORT_ROW_COUNT = 65_536  # Frames in one report of a sender.
 MAX_METADATA_SIZE = 64 << 10  # Encoded as JSON.
+MAX_METADATA_DEPTH = 200  # Well below the recursion limit of a reader.
 MAX_ATTACHMENT_COUNT = 64
 MAX_STAGE_COUNT = 8  # Of one run.
 MAX_FAULT_PAGE_SIZE = 1000
@@ -20,6 +23,7 @@ MAX_TEXT_LENGTH = 4096  # Reasons and fingerprints.
 MAX_PARTITION_COUNT = 4096
 MIN_LEASE_DURATION = 0.1
 MAX_LEASE_DURATION = 3600.0
+MAX_TIMEOUT = 1e8  # Stands for no timeout. Ten times this still fits every clock.
 ARCHIVE_LEASE_DURATION = 10.0
 SCRUB_PAUSE_FACTOR = 50  # The pause after a check of archive files, as a multiple of its duration.
 MAX_DATA_HEADER_SIZE = 128 << 10  # A message to a receiver, without its payload.
@@ -49,5 +53,30 @@ def validate_stage_names(names: list[str], parent_processor: str | None) -> None
 
 
 def validate_range(parameter: str, value: float, minimum: float, maximum: float) -> None:
-    if not minimum <= value <= maximum:
+    try:
+        is_valid = minimum <= value <= maximum
+    except (TypeError, ValueError):
+        raise InvalidRequestError(f"{parameter} is {value!r:.200}, expected a number") from None
+    if not is_valid:
         raise InvalidRequestError(f"{parameter} is {value}, expected {minimum} to {maximum}")
+
+
+def validate_type(parameter: str, value: object, expected_type: type) -> None:
+    if not isinstance(value, expected_type):
+        raise InvalidRequestError(f"{parameter} is {type(value).__name__}, expected {expected_type.__name__}")
+
+
+def convert_to_integer(parameter: str, value: int) -> int:
+    """Return an `int`, because arithmetic on a NumPy integer wraps around."""
+    try:
+        return operator.index(value)
+    except TypeError:
+        raise InvalidRequestError(f"{parameter} is {value!r:.200}, expected an integer") from None
+
+
+def convert_timeout(timeout: float | None) -> float:
+    """Return seconds that every wait accepts. None and infinity give `MAX_TIMEOUT`."""
+    if timeout is None:
+        return MAX_TIMEOUT
+    validate_range("timeout", timeout, -math.inf, math.inf)
+    return float(min(max(timeout, 0), MAX_TIMEOUT))

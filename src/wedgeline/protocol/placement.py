@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_PARTITION_COUNT, validate_range
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_PARTITION_COUNT, convert_to_integer, validate_range
 
 # (exclusive limit on frame size, frames per stripe). Larger frames have a stripe each.
 STRIPE_SIZES = ((8 << 10, 1024), (32 << 10, 256), (128 << 10, 64), (512 << 10, 16))
@@ -44,6 +44,8 @@ class Partition(msgspec.Struct, frozen=True):
     block_size: int = 1
 
     def __post_init__(self) -> None:
+        for name in self.__struct_fields__:
+            msgspec.structs.force_setattr(self, name, convert_to_integer(f"partition {name}", getattr(self, name)))
         validate_range("partition count", self.count, 1, MAX_PARTITION_COUNT)
         validate_range("partition index", self.index, 0, self.count - 1)
         validate_range("partition block_size", self.block_size, 1, MAX_FRAME_COUNT)

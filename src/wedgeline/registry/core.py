@@ -25,7 +25,13 @@ from typing import get_args
 import msgspec
 
 from wedgeline.config import Role
-from wedgeline.errors import AuthenticationError, ProtocolError, RegistryMismatchError, WedgelineError
+from wedgeline.errors import (
+    AuthenticationError,
+    InvalidRequestError,
+    ProtocolError,
+    RegistryMismatchError,
+    WedgelineError,
+)
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import decode_message, encode_message, encode_value
 from wedgeline.protocol.messages import Failure, Position
@@ -203,7 +209,7 @@ class CoordinatorCore:
 
     def receive_call(self, connection_id: int, role: Role, call: control.Call) -> None:
         try:
-            request = decode_message(control.request_decoder, call.request)
+            request = _decode_request(call)
             if type(request) not in WORKER_REQUEST_TYPES and role != Role.ADMIN:
                 raise AuthenticationError(
                     f"the worker credential does not permit {type(request).__name__}; use the admin's cluster file"
@@ -248,7 +254,9 @@ class CoordinatorCore:
             self.close_connection(connection_id)
             self._outputs.append(StartRelay(connection_id, node_name, first_call))
         else:
-            self._answer_at_once(connection_id, call.call_id, self._describe_self())
+            padding = request.padding if isinstance(request, control.Ping) else b""
+            pong = msgspec.structs.replace(self._describe_self(), padding=padding)
+            self._answer_at_once(connection_id, call.call_id, pong)
 
     def recover_from_error(self, error: Exception) -> None:
         """Call after any other method has raised `error`. An unanswered call would be repeated to each successor."""
@@ -519,3 +527,12 @@ class CoordinatorCore:
             self.machine.finish_part_read(request.pointer, outcome)
         else:
             self.machine.finish_part_write(request.pointer, not isinstance(outcome, WedgelineError))
+
+
+def _decode_request(call: control.Call) -> control.Request:
+    """`call` has passed its checksum, so a field that does not decode is a malformed argument of the caller."""
+    try:
+        request: control.Request = decode_message(control.request_decoder, call.request)
+    except ProtocolError as error:
+        raise InvalidRequestError(str(error)) from None
+    return request

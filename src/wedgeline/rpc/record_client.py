@@ -5,7 +5,7 @@ import operator
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 from typing import TypeVar
 
@@ -16,7 +16,7 @@ from wedgeline.config import Credential
 from wedgeline.errors import AuthenticationError, InvalidRequestError, ProtocolError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.columns import list_checksums, list_numbers, list_sizes, split_payloads
-from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_range
+from wedgeline.protocol.limits import MAX_OBJECT_SIZE, convert_timeout, validate_range
 from wedgeline.protocol.placement import (
     OBJECT_STRIPE_SIZE,
     Membership,
@@ -35,6 +35,7 @@ from wedgeline.protocol.records import (
     unpack_rows,
 )
 from wedgeline.rpc.connection_pool import ConnectionPool, QueueTimeoutError, receive_reply
+from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.read_blocks import Block, split_into_blocks
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
@@ -58,7 +59,7 @@ class RecordClient:
     def __init__(self, credential: Credential, get_membership: Callable[[], Membership]) -> None:
         self.connections = ConnectionPool(credential)
         self._get_membership = get_membership
-        self._executor = ThreadPoolExecutor(64, "wedgeline-records")
+        self._executor = DaemonExecutor(64, "wedgeline-records")
         self._failure_times: dict[str, float] = {}
 
     def iter_records(
@@ -78,9 +79,10 @@ class RecordClient:
         Up to `prefetch_bytes`, or one block if that is larger, are fetched ahead of the caller at the receivers' pace.
         `check_missing` gets the rows that a pass over the receivers did not find, on any thread. It may raise to stop.
         """
+        timeout = convert_timeout(timeout)
         placement = Placement(collection_id, primaries, self._get_membership())
         request = data.ReadRecords(collection_id, origin, b"", priority)
-        executor = ThreadPoolExecutor(PREFETCH_REQUEST_COUNT, "wedgeline-prefetch")
+        executor = DaemonExecutor(PREFETCH_REQUEST_COUNT, "wedgeline-prefetch")
         window: deque[tuple[int, Future[Iterator[tuple[int, bytes]]]]] = deque()
         window_bytes = 0
         try:
@@ -112,7 +114,7 @@ class RecordClient:
         """Return once `payload` is synced in two failure domains. One `object_id` must never get two payloads."""
         validate_range("the size of a result or attachment", len(payload), 0, MAX_OBJECT_SIZE)
         pointer = ObjectPointer.create(collection_id, object_id, payload)
-        deadline = time.monotonic() + timeout
+        deadline = time.monotonic() + convert_timeout(timeout)
         problems: dict[str, str] = {}
         confirmed_domains: set[str] = set()
         failure_count = 0

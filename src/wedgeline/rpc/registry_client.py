@@ -14,6 +14,7 @@ import uvloop
 from wedgeline.config import Credential
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
+from wedgeline.protocol.limits import convert_timeout
 from wedgeline.protocol.messages import Failure, Position, unwrap_reply
 from wedgeline.protocol.placement import Membership
 from wedgeline.rpc.control_channel import OutgoingCall
@@ -63,9 +64,10 @@ class RegistryClient:
         return unwrap_reply(self.call_any(request, timeout), reply_type)
 
     def call_any(self, request: control.Request, timeout: float | None = DEFAULT_TIMEOUT) -> control.Reply:
+        timeout = convert_timeout(timeout)
         future = self.start_call(request)
         try:
-            reply = future.result(None if timeout is None else timeout + getattr(request, "wait_seconds", 0))
+            reply = future.result(timeout + getattr(request, "wait_seconds", 0))
         except TimeoutError:
             raise UnavailableError(
                 f"the registry did not answer within {timeout:g} s ({self.describe_problems()}); "
@@ -120,7 +122,7 @@ class RegistryClient:
             self._call_on_loop(self._task.cancel)
             self.is_closed = True
         if threading.current_thread() is not self._thread:
-            self._thread.join(CLOSE_TIMEOUT)  # A host name lookup can delay the end of the loop.
+            self._thread.join(CLOSE_TIMEOUT)
 
     def _call_on_loop(self, function: Callable[..., object], *arguments: object) -> bool:
         """Return False if the client is closed."""

@@ -1,5 +1,6 @@
 """The frame writer: each frame stays in a bounded buffer until it is acknowledged or has failed."""
 
+import logging
 import operator
 import queue
 import secrets
@@ -9,12 +10,19 @@ from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, Literal, Self
 
 import msgspec
-from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, UnavailableError, UnsavedFramesError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import encode_value
-from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_FRAME_SIZE, validate_range
+from wedgeline.protocol.frame_numbers import convert_frame_numbers
+from wedgeline.protocol.limits import (
+    MAX_FRAME_COUNT,
+    MAX_FRAME_SIZE,
+    convert_timeout,
+    convert_to_integer,
+    validate_range,
+    validate_type,
+)
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
@@ -31,10 +39,13 @@ if TYPE_CHECKING:
     from wedgeline.formats.image_format import ImageFormat
     from wedgeline.sender.images import ImagePipeline
 
+logger = logging.getLogger(__name__)
+
 # At 9.9 GB/s, every frame waits out a 0.25 s failover (2.5 GB) on top of 0.1 s of acknowledgment latency.
 DEFAULT_BUFFER_BYTES = 4 << 30
 DEFAULT_FRAME_TIMEOUT = 600.0  # A frame may be irreplaceable, so by default it outlasts the reboot of a host.
 SHED_TIMEOUT = 2.0  # The thread of a closed sender may have ended.
+INTERRUPTS = (KeyboardInterrupt, SystemExit)  # What the handlers of SIGINT and SIGTERM raise.
 
 OverflowPolicy = Literal["block", "refuse"]
 
@@ -64,9 +75,12 @@ class Sender:
         timeout: float | None,
         get_image_format: Callable[[], "ImageFormat | None"],
     ) -> None:
-        if on_overflow not in ("block", "refuse"):
+        if not isinstance(on_overflow, str) or on_overflow not in ("block", "refuse"):
             raise InvalidRequestError(f"on_overflow is {on_overflow!r}, expected 'block' or 'refuse'")
         validate_range("buffer_bytes", buffer_bytes, 1, 1 << 50)
+        buffer_bytes = int(buffer_bytes)
+        validate_type("partition", partition, Partition)
+        timeout = None if timeout is None else convert_timeout(timeout)
         self._registry = registry
         self._run = run
         self._partition = partition
@@ -78,6 +92,7 @@ class Sender:
         self._driver = SenderDriver(registry, run, partition, opened, buffer_bytes, is_blocking, frame_timeout)
         self._intake = self._driver.intake
         self._get_image_format = get_image_format
+        self._thread_state = threading.local()
         self._image_lock = threading.Lock()
         self._image_pipeline: ImagePipeline | None = None
 
@@ -85,8 +100,10 @@ class Sender:
         return self
 
     def __exit__(self, _: object, exception: BaseException | None, __: object) -> None:
+        if hasattr(self._thread_state, "has_closed"):  # This thread already has the outcome.
+            return
         try:
-            self.close()
+            self._close(interrupt_count=int(isinstance(exception, KeyboardInterrupt)))
         except WedgelineError as error:
             if exception is None:
                 raise
@@ -94,7 +111,7 @@ class Sender:
 
     def allocate_frame(self, size: int) -> memoryview:
         """Return a writable buffer with arbitrary contents. `send_frame` takes its only view without a copy."""
-        size = _convert_to_integer("size", size)
+        size = convert_to_integer("size", size)
         validate_range("the size of a frame", size, 1, MAX_FRAME_SIZE)
         self._intake.require_open()
         return self._driver.loop.pool.allocate_buffer(size)
@@ -127,7 +144,8 @@ class Sender:
         self, first_frame: int, payloads: Iterable[Payload], copy: bool = True
     ) -> MutableSequence[Future[None]]:
         """Queue consecutive frames, and return their futures. A list of `bytes` costs no Python call for each frame."""
-        first_frame = _convert_to_integer("first_frame", first_frame)
+        first_frame = convert_to_integer("first_frame", first_frame)
+        validate_type("payloads", payloads, Iterable)
         if not isinstance(payloads, list | tuple):  # An iterator may be slow, or may reuse one buffer.
             return [self.send_frame(number, payload, copy) for number, payload in enumerate(payloads, first_frame)]
         futures, index = FutureList(), 0
@@ -160,13 +178,9 @@ class Sender:
 
     def report_gaps(self, frame_numbers: Iterable[int], reason: str) -> None:
         """Tell the registry why frames will not be sent, so that status shows `reason` for their gaps."""
-        if not isinstance(reason, str):
-            raise InvalidRequestError(f"reason is {type(reason).__name__}, expected a string")
+        validate_type("reason", reason, str)
         encode_value(reason)
-        try:
-            numbers = BitMap(frame_numbers)
-        except (TypeError, OverflowError) as error:
-            raise InvalidRequestError(f"frame_numbers is invalid: {error}") from None
+        numbers = convert_frame_numbers("frame_numbers", frame_numbers)
         self._intake.post_event(events.GapsReported(numbers, reason))
 
     def shed_frames(self, byte_count: int) -> bool:
@@ -199,29 +213,47 @@ class Sender:
 
     def close(self) -> None:
         """Flush and give up the partition. Raises `UnsavedFramesError` if frames failed and were not saved later."""
+        self._close(interrupt_count=0)
+
+    def _close(self, interrupt_count: int) -> None:
+        """Every caller waits for the outcome. The first interrupt is raised after the flush, and the second ends it."""
         self._driver.loop.check_caller("close")
-        if not self._intake.close():
-            return
-        try:
-            self._wait_for_report(is_final=True)
-        except BaseException as cause:
-            self._abort()
-            if not isinstance(cause, UnavailableError) or not self.get_status().failed_frame_count:
-                raise
-        finally:
-            with self._image_lock:
-                if self._image_pipeline is not None:
-                    self._image_pipeline.close()
+        cause: BaseException | None = None
+        while True:
+            try:
+                if cause:
+                    logger.warning("saving the buffered frames of run %s; Ctrl-C again gives them up", self._run.name)
+                self._intake.close()
+                self._wait_for_report(is_final=True)
+                break
+            except BaseException as error:
+                cause, interrupt_count = error, interrupt_count + 1
+                if interrupt_count > 1 or not isinstance(error, INTERRUPTS):
+                    self._abort()
+                    break
+        with self._image_lock:
+            if self._image_pipeline is not None:
+                self._image_pipeline.close()
+        self._thread_state.has_closed = True
+        unsaved_error = self._create_unsaved_error()
+        if cause and unsaved_error and not isinstance(cause, UnavailableError):
+            cause.add_note(f"While closing the sender: {unsaved_error}")
+            raise cause from unsaved_error
+        if failure := unsaved_error or cause:
+            raise failure
+
+    def _create_unsaved_error(self) -> UnsavedFramesError | None:
         with self._driver.core_lock:
             ledger = self._driver.core.ledger
-            unsaved_frames = ledger.get_unsaved_frames()
-        if unsaved_frames:
-            ranges = list(iter_ranges(unsaved_frames))
-            raise UnsavedFramesError(
-                f"{len(unsaved_frames)} frames of run {self._run.name} failed: {format_ranges(ranges)}; "
-                f"the first error was: {ledger.first_error}",
-                ranges,
-            )
+            unsaved_frames = ledger.get_unsaved_frames() | self._intake.get_failed_frames()
+        if not unsaved_frames:
+            return None
+        ranges = list(iter_ranges(unsaved_frames))
+        return UnsavedFramesError(
+            f"{len(unsaved_frames)} frames of run {self._run.name} failed: {format_ranges(ranges)}; "
+            f"the first error was: {ledger.first_error}",
+            ranges,
+        )
 
     def get_status(self) -> SenderStatus:
         usage, repeat_usage, core = self._intake.usage, self._intake.repeat_usage, self._driver.core
@@ -262,7 +294,7 @@ class Sender:
 
     def _validate_frame(self, number: int, size: int) -> int:
         if type(number) is not int:
-            number = _convert_to_integer("frame_number", number)
+            number = convert_to_integer("frame_number", number)
         if not (0 <= number < MAX_FRAME_COUNT and 0 < size <= MAX_FRAME_SIZE):
             validate_range("frame_number", number, 0, MAX_FRAME_COUNT - 1)
             validate_range("the size of a frame", size, 1, MAX_FRAME_SIZE)
@@ -311,10 +343,3 @@ class Sender:
             self._intake.fail_reservation(reservation, error)
         self._intake.post_event(events.Aborted(error))
         self._wait_for_outcomes(is_final=True)
-
-
-def _convert_to_integer(parameter: str, value: int) -> int:
-    try:
-        return operator.index(value)
-    except TypeError:
-        raise InvalidRequestError(f"{parameter} is {value!r}, expected an integer") from None

@@ -134,7 +134,7 @@ class SenderDriver:
 
     def detach(self) -> None:
         self._is_detached = True
-        self.drain_intake()
+        self._wake()
 
     def _wait_for_streams(self, is_added: queue.SimpleQueue[None]) -> None:
         """The first batches should not avoid a receiver merely because it connected last."""
@@ -146,7 +146,8 @@ class SenderDriver:
 
     def _wake(self) -> None:
         if self._is_detached:
-            self.drain_intake()
+            with self.core_lock:  # A flush must not overtake the frames that another thread has taken.
+                self.drain_intake()
         elif not self._is_wake_pending:
             self._is_wake_pending = True
             self.loop.call_soon(self.drain_intake)

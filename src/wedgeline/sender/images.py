@@ -65,8 +65,9 @@ class ImagePipeline:
             payload = self._pool.allocate_buffer(message_size)
             self.encoder.write_message(header, array, payload)
             return self._intake.add_frame(frame_number, mark_immutable(payload))
-        reservation = self._intake.reserve_frame(frame_number, message_size)
+        reservation = Reservation(frame_number, message_size, self._intake.usage)
         try:
+            self._intake.reserve_frame(reservation)
             if not reservation.future.done():
                 job = _Job(reservation, header, self._copy_array(array) if copy else array, copy)
                 try:

@@ -144,21 +144,22 @@ class Intake:
             self._wake_driver()
         return map(FrameFuture, itertools.repeat(batch.outcome), indexes)
 
-    def reserve_frame(self, number: int, size: int) -> Reservation:
+    def reserve_frame(self, reservation: Reservation) -> None:
+        """The caller creates `reservation`, so that it can fail it after an interrupt at any step."""
+        number, size = reservation.number, reservation.size
         while True:
             with self._lock:
-                usage = self.repeat_usage if number in self._saved_frames else self.usage
-                reservation = Reservation(number, size, usage)
+                usage = reservation.usage = self.repeat_usage if number in self._saved_frames else self.usage
                 if self._can_admit(usage, size, 1) or self._can_displace(usage, number, size):
                     self._frame_extent = max(self._frame_extent, number + 1)
                     self._latest_batch = None
                     self._reservations[reservation] = None
                     usage.byte_count += size
                     usage.frame_count += 1
-                    return reservation
+                    return
             if refused_future := self._handle_overflow(usage, number, size):
                 reservation.future = refused_future
-                return reservation
+                return
 
     def complete_reservation(self, reservation: Reservation, payload: Payload) -> None:
         with self._lock:
@@ -173,12 +174,17 @@ class Intake:
             self._wake_driver()
 
     def fail_reservation(self, reservation: Reservation, error: WedgelineError) -> None:
-        with self._lock:
-            if not self._remove_reservation(reservation):
-                return
-            self._record_failure(reservation.number, error)
-        self._wake_driver()
-        reservation.outcome.resolve_frames(None, error)
+        is_failed = False
+        try:
+            with self._lock:
+                if reservation in self._reservations:
+                    self._record_failure(reservation.number, error)  # First, so that no interrupt can hide the frame.
+                    is_failed = True
+                    self._remove_reservation(reservation)
+        finally:
+            if is_failed:
+                reservation.outcome.resolve_frames(None, error)
+                self._wake_driver()
 
     def list_reservations(self) -> list[Reservation]:
         with self._lock:
@@ -200,13 +206,12 @@ class Intake:
         if self.is_closed:
             raise InvalidRequestError("the sender is closed")
 
-    def close(self) -> bool:
-        """Make every later or blocked call raise. Return False if that was done before."""
+    def close(self) -> None:
+        """Make every later or blocked call raise."""
         with self._lock:
             self._latest_batch = None
-            was_closed, self.is_closed = self.is_closed, True
+            self.is_closed = True
             self.notify_space_waiters()
-        return not was_closed
 
     # For the driver
 
