@@ -97,3 +97,9 @@ test processes, at a load average of 100 to 250.
   the two lost disks alone.
 - `COMMAND_TIMEOUT` covers Wedgeline's own processes. The quorum check of `registry recover` still gives each etcd read
   1 s, and retries for 3 s.
+
+## A zero-copy payload that changes
+
+Under a load average of 110, `test_changed_zero_copy_payload_is_never_stored_under_the_wrong_checksum` found a failed frame saved. One
+copy had the checksummed bytes, the others failed, and `close` adopted it, as it does for a frame that timed out. The test had assumed that
+no copy of a failed frame is intact. It now checks what holds in every order, and a second test forces the change before the first copy.

@@ -12,6 +12,7 @@ import pytest
 
 import wedgeline
 from tests.support import find_paths, is_running, pause_process, wait_until
+from wedgeline.sender.batch import FrameBatch
 
 # Sends the frame numbers that it reads from stdin, and prints each outcome.
 SENDER_PROGRAM = """
@@ -131,7 +132,25 @@ def test_changed_zero_copy_payload_is_never_stored_under_the_wrong_checksum(clie
             while not futures[-1].done():
                 buffer[-1] = (buffer[-1] + 1) % 256
     for number, future in enumerate(futures):
-        assert (run.read_frame(number) is None) == isinstance(future.exception(), wedgeline.InvalidRequestError)
+        payload = run.read_frame(number)  # Raises if the stored bytes do not have the pinned checksum.
+        if future.exception() is None or payload is not None:  # One intact copy of a failed frame is adopted.
+            assert payload[:-1] == buffer[:-1]
+        assert isinstance(future.exception(), wedgeline.InvalidRequestError | None)
+
+
+def test_zero_copy_payload_that_changes_after_its_checksum_is_refused_and_not_saved(client, monkeypatch):
+    run = client.create_run("changed-zero-copy", None)
+    buffer, get_table = bytearray(2_000_000), FrameBatch.get_table
+
+    def get_table_and_change_payload(batch):
+        table = get_table(batch)
+        buffer[-1] = 1
+        return table
+
+    monkeypatch.setattr(FrameBatch, "get_table", get_table_and_change_payload)
+    with pytest.raises(wedgeline.UnsavedFramesError), run.open_sender() as sender:
+        assert isinstance(sender.send_frame(0, buffer, copy=False).exception(120), wedgeline.InvalidRequestError)
+    assert run.read_frame(0) is None
 
 
 def test_close_during_an_outage_waits_longer_than_a_registry_call(cluster, monkeypatch):

@@ -1,5 +1,6 @@
 """Appends, lookups, space, directories and concurrency."""
 
+import contextlib
 import os
 import random
 import shutil
@@ -34,8 +35,11 @@ from wedgeline.storage.store import EntryLocation
 
 
 def count_open_segments(directory):
-    with os.scandir("/proc/self/fd") as links:
-        return sum(os.path.realpath(link).startswith(f"{directory}/") for link in links)
+    count = 0
+    for name in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(FileNotFoundError):  # It was closed meanwhile.
+            count += os.readlink(f"/proc/self/fd/{name}").startswith(f"{directory}/")
+    return count
 
 
 @pytest.mark.parametrize(
