@@ -6,6 +6,8 @@ from tests.support import run_cli, wait_until
 from tests.support.crystals import create_random_crystals, encode_stream
 from tests.support.placement import pin_placement
 from wedgeline.archive.losses import LostRecords
+from wedgeline.merging import Merger
+from wedgeline.merging.following import follow_runs
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE
 
@@ -38,3 +40,11 @@ def test_surviving_results_are_merged_and_lost_ones_are_listed(create_cluster):
     report = json.loads(process.stdout)
     assert report["runs"]["run"]["lost_wedges"] == lost_wedges
     assert report["total"]["crystal_count"] == WEDGE_COUNT - len(lost_wedges)
+
+    with wedgeline.connect(cluster.config_path) as client:
+        reports = follow_runs(client, ["run"], Merger("P43212"))
+        assert not next(reports).runs["run"].is_drained
+        for name in ("receiver-0", "receiver-1"):
+            cluster.start_node(name)
+        *_, final_report = reports
+    assert (final_report.total.crystal_count, final_report.runs["run"].lost_wedges) == (WEDGE_COUNT, [])

@@ -52,7 +52,7 @@ def encode_stream(crystals):
     return (format_header() + "".join(chunks)).encode()
 
 
-def encode_dials_archive(crystals):
+def encode_dials_archive(crystals, hall_symbol=None):
     """The cells must have right angles. Each crystal also gets a reflection whose integration has failed."""
     rows = [(index, 256, *row) for index, crystal in enumerate(crystals) for row in crystal.reflections]
     rows = np.array(rows + [(index, 0, 1, 1, 1, 1e6) for index in range(len(crystals))])
@@ -68,7 +68,7 @@ def encode_dials_archive(crystals):
         "imageset": [{"images": ["run.h5"], "single_file_indices": [crystal.frame_number]} for crystal in crystals],
         "crystal": [
             {f"real_space_{name}": axis for name, axis in zip("abc", np.diag(crystal.cell[:3]).tolist(), strict=True)}
-            | {"space_group_hall_symbol": f" {crystal.centering} 4 2"}
+            | {"space_group_hall_symbol": hall_symbol or f" {crystal.centering} 4 2"}
             for crystal in crystals
         ],
     }

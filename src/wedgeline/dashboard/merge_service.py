@@ -4,7 +4,8 @@ Rules:
 - A request never waits for a merge. It gets the latest report of the process.
 - At most `MAX_MERGE_COUNT` merges are kept, each with one report. The least recently viewed one makes room for another,
   but not while its page is open, because two pages would then restart each other's merges.
-- A merge that has ended starts again when the run has further results, or `RETRY_SECONDS` after a failure.
+- A merge that has ended starts again when the run has further results or fewer lost ones, or `RETRY_SECONDS` after
+  a failure.
 - The kernel kills each process when the dashboard ends.
 """
 
@@ -38,13 +39,17 @@ class _MergeProcess:
         self._process: subprocess.Popen[bytes] | None = None
         self._is_stopped = False
         self._final_result_count: int | None = None
+        self._lost_result_count = 0
         self._retry_time: float | None = None
         threading.Thread(target=self._run_command, args=(command, run), name="wedgeline-merge", daemon=True).start()
 
     def needs_restart(self, run: RunStatus) -> bool:
         if self._retry_time is not None:
             return time.monotonic() >= self._retry_time
-        return self._final_result_count is not None and run.completed_wedge_count > self._final_result_count
+        if self._final_result_count is None:
+            return False
+        previous_lost_count, self._lost_result_count = self._lost_result_count, run.lost_result_count
+        return run.completed_wedge_count > self._final_result_count or run.lost_result_count < previous_lost_count
 
     def stop(self) -> None:
         with self._lock:

@@ -199,10 +199,11 @@ def create_group_table(run: RunStatus, indexing_run: RunStatus | None) -> GroupT
     is_joinable = indexing_run is not None
     if indexing_run is not None and indexing_run is not run:
         notes.append(f"indexing by {indexing_run.name}, as a share of the hits that it has processed")
-        # Each frame of a stage is a hit of its parent, whatever the stage's own program decides.
-        indexing_groups = {
-            name: msgspec.structs.replace(group, hit_count=group.frame_count) for name, group in indexing_groups.items()
-        }
+        if not run.unmarked_wedge_count:  # Then each frame of the stage is a hit, whatever its own program decides.
+            indexing_groups = {
+                name: msgspec.structs.replace(group, hit_count=group.frame_count)
+                for name, group in indexing_groups.items()
+            }
         # After an overflow, the two runs can name different values. Only their totals are then comparable.
         is_joinable = OVERFLOW_GROUP not in {*run.groups, *indexing_groups}
     if OVERFLOW_GROUP in run.groups:

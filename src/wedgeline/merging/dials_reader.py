@@ -1,9 +1,11 @@
 """Reads the crystals of a result of `worker --format dials`: its integrated experiments and their reflections."""
 
+import functools
 import io
 import tarfile
 from typing import Any
 
+import gemmi
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -24,7 +26,7 @@ def read_archive(payload: bytes) -> tuple[list[Crystal], Observations]:
         with tarfile.open(fileobj=io.BytesIO(payload), mode="r:") as archive:
             files = {member.name: memoryview(payload)[member.offset_data :][: member.size] for member in archive}
         return _read_files(files)
-    except (tarfile.TarError, msgspec.DecodeError, LookupError, TypeError, ValueError) as error:
+    except (tarfile.TarError, msgspec.DecodeError, LookupError, RuntimeError, TypeError, ValueError) as error:
         raise InvalidDialsOutputError(f"it is not valid output of `worker --format dials`: {error!r:.200}") from None
 
 
@@ -58,8 +60,14 @@ def _read_files(files: dict[str, memoryview]) -> tuple[list[Crystal], Observatio
 def _convert_model(model: dict[str, Any], frame_number: int) -> Crystal:
     axes = np.array([model[f"real_space_{axis}"] for axis in "abc"], np.float64)
     return Crystal(
-        frame_number, convert_metrics(axes @ axes.T).tolist(), model["space_group_hall_symbol"].strip(" -")[0]
+        frame_number, convert_metrics(axes @ axes.T).tolist(), _find_centering(model["space_group_hall_symbol"])
     )
+
+
+@functools.lru_cache(16)
+def _find_centering(hall_symbol: str) -> str:
+    """The first letter does not give it: cctbx writes I2 as C2 with a change of basis."""
+    return gemmi.symops_from_hall(hall_symbol).find_centering()
 
 
 def _read_table(content: memoryview, first_crystal_index: int, experiment_count: int) -> Observations:

@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.archive.losses import iter_readable
+from wedgeline.archive.losses import LostRecords, iter_readable
 from wedgeline.client.archive_reader import ArchiveReadError
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
@@ -26,8 +26,9 @@ HISTORY_GROWTH = 1.15  # The ratio of the crystal counts of consecutive points. 
 class _RunCursor:
     """Yields each accepted result of a run once. A result that is unreadable is tried again at each poll."""
 
-    def __init__(self, client: Client, run: Run) -> None:
+    def __init__(self, client: Client, run: Run, awaits_receivers: bool) -> None:
         self.run = run
+        self._awaits_receivers = awaits_receivers
         self._client = client
         self._last_entry: AcceptedResult | None = None
         self._pending_entries: dict[int, AcceptedResult] = {}  # By wedge index.
@@ -41,16 +42,28 @@ class _RunCursor:
     def iter_new_results(self) -> Iterator[Result]:
         status = self.run.get_status(0)  # Before the listing, which is therefore complete if the run is drained.
         self._list_new_entries()
+        unreachable_wedges = BitMap()  # A receiver that is down may hold their results.
+
+        def is_lost(lost_records: LostRecords, entry: AcceptedResult) -> bool:
+            if (is_absent := lost_records.has_object(entry.pointer)) and not lost_records.is_final:
+                unreachable_wedges.add(entry.wedge_index)
+            return is_absent
+
         for entry, result in iter_readable(
             self._client,
             self.run.info.run_id,
             list(self._pending_entries.values()),
             self._read_results,
-            lambda lost_records, entry: lost_records.has_object(entry.pointer),
+            is_lost,
         ):
             del self._pending_entries[entry.wedge_index]
             self._read_wedges.add(entry.wedge_index)
             yield result
+        if unreachable_wedges and self._awaits_receivers:
+            raise UnavailableError(
+                f"the results of wedges {format_numbers(unreachable_wedges)} are on no reachable receiver; "
+                "start those that are down, or merge without --follow"
+            )
         lost_wedges = BitMap(self._pending_entries)
         if len(self._read_wedges) + len(lost_wedges) < status.completed_wedge_count:  # A packed table is lost.
             lost_wedges.update(self.run.get_status().lost_result_wedges)
@@ -91,7 +104,7 @@ def follow_runs(
     """
     runs = [client.get_run(name) for name in run_names]
     _validate_runs(runs)
-    cursors = [_RunCursor(client, run) for run in runs]
+    cursors = [_RunCursor(client, run, awaits_receivers=follow) for run in runs]
     reporter = _Reporter(merger, cursors, records_history=follow)
     while True:
         outage_warnings: list[str] = []

@@ -12,6 +12,7 @@ from tests.support.crystals import CELL, Crystal, create_random_crystals, encode
 from wedgeline.errors import IncompleteRunError, InvalidRequestError, WedgelineError
 from wedgeline.merging import CellMismatchError, InvalidResultError, Merger, get_half_set
 from wedgeline.merging.crystfel_reader import read_stream
+from wedgeline.merging.dials_reader import read_archive
 
 WEDGE_SIZE = 100
 HEXAGONAL_CELL = (20.0, 20.0, 30.0, 90.0, 90.0, 120.0)
@@ -256,3 +257,11 @@ def test_missing_extra_is_named(monkeypatch):
     monkeypatch.setitem(sys.modules, "gemmi", None)
     with pytest.raises(WedgelineError, match=r"pip install 'wedgeline\[merge\]'"):
         wedgeline.merging.Merger("P1")
+
+
+@pytest.mark.parametrize(
+    ("hall_symbol", "centering"), [(" C 2y (x,y,-x+z)", "I"), (" R 3 (-y+z,x+z,-x+y+z)", "P"), ("-R 3", "R")]
+)
+def test_centering_of_a_dials_crystal_follows_its_change_of_basis(hall_symbol, centering):
+    crystals, _ = read_archive(encode_dials_archive(create_random_crystals([0]), hall_symbol))
+    assert [crystal.centering for crystal in crystals] == [centering]

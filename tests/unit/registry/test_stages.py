@@ -10,7 +10,9 @@ from tests.unit.registry.test_archive_files import complete_all_jobs
 from tests.unit.registry.test_archiving import get_counts, list_held_frames
 from tests.unit.registry.test_restored_runs import complete_adoption
 from tests.unit.registry.test_retention import delete_run, release_frames, restore_registry
+from wedgeline.dashboard.views import create_group_table
 from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError
+from wedgeline.health.indicators import NO_VALUE
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.groups import FrameGroup, GroupStatus
 from wedgeline.protocol.records import decode_bitmap
@@ -386,3 +388,16 @@ def test_stage_result_without_hit_frames_counts_each_frame_as_a_hit(harness, adm
     harness.restart_coordinator()
     group = admin.get_status(admin.call(control.GetRun("run.index"))).groups["a"]
     assert (group, group.indexing_rate) == (GroupStatus(4, hit_count, 1, 1), indexing_rate)
+
+
+@pytest.mark.parametrize(("parent_hits", "hit_count"), [([1, 2], 2), (None, 0)])
+def test_blanks_of_a_wedge_that_the_parent_passes_on_whole_are_not_hits(admin, parent_hits, hit_count):
+    parent = admin.call(replace(admin.format_staged_run(), group_by="key"))
+    stage = admin.call(control.GetRun("run.index"))
+    admin.save_frames(parent, range(10))
+    frames = BitMap(range(10)).serialize()
+    admin.wait_for_reply(replace(format_hit_commit(admin, parent_hits, False), groups={"a": FrameGroup(frames)}))
+    admin.wait_for_reply(replace(admin.format_commit(claim_stage_wedge(admin)), groups={"a": FrameGroup(frames, 2, 2)}))
+    assert admin.get_status(stage).groups == {"a": GroupStatus(10, hit_count, 2, 2)}
+    total_row = create_group_table(admin.get_status(parent), admin.get_status(stage)).rows[0]
+    assert total_row[-1] == ("100.0%" if parent_hits else NO_VALUE)

@@ -4,9 +4,11 @@ Which values status names is decided at the commit and stored with the result. T
 which is the same in whichever order a takeover loads results and summaries.
 """
 
+import contextlib
+
 from pyroaring import BitMap
 
-from wedgeline.errors import InvalidRequestError
+from wedgeline.errors import InvalidRequestError, UnavailableError
 from wedgeline.protocol import control, groups
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.records import decode_bitmap
@@ -33,10 +35,18 @@ def count_groups(run: Run, request: control.CommitResult) -> StoredGroups | None
 
 
 def _get_hit_frames(run: Run, request: control.CommitResult) -> BitMap:
-    """A stage's result without `hit_frames` keeps the selection of the parent, so each of its frames is a hit."""
+    """A stage's result without `hit_frames` keeps the hits that the parent has marked. May raise `PartMissError`."""
     if request.hit_frames is not None:
         return decode_bitmap(request.hit_frames)
-    return BitMap() if run.info.parent_run_id is None else run.get_wedge_frames(request.wedge_index)
+    if run.info.parent_run_id is None:
+        return BitMap()
+    if run.get_wedge_numbers(request.wedge_index).intersect(run.exclusions[control.NON_HIT_REASON]):
+        return run.get_wedge_frames(request.wedge_index)
+    with contextlib.suppress(UnavailableError):  # The record of the parent's result is lost.
+        wedge = run.parent.get_wedge(request.wedge_index) if run.parent else None
+        if wedge and wedge.result and wedge.result.hit_frames is not None:
+            return decode_bitmap(wedge.result.hit_frames)
+    return BitMap()
 
 
 def _decode_groups(run: Run, request: control.CommitResult) -> dict[str, BitMap]:

@@ -1,0 +1,11 @@
+# Blanks counted as hits when a parent passed whole wedges to its stage
+
+**Found by** an independent tester (a model). The page showed an indexing rate of 10% for 20 of 20 indexed hits.
+
+**Cause.** The page, and the registry for a result without `hit_frames`, took each frame of a stage for a hit. A parent's result that is
+not complete passes on every frame.
+
+**Fix.** Such a result of a stage counts the hits that the parent marked, or none. The page counts every frame only if each result of the
+parent selected its hits.
+
+**Test.** `tests/unit/registry/test_stages.py::test_blanks_of_a_wedge_that_the_parent_passes_on_whole_are_not_hits`.
