@@ -67,10 +67,11 @@ def test_program_has_no_tracer_on_request(pool):
     assert bytes(run.get_result(0).payload) == b"TracerPid:\t0\n"
 
 
+@pytest.mark.parametrize("option", ["--trace-signals", "--no-trace-signals"])
 @pytest.mark.parametrize("action", ["truncate_in_event_loop", "truncate_in_native_handler"])
-def test_result_after_a_signal_that_the_slot_cannot_observe_is_not_committed(pool, action):
+def test_result_after_a_signal_that_the_slot_cannot_observe_is_not_committed(pool, action, option):
     run = pool.create_run(2, {0: action})
-    worker = pool.start_worker()
+    worker = pool.start_worker(option)
     os.kill(*pool.wait_for_processor_pids(), signal.SIGTERM)
     worker.wait_for_events("granted", 2)
     worker.terminate()

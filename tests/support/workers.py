@@ -76,8 +76,8 @@ class WorkerPool:
             run.finish()
         return run
 
-    def start_worker(self, *options, **environment):
-        command = [*WEDGELINE_COMMAND, "worker", "--processor", self.processor, *map(str, options)]
+    def start_worker(self, *options, launcher=(), **environment):
+        command = [*launcher, *WEDGELINE_COMMAND, "worker", "--processor", self.processor, *map(str, options)]
         environment = os.environ | {"WEDGELINE_CLUSTER": str(self.cluster.config_path)} | environment
         log_path = self.directory / f"worker-{len(self._workers)}.log"
         self._workers.append(WorkerProcess(command, log_path, cwd=self.directory, env=environment))

@@ -35,6 +35,7 @@ def run_worker(
     processor: str,
     slots: int = 1,
     processor_version: str | None = None,
+    hash_code: Annotated[bool, Parameter(negative="--no-hash-code")] = True,
     command: str | None = None,
     output_format: Annotated[Literal["crystfel", "dials"] | None, Parameter(name="--format")] = None,
     transform: str | None = None,
@@ -64,6 +65,8 @@ def run_worker(
         The number of wedges to process at once, each in its own process.
     processor_version
         Part of the fingerprint that a run pins. Default: the module's `__version__`.
+    hash_code
+        Add a digest of the processor's files to the fingerprint. Without it, edited code continues a run.
     command
         An external program, with {input_list} and {output} among its arguments. It runs without a shell.
     output_format
@@ -71,7 +74,7 @@ def run_worker(
     transform
         `package.module:function`. It gets each frame and its wedge, and returns the image that --command reads.
     trace_signals
-        Run --command under ptrace, and fail an attempt whose program was signalled.
+        Run the processor under ptrace, and fail an attempt whose code may have handled a signal.
     scratch
         The directory for the input and output files of --command.
     prefetch
@@ -108,6 +111,7 @@ def run_worker(
         prefetch_bytes=prefetch,
         archive_directory=archive and archive.absolute(),
         prefers_archive=prefer_archive,
+        hashes_code=hash_code,
     )
     if try_target is not None:
         _print_trial(settings, cluster, try_target)
@@ -143,7 +147,7 @@ def _select_processor(
             f"--processor is {name!r}, expected synthetic or package.module:function; "
             "any other name is a label and needs --command"
         )
-    return messages.FunctionProcessor(name, version)
+    return messages.FunctionProcessor(name, version, traces_signals=traces_signals)
 
 
 def _print_trial(settings: WorkerSettings, cluster_file: Path | None, target: str) -> None:

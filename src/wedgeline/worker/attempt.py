@@ -3,11 +3,13 @@
 Rules:
 - The lease is renewed until the commit is sent or the release is answered. A later renewal would reach the registry
   after the commit, so it could only add load to a coordinator that is late already.
+- No renewal follows `renewal_deadline`, so a lease without a result expires even if the thread of its slot blocks.
 - Silence from the registry ends nothing. Only `StaleTokenError` fences an attempt.
 """
 
 import contextlib
 import logging
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -34,9 +36,10 @@ class Attempt:
         self.start_time = time.monotonic()
         self.fencing_error: StaleTokenError | None = None
         self.has_ended = threading.Event()
-        self.log_event("granted", failure_count=lease.grant.failure_count)
+        self.renewal_deadline = math.inf
         interval = lease_duration / RENEWALS_PER_LEASE_DURATION
         threading.Thread(target=self._renew_until_ended, args=(interval,), name="renewal", daemon=True).start()
+        self.log_event("granted", failure_count=lease.grant.failure_count)
 
     def log_event(self, event: str, level: int = logging.INFO, **fields: object) -> None:
         self._count_event(event)
@@ -104,7 +107,7 @@ class Attempt:
     def _renew_until_ended(self, interval: float) -> None:
         renewal_time = self.start_time
         while not self.has_ended.wait(renewal_time + interval - time.monotonic()):
-            if self.lease.is_stored:
+            if self.lease.is_stored or time.monotonic() > self.renewal_deadline:
                 return
             renewal_time = time.monotonic()
             try:

@@ -1,18 +1,22 @@
 """The process that runs the processor of one slot. It reads frames from the receivers and holds no lease."""
 
+import contextlib
 import faulthandler
 import functools
 import importlib
 import os
+import select
+import shlex
 import signal
 import socket
 import sys
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from wedgeline.client.archive_reader import ArchiveReadError
 from wedgeline.client.grouping import GroupCollector
@@ -22,6 +26,7 @@ from wedgeline.client.validation import encode_hit_frames, validate_counters
 from wedgeline.config import Credential
 from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.protocol.control import ArchivedObjects, Grant
+from wedgeline.protocol.fingerprints import add_code_digest
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.rpc.record_client import PREFETCH_BYTES, RecordClient
@@ -29,15 +34,22 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
 from wedgeline.worker.archive_mount import ArchiveMount
+from wedgeline.worker.code_files import CodeFiles
 from wedgeline.worker.completeness import verify_declaration
-from wedgeline.worker.interruption import SignalMonitor
+from wedgeline.worker.interruption import SignalMonitor, reset_ignored_signals
+from wedgeline.worker.process_tree import find_process_tree
 from wedgeline.worker.wedge import Processor, Wedge
 
 MAX_TRACEBACK_LENGTH = 16_000
+IDLE_CHECK_INTERVAL = 1.0
 
 
-def load_processor(setup: messages.Setup) -> tuple[Processor, str]:
-    """Return the processor and its fingerprint."""
+def load_processor(setup: messages.Setup, code_files: CodeFiles) -> tuple[Processor, str]:
+    """Return the processor and its fingerprint without a digest. If `setup.hashes_code`, fill `code_files`."""
+
+    def import_function(target: str) -> tuple[Callable[..., Any], object]:
+        return _import_function(target, code_files if setup.hashes_code else None)
+
     settings = setup.processor
     if isinstance(settings, messages.CommandProcessor):
         from wedgeline.worker.command import create_command_processor  # Imports h5py, which takes 0.1 s.
@@ -46,20 +58,25 @@ def load_processor(setup: messages.Setup) -> tuple[Processor, str]:
         name = f"{settings.command} (format {settings.output_format})" if settings.output_format else settings.command
         transform = None
         if settings.transform is not None:
-            transform, transform_version = _import_function(settings.transform)
+            transform, transform_version = import_function(settings.transform)
             name += f" (transform {_add_version(settings.transform, transform_version)})"
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # The module may have set it, and hidden every exit status.
         processor = create_command_processor(
             settings.command, settings.output_format, scratch_directory, transform, settings.traces_signals
         )
+        if setup.hashes_code:
+            code_files.add_command(shlex.split(settings.command))
         return processor, _add_version(name, settings.version)
-    function, version = _import_function(settings.target)
+    function, version = import_function(settings.target)
     return function, settings.fingerprint or _add_version(settings.target, settings.version or version)
 
 
-def _import_function(target: str) -> tuple[Callable[..., Any], object]:
+def _import_function(target: str, code_files: CodeFiles | None) -> tuple[Callable[..., Any], object]:
     """Return the function, and the `__version__` of its module or None."""
     module_name, _, function_name = target.partition(":")
     sys.path.insert(0, os.getcwd())
+    if code_files:
+        code_files.add_module(module_name)
     module = importlib.import_module(module_name)
     function = getattr(module, function_name, None)
     if not callable(function):
@@ -90,6 +107,41 @@ def _limit_text(text: str, length_limit: int) -> str:
     return text.encode(errors="replace").decode()
 
 
+class ReadErrors:
+    """The errors of an attempt's reads. A processor that catches one may return a result for part of the wedge."""
+
+    def __init__(self) -> None:
+        self.first_error: BaseException | None = None
+
+    @contextlib.contextmanager
+    def record_error(self) -> Iterator[None]:
+        try:
+            yield
+        except GeneratorExit:
+            raise
+        except BaseException as error:
+            self.first_error = self.first_error or error
+            raise
+
+
+class _CheckedAttachments(Mapping[str, bytes]):
+    def __init__(self, attachments: Attachments, read_errors: ReadErrors) -> None:
+        self._attachments, self._read_errors = attachments, read_errors
+
+    def __getitem__(self, name: str) -> bytes:
+        with self._read_errors.record_error() if name in self else contextlib.nullcontext():
+            return self._attachments[name]
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._attachments
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._attachments)
+
+    def __len__(self) -> int:
+        return len(self._attachments)
+
+
 class JobRunner:
     def __init__(self, processor: Processor, credential: Credential, prefetch_bytes: int = PREFETCH_BYTES) -> None:
         self._processor = processor
@@ -108,9 +160,10 @@ class JobRunner:
     def run_job(self, job: messages.Job) -> tuple[messages.Completed, memoryview]:
         """The reply is interruptible unless the processor declared its frames. The caller knows about signals."""
         self._job = job
-        read_errors: list[WedgelineError] = []
+        read_errors = ReadErrors()
         read_numbers: set[int] = set()
         read_timer = ReadTimer()
+        attachments = self._get_attachments(job.run.run_id)
         collector = GroupCollector(job.run.group_by, job.grant) if job.run.group_by else None
 
         def fetch_frames(grant: Grant) -> Iterator[Frame]:
@@ -119,15 +172,12 @@ class JobRunner:
             )
 
         def iter_frames() -> Iterator[Frame]:
-            try:
-                for frame in self._archive.iter_frames(job, wedge.attachments, fetch_frames):
+            with read_errors.record_error():
+                for frame in self._archive.iter_frames(job, attachments, fetch_frames):
                     read_numbers.add(frame.number)
                     if collector:
                         collector.add_frame(frame)
                     yield frame
-            except WedgelineError as error:
-                read_errors.append(error)
-                raise
 
         wedge = Wedge(
             run_name=job.run.name,
@@ -137,14 +187,14 @@ class JobRunner:
             original_run=job.run.original_run,
             iter_frames=lambda: read_timer.iter_timed(iter_frames()),
             metadata=msgspec.json.decode(job.run.metadata_json),
-            attachments=self._get_attachments(job.run.run_id),
+            attachments=_CheckedAttachments(attachments, read_errors),
         )
         try:
             result = self._processor(wedge)
         finally:
             self._archive.finish_job(job)
-        if read_errors:
-            raise read_errors[0]  # The processor caught it, so its result may cover only part of the wedge.
+        if read_errors.first_error:
+            raise read_errors.first_error
         view = get_byte_view("the result of the processor", result)
         validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
         hit_frames = encode_hit_frames(wedge.hit_frames.get_marked_frames(), wedge.frame_numbers)
@@ -164,44 +214,84 @@ class JobRunner:
             read_timer.seconds,
             self._archive.draft_error,
             groups,
+            is_declared,
         ), view
 
 
+class JobServer:
+    """Loads the processor at construction."""
+
+    def __init__(self, connection: Connection, setup: messages.Setup, monitor: SignalMonitor) -> None:
+        self._connection, self._setup, self._monitor = connection, setup, monitor
+        self._is_command = isinstance(setup.processor, messages.CommandProcessor)
+        self._code_files = CodeFiles()
+        processor, fingerprint = load_processor(setup, self._code_files)
+        if path := self._code_files.find_changed_file(checks_imported=True):
+            raise ConfigurationError(f"{path} changed while it was loaded; if it is generated, pass --no-hash-code")
+        digest = self._code_files.compute_digest()
+        self.fingerprint = add_code_digest(fingerprint, digest) if digest else fingerprint
+        validate_range("the length of the fingerprint", len(self.fingerprint), 1, MAX_TEXT_LENGTH)
+        self._runner = JobRunner(processor, setup.credential, setup.prefetch_bytes)
+
+    def wait_for_job(self) -> bool:
+        """Return False if the next attempt would fail, so that the supervisor starts a new process first."""
+        poller = select.poll()
+        poller.register(self._connection.socket, select.POLLIN)
+        while self._is_command and not poller.poll(IDLE_CHECK_INTERVAL * 1000):
+            if self._find_restart_reason(has_subprocesses=True):
+                return False
+        return True
+
+    def answer_job(self, job: messages.Job) -> None:
+        reply: messages.Completed | messages.Failed
+        try:
+            reply, result = self._runner.run_job(job)
+        except BaseException as error:
+            reply = describe_failure(error)
+            if isinstance(error, ArchiveReadError):
+                reply = replace(reply, loss_reports=error.create_reports(job.run.run_id))
+        received_signal, is_interruptible = self._monitor.classify_attempt()
+        reply = replace(reply, absorbed_signal_count=self._monitor.attempt_absorbed_count)
+        if received_signal:
+            self._connection.send_message(describe_interruption(received_signal))
+        elif reason := self._find_restart_reason(self._is_command or is_interruptible):
+            self._connection.send_message(messages.Failed(_limit_text(reason, MAX_TEXT_LENGTH), needs_restart=True))
+        elif isinstance(reply, messages.Failed):
+            has_left_processes = self._is_command and len(find_process_tree(os.getpid())) > 1
+            self._connection.send_message(replace(reply, needs_restart=has_left_processes))
+        else:
+            is_interruptible &= not reply.is_declared
+            is_complete = reply.is_complete and not is_interruptible
+            self._connection.send_message(
+                replace(reply, is_interruptible=is_interruptible, is_complete=is_complete), [result]
+            )
+
+    def _find_restart_reason(self, has_subprocesses: bool) -> str | None:
+        if (directory := self._setup.scratch_directory) and not os.path.isdir(directory):
+            return f"the scratch directory {os.fsdecode(directory)} was removed; the worker creates a new one"
+        if path := self._code_files.find_changed_file(has_subprocesses):
+            return f"{path} has changed, so the result may be from other code and is discarded"
+        return None
+
+
+def describe_interruption(received_signal: signal.Signals) -> messages.Failed:
+    reason = f"the processor received {received_signal.name}, so its result may be partial and is discarded"
+    return messages.Failed(reason, needs_restart=True)
+
+
 def serve_jobs(connection: Connection) -> None:
+    reset_ignored_signals()
     monitor = SignalMonitor()
     setup = connection.receive_message(messages.setup_decoder)
     try:
-        processor, fingerprint = load_processor(setup)
-        validate_range("the length of the fingerprint", len(fingerprint), 1, MAX_TEXT_LENGTH)
+        server = JobServer(connection, setup, monitor)
     except BaseException as error:
         connection.send_message(describe_failure(error))
         return
-    runner = JobRunner(processor, setup.credential, setup.prefetch_bytes)
-    connection.send_message(messages.Ready(fingerprint))
-    while True:
-        _answer_job(connection, runner, monitor, connection.receive_message(messages.job_decoder))
-
-
-def _answer_job(connection: Connection, runner: JobRunner, monitor: SignalMonitor, job: messages.Job) -> None:
-    reply: messages.Completed | messages.Failed
-    try:
-        reply, result = runner.run_job(job)
-    except BaseException as error:
-        reply = describe_failure(error)
-        if isinstance(error, ArchiveReadError):
-            reply = msgspec.structs.replace(reply, loss_reports=error.create_reports(job.run.run_id))
-    received_signal, is_interruptible = monitor.classify_attempt()
-    if received_signal:
-        reason = f"the processor received {received_signal.name}, so its result may be partial and is discarded"
-        connection.send_message(messages.Failed(reason, needs_restart=True))
-    elif isinstance(reply, messages.Failed):
-        connection.send_message(reply)
-    else:
-        is_interruptible &= reply.is_interruptible
-        is_complete = reply.is_complete and not is_interruptible
-        connection.send_message(
-            msgspec.structs.replace(reply, is_interruptible=is_interruptible, is_complete=is_complete), [result]
-        )
+    connection.send_message(messages.Ready(server.fingerprint))
+    while server.wait_for_job():
+        server.answer_job(connection.receive_message(messages.job_decoder))
+    os._exit(0)
 
 
 def run_child(socket_descriptor: int) -> None:

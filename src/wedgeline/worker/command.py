@@ -1,23 +1,19 @@
 """A processor that runs an external program on each wedge.
 
-The program stays in the process group of its slot. When an attempt is killed, the supervisor kills that group and
-removes the slot's scratch directory.
+When an attempt is killed, the supervisor kills the processes of the slot and removes its scratch directory.
 """
 
 import contextlib
-import os
 import re
 import shlex
 import shutil
-import signal
-import subprocess
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
-from wedgeline.errors import InvalidRequestError, WedgelineError
+from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.crystfel import InvalidStreamError
 from wedgeline.formats.crystfel_geometry import format_geometry
 from wedgeline.formats.dials import InvalidDialsOutputError, format_image_selection
@@ -30,8 +26,8 @@ from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_name, validate_r
 from wedgeline.protocol.records import format_numbers
 from wedgeline.worker.program_input import has_several_panels, rewrite_images
 from wedgeline.worker.program_output import apply_report, convert_dials_output, convert_stream
-from wedgeline.worker.shared_memory import SharedMemoryTracker, remove_shared_memory
-from wedgeline.worker.signal_tracer import SignalTracer, can_call_ptrace
+from wedgeline.worker.program_run import CommandError, OutputMode, ProgramStreams, UntraceableProgramError, run_program
+from wedgeline.worker.signal_tracer import can_call_ptrace
 from wedgeline.worker.transform import Transform, describe_transformed_images, iter_transformed_frames
 from wedgeline.worker.wedge import Processor, Wedge
 
@@ -50,18 +46,8 @@ PLACEHOLDER_NAMES = (
 )
 ATTACHMENT_PREFIX = "attachment:"
 GEOMETRY_REMEDY = "; correct it with the options of `run reprocess`, or with `reprocess(geometry=...)`"
-TRACKING_INTERVAL = 0.1  # Seconds between two searches for the program's shared memory.
-STDERR_TAIL_SIZE = 800  # The history of a wedge keeps 1,000 characters of a failure.
 # Group 1 is a literal, written {{word}}. Group 2 is a placeholder. ${word} is neither.
 _PLACEHOLDER = re.compile(r"\{(\{[A-Za-z_][\w:.+-]*\})\}|(?<!\$)\{([A-Za-z_][\w:.+-]*)\}")
-
-
-class CommandError(WedgelineError):
-    """The program failed, or its output is not acceptable."""
-
-
-class _UntraceableProgramError(Exception):
-    """The program cannot run under a `SignalTracer`."""
 
 
 def create_command_processor(
@@ -110,7 +96,7 @@ class _Command:
     is_traced: bool
 
     def __call__(self, wedge: Wedge) -> bytes:
-        with contextlib.suppress(_UntraceableProgramError):
+        with contextlib.suppress(UntraceableProgramError):
             return self._run_attempt(wedge)
         self.is_traced = False
         return self._run_attempt(wedge)
@@ -128,33 +114,35 @@ class _Command:
             arguments = [
                 _PLACEHOLDER.sub(lambda match: match[1] or str(values[match[2]]), text) for text in self.template
             ]
-            stdout_path = Path(os.devnull) if "output" in placeholders else directory / "output"
-            if self.output_format == "dials":
+            is_dials = self.output_format == "dials"
+            if is_dials:
                 (directory / "output").mkdir()
-                stdout_path = directory / "stderr"  # DIALS prints its errors to the standard output.
-            _run_program(arguments, directory, stdout_path, self.is_traced)
+            keeps_stdout = not is_dials and "output" not in placeholders
+            mode = OutputMode(keeps_stdout, not keeps_stdout or "report" in placeholders, merges_streams=is_dials)
+            streams = run_program(arguments, directory, mode, self.is_traced)
             try:
-                result = self._read_result(wedge, input_path)
+                result = self._read_result(wedge, input_path, streams)
                 if "report" in placeholders:
-                    apply_report(self._read_file(directory, "report"), wedge)
+                    apply_report(self._read_file(directory / "report", streams), wedge)
             except (InvalidStreamError, InvalidDialsOutputError, msgspec.DecodeError) as error:
                 subject = "{report}" if isinstance(error, msgspec.DecodeError) else "output"
                 raise CommandError(
-                    f"the {subject} of {arguments[0]} is refused: {error}{_read_tail(directory)}"
+                    f"the {subject} of {arguments[0]} is refused: {error}{streams.format_tail()}"
                 ) from None
         return result
 
-    def _read_result(self, wedge: Wedge, input_path: Path) -> bytes:
+    def _read_result(self, wedge: Wedge, input_path: Path, streams: ProgramStreams) -> bytes:
+        has_output_path = "output" in _list_placeholders(self.template)
         if self.output_format == "dials":
-            name = "output" if "output" in _list_placeholders(self.template) else "scratch"
+            name = "output" if has_output_path else "scratch"
             return convert_dials_output(input_path.with_name(name), wedge, input_path)
-        output = self._read_file(input_path.parent, "output")
+        output = self._read_file(input_path.with_name("output"), streams) if has_output_path else bytes(streams.stdout)
         return convert_stream(output, wedge, input_path) if self.output_format == "crystfel" else output
 
-    def _read_file(self, directory: Path, name: str) -> bytes:
-        program, path = self.template[0], directory / name
+    def _read_file(self, path: Path, streams: ProgramStreams) -> bytes:
+        program, name = self.template[0], path.name
         if not path.is_file():
-            raise CommandError(f"{program} exited with status 0 but did not write {{{name}}}{_read_tail(directory)}")
+            raise CommandError(f"{program} exited with status 0 but did not write {{{name}}}{streams.format_tail()}")
         validate_range(f"the size of the {name} of {program}", path.stat().st_size, 0, MAX_OBJECT_SIZE)
         return path.read_bytes()
 
@@ -217,51 +205,3 @@ def _write_input(
         "wedge": wedge.wedge_index,
         "first_frame": wedge.frame_range.start,
     }
-
-
-def _run_program(arguments: list[str], directory: Path, stdout_path: Path, is_traced: bool) -> None:
-    environment = os.environ | {"TMPDIR": str(directory / "scratch")}
-    tracker = SharedMemoryTracker(directory)
-    with (
-        stdout_path.open("ab") as stdout,
-        (directory / "stderr").open("ab") as stderr,
-        contextlib.closing(SignalTracer()) if is_traced else contextlib.nullcontext() as tracer,
-        subprocess.Popen(
-            arguments,
-            stdin=subprocess.DEVNULL,
-            stdout=stdout,
-            stderr=stderr,
-            env=environment,
-            preexec_fn=tracer.wait_until_attached if tracer else None,
-        ) as process,
-    ):
-        while tracer and not tracer.wait_for_exit(TRACKING_INTERVAL):
-            tracker.record_new_files()
-        while (status := process.poll()) is None:
-            tracker.record_new_files()
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                process.wait(TRACKING_INTERVAL)
-    if status != 0 or (tracer and (tracer.needs_privileges or tracer.interruption)):
-        remove_shared_memory(directory)
-    # A process has only one tracer, so strace, gdb, PRoot and LeakSanitizer fail. Each names ptrace in its error.
-    uses_ptrace = status != 0 and "ptrace" in _read_tail(directory).lower()
-    if tracer and (tracer.needs_privileges or uses_ptrace):
-        raise _UntraceableProgramError
-    if status > 0:
-        raise CommandError(f"{arguments[0]} exited with status {status}{_read_tail(directory)}")
-    if status < 0:
-        description = f"signal {-status} ({signal.strsignal(-status)})"
-        raise CommandError(f"{arguments[0]} was ended by {description}{_read_tail(directory)}")
-    if tracer and tracer.interruption:
-        raise CommandError(
-            f"{arguments[0]} or one of its subprocesses received {tracer.interruption.name}, "
-            "so its result may be partial and is discarded"
-        )
-
-
-def _read_tail(directory: Path) -> str:
-    """Return the end of the program's standard error, as a suffix for a message."""
-    with (directory / "stderr").open("rb") as stderr:
-        stderr.seek(max(os.fstat(stderr.fileno()).st_size - STDERR_TAIL_SIZE, 0))
-        text = stderr.read(STDERR_TAIL_SIZE).decode(errors="replace").strip()
-    return text and f"; stderr: {text}"

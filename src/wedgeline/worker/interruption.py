@@ -9,16 +9,21 @@ partial result as a success. An attempt is therefore in one of three classes:
   declared its frames (see completeness.py), the supervisor commits the result only if it gets no signal itself until
   `COMMIT_DELAY` has passed, and the result does not count as complete.
 - Neither: no code of the processor has seen a signal, and the result is committed at once.
+
+A native handler that is removed again before the attempt ends leaves no trace in this process. The supervisor therefore
+counts the signals too (see `SlotTracer`), and treats the attempt as interrupted if this process absorbed fewer. Without
+a trace, it releases an undeclared result if it got a signal itself during the attempt and this process absorbed none.
 """
 
 import contextlib
 import ctypes
-import glob
 import os
 import platform
 import resource
 import signal
 from pathlib import Path
+
+from wedgeline.worker.process_tree import list_child_pids
 
 TERMINATING_SIGNALS = (
     signal.SIGTERM,
@@ -42,6 +47,7 @@ class SignalMonitor:
         self._read_end, self._write_end = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(self._write_end, warn_on_full_buffer=False)
         self._absorbed_count = 0
+        self.attempt_absorbed_count = 0  # The signals that had no effect on the latest classified attempt.
         # The supervisor decides whether the wedge finishes. Unlike SIG_IGN, a handler is not inherited by a program.
         signal.signal(signal.SIGTERM, self._absorb_signal)
         self._observable_handlers = {signal.SIG_DFL, signal.SIG_IGN, _get_native_handler(signal.SIGTERM)}
@@ -55,14 +61,16 @@ class SignalMonitor:
 
     def classify_attempt(self) -> tuple[signal.Signals | None, bool]:
         """Return the signal that interrupted the attempt that has just ended, and whether it was interruptible."""
-        is_interruptible = self._has_reaped_child() or _has_exposed_descendant("self") or self._has_hidden_handler()
+        is_interruptible = (
+            self._has_reaped_child() or _has_exposed_descendant(os.getpid()) or self._has_hidden_handler()
+        )
         received = b""
         with contextlib.suppress(BlockingIOError):
             received = os.read(self._read_end, PIPE_CAPACITY)
         is_interruptible |= len(received) == PIPE_CAPACITY  # Timer signals have filled the pipe.
         signals = [signal.Signals(number) for number in received if number in TERMINATING_SIGNALS]
-        absorbed_count, self._absorbed_count = self._absorbed_count, 0
-        is_interrupted = len(signals) > (0 if is_interruptible else absorbed_count)
+        self.attempt_absorbed_count, self._absorbed_count = self._absorbed_count, 0
+        is_interrupted = len(signals) > (0 if is_interruptible else self.attempt_absorbed_count)
         return signals[0] if is_interrupted else None, is_interruptible
 
     def _absorb_signal(self, *_: object) -> None:
@@ -81,21 +89,22 @@ class SignalMonitor:
         return not self._observable_handlers.issuperset(map(_get_native_handler, TERMINATING_SIGNALS))
 
 
-def _has_exposed_descendant(pid: str) -> bool:
+def reset_ignored_signals() -> None:
+    """SIG_IGN survives exec, as under `nohup`. It would hide a signal that a program installs its own handler for."""
+    for signal_number in signal.valid_signals() - {signal.SIGPIPE, signal.SIGXFSZ}:  # Python itself ignores these.
+        if signal.getsignal(signal_number) == signal.SIG_IGN:
+            signal.signal(signal_number, signal.SIG_DFL)
+
+
+def _has_exposed_descendant(pid: int) -> bool:
     """Return whether the process has a descendant that does not ignore SIGTERM."""
-    for path in glob.glob(f"/proc/{pid}/task/*/children"):  # `Path.glob` raises if the process exits meanwhile.
-        child_pids = []
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
-            child_pids = Path(path).read_text().split()
-        if any(
-            not has_signal_in_mask(child_pid, "SigIgn", signal.SIGTERM) or _has_exposed_descendant(child_pid)
-            for child_pid in child_pids
-        ):
-            return True
-    return False
+    return any(
+        not has_signal_in_mask(child_pid, "SigIgn", signal.SIGTERM) or _has_exposed_descendant(child_pid)
+        for child_pid in list_child_pids(pid)
+    )
 
 
-def has_signal_in_mask(pid: int | str, mask_name: str, signal_number: int) -> bool:
+def has_signal_in_mask(pid: int, mask_name: str, signal_number: int) -> bool:
     """`mask_name` is a field of /proc/PID/status, such as SigIgn."""
     try:
         status = Path(f"/proc/{pid}/status").read_bytes()

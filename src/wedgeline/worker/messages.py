@@ -16,6 +16,7 @@ class FunctionProcessor(msgspec.Struct, frozen=True, tag=True):
     target: str  # package.module:function
     version: str | None = None  # Default: the module's `__version__`.
     fingerprint: str | None = None  # Default: `target` and the version.
+    traces_signals: bool = True
 
 
 class CommandProcessor(msgspec.Struct, frozen=True, tag=True):
@@ -34,6 +35,7 @@ class Setup(msgspec.Struct, frozen=True):
     credential: Credential
     scratch_directory: bytes | None
     prefetch_bytes: int
+    hashes_code: bool = True
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -56,6 +58,8 @@ class Completed(msgspec.Struct, frozen=True, tag=True):
     read_seconds: float = 0.0
     draft_error: str | None = None
     groups: dict[str, FrameGroup] = {}
+    is_declared: bool = False
+    absorbed_signal_count: int = 0
     result: bytes = b""  # Empty on the socket, where the bytes follow the message. The supervisor fills it in.
 
 
@@ -64,6 +68,7 @@ class Failed(msgspec.Struct, frozen=True, tag=True):
     traceback: str = ""
     needs_restart: bool = False  # The child must get no further job.
     loss_reports: list[control.ReportFiles] = []  # The child has no connection to the registry.
+    absorbed_signal_count: int = 0
 
 
 setup_decoder = msgspec.msgpack.Decoder(Setup)

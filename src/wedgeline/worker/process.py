@@ -1,13 +1,18 @@
 """The supervisor's handle on one child process.
 
-The child leads its own process group. It holds the read end of a pipe that is set to send SIGKILL to that group when
-the write end closes, and only the supervisor holds the write end. The kernel therefore kills the processor and the
-programs that it started when the supervisor dies, even by SIGKILL.
+The child leads its own session and process group. The supervisor holds both ends of a pipe, each set to send SIGKILL to
+that group when the other closes. The kernel therefore kills the processor and the programs that it started when the
+supervisor dies, even by SIGKILL, and even if the child has died first.
+
+`kill` waits for nothing. `close` waits for the exit and removes files, which a hung disk blocks without limit, so the
+caller must first end its attempt.
 """
 
 import contextlib
 import fcntl
+import functools
 import os
+import resource
 import select
 import signal
 import socket
@@ -20,51 +25,68 @@ import msgspec
 
 from wedgeline.config import Credential, Role
 from wedgeline.errors import ConfigurationError, ProtocolError
+from wedgeline.observability import forward_output
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
-from wedgeline.worker.child import run_child
+from wedgeline.worker.child import describe_interruption, run_child
+from wedgeline.worker.process_tree import kill_process_tree
 from wedgeline.worker.scratch import create_scratch_directory
 from wedgeline.worker.settings import WorkerSettings
+from wedgeline.worker.signal_tracer import SlotTracer, can_call_ptrace
 
 TRANSFER_TIMEOUT = 30.0  # For a child that stops in the middle of a message.
 POLL_INTERVAL = 0.05  # How long a kill may follow the decision to abandon a wedge.
 EXIT_TIMEOUT = 1.0
 
 
-def _fork_child(socket_descriptor: int, pipe_descriptor: int) -> int:
+_INHERITED_DESCRIPTOR_LIMITS = resource.getrlimit(resource.RLIMIT_NOFILE)
+_can_call_ptrace = functools.cache(can_call_ptrace)
+
+
+def _fork_child(socket_descriptor: int, output_descriptor: int) -> int:
     if pid := os.fork():
         return pid
     try:
         os.setsid()
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
-        os.dup2(2, 1)
-        for descriptor in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, socket_descriptor, pipe_descriptor}:
+        os.dup2(output_descriptor, 1)
+        os.dup2(output_descriptor, 2)
+        for descriptor in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, socket_descriptor}:
             with contextlib.suppress(OSError):  # One was that of the directory listing.
                 os.close(descriptor)
-        os.set_inheritable(pipe_descriptor, True)
         run_child(socket_descriptor)
     finally:
         os._exit(1)
 
 
-def _spawn_child(socket_descriptor: int, pipe_descriptor: int) -> int:
-    new_descriptor = max(socket_descriptor, pipe_descriptor) + 1
+def _spawn_child(socket_descriptor: int, output_descriptor: int) -> int:
+    new_descriptor = 4 if socket_descriptor == 3 else 3
     file_actions = [
         (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
-        (os.POSIX_SPAWN_DUP2, 2, 1),
+        (os.POSIX_SPAWN_DUP2, output_descriptor, 1),
+        (os.POSIX_SPAWN_DUP2, output_descriptor, 2),
         (os.POSIX_SPAWN_DUP2, socket_descriptor, new_descriptor),
-        (os.POSIX_SPAWN_DUP2, pipe_descriptor, new_descriptor + 1),
     ]
     arguments = [sys.executable, "-P", "-m", run_child.__module__, str(new_descriptor)]
     return os.posix_spawn(sys.executable, arguments, os.environ, file_actions=file_actions, setsid=True)
 
 
+def _can_hide_signals(processor: messages.ProcessorSettings) -> bool:
+    """Return whether the child itself runs code of the user."""
+    if isinstance(processor, messages.CommandProcessor):
+        return processor.transform is not None
+    return processor.fingerprint is None
+
+
 class ChildProcess:
-    """Starts at construction. Only one thread at a time may use it. It is not usable after `close`."""
+    """Starts at construction. Only one thread at a time may use it. It is not usable after `kill` or `close`."""
 
     def __init__(self, settings: WorkerSettings, credential: Credential) -> None:
         self._processor = processor = settings.processor
-        self._exit_status: int | None = None
+        self._is_killed = False
+        self._needs_tracer = _can_hide_signals(processor) and processor.traces_signals and _can_call_ptrace()
+        self._tracer: SlotTracer | None = None
+        resource.setrlimit(resource.RLIMIT_NOFILE, (_INHERITED_DESCRIPTOR_LIMITS[1],) * 2)  # Five for each slot.
         with contextlib.ExitStack() as resources:
             scratch_directory = None
             if isinstance(processor, messages.CommandProcessor):
@@ -77,37 +99,60 @@ class ChildProcess:
                 self._start_process(child_socket, resources)
             self._connection.set_timeouts(TRANSFER_TIMEOUT, TRANSFER_TIMEOUT)
             credential = credential.derive(Role.WORKER)
+            prefetch_bytes = settings.compute_prefetch_bytes()
             self.send_message(
-                messages.Setup(processor, credential, scratch_directory, settings.compute_prefetch_bytes())
+                messages.Setup(processor, credential, scratch_directory, prefetch_bytes, settings.hashes_code)
             )
             self._resources = resources.pop_all()
 
     def _start_process(self, child_socket: socket.socket, resources: contextlib.ExitStack) -> None:
-        read_end, write_end = os.pipe()
-        resources.callback(os.close, write_end)
+        kill_descriptors = os.pipe()
+        for descriptor in kill_descriptors:
+            resources.callback(os.close, descriptor)
+        self._output_descriptor, write_end = os.pipe()
+        self._output = resources.enter_context(contextlib.ExitStack())
+        self._output.callback(os.close, self._output_descriptor)
+        self._is_output_forwarded = False
         try:
             # A fork saves a second round of imports, but is safe only before the supervisor has threads.
             start_process = _fork_child if threading.active_count() == 1 else _spawn_child
-            self._pid = start_process(child_socket.fileno(), read_end)
-            resources.callback(self._kill_process_group)
-            fcntl.fcntl(read_end, fcntl.F_SETOWN, -self._pid)
-            fcntl.fcntl(read_end, fcntl.F_SETSIG, signal.SIGKILL)
-            fcntl.fcntl(read_end, fcntl.F_SETFL, os.O_ASYNC)
+            self._pid = start_process(child_socket.fileno(), write_end)
         finally:
-            os.close(read_end)
+            os.close(write_end)
+        resources.callback(self._reap_process)
+        resource.prlimit(self._pid, resource.RLIMIT_NOFILE, _INHERITED_DESCRIPTOR_LIMITS)
+        for descriptor in kill_descriptors:
+            fcntl.fcntl(descriptor, fcntl.F_SETOWN, -self._pid)
+            fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
-    def _kill_process_group(self) -> None:
-        os.kill(self._pid, signal.SIGKILL)
-        with contextlib.suppress(ProcessLookupError):  # The child had not created its group yet.
-            os.killpg(self._pid, signal.SIGKILL)
-        self._exit_status = os.waitstatus_to_exitcode(os.waitpid(self._pid, 0)[1])
+    def _reap_process(self) -> None:
+        self.kill()
+        while os.WIFSTOPPED(os.waitpid(self._pid, 0)[1]):  # A traced child reports its stops too.
+            pass
+
+    def _get_exit_status(self) -> int | None:
+        """Does not reap the child, so that its pid is not reused before its processes are killed."""
+        event = os.waitid(os.P_PID, self._pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        if event is None or event.si_code not in (os.CLD_EXITED, os.CLD_KILLED, os.CLD_DUMPED):
+            return None
+        return event.si_status if event.si_code == os.CLD_EXITED else -event.si_status
 
     def is_alive(self) -> bool:
-        """Does not reap the child, so that its pid is not reused before the group is killed."""
-        return self._exit_status is None and not os.waitid(os.P_PID, self._pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return not self._is_killed and self._get_exit_status() is None
+
+    def can_miss_signals(self) -> bool:
+        """Return whether a signal to the child can reach a native handler unobserved."""
+        return _can_hide_signals(self._processor) and not (self._tracer and self._tracer.is_attached)
+
+    def kill(self) -> None:
+        """Send SIGKILL to the child and its descendants. Safe to repeat."""
+        if not self._is_killed:
+            self._is_killed = True
+            kill_process_tree(self._pid)
 
     def close(self) -> None:
-        """Kill the process group and remove its scratch directory. Safe to repeat."""
+        """Kill the child, wait for its exit and remove its scratch directory. Safe to repeat."""
         self._resources.close()
 
     def send_message(self, message: messages.Setup | messages.Job) -> None:
@@ -118,6 +163,10 @@ class ChildProcess:
 
     def wait_for_reply(self, is_cancelled: Callable[[], bool]) -> bool:
         """Return True when a receive will not wait for the processor. A reply that is ready wins over cancellation."""
+        if not self._is_output_forwarded:  # Not at construction, because no thread may precede the last fork.
+            self._is_output_forwarded = True
+            self._output.pop_all()
+            self._output.enter_context(forward_output(self._output_descriptor))
         poller = select.poll()
         poller.register(self._connection.socket, select.POLLIN)
         while not poller.poll(POLL_INTERVAL * 1000):
@@ -128,6 +177,7 @@ class ChildProcess:
     def receive_fingerprint(self) -> str:
         reply = self._receive_reply()
         if isinstance(reply, messages.Ready):
+            self._tracer = SlotTracer(self._pid) if self._needs_tracer else None
             return reply.fingerprint
         assert isinstance(reply, messages.Failed)
         if isinstance(self._processor, messages.CommandProcessor):
@@ -141,8 +191,15 @@ class ChildProcess:
     def receive_output(self) -> messages.Completed | messages.Failed:
         reply = self._receive_reply()
         assert not isinstance(reply, messages.Ready)
-        if isinstance(reply, messages.Failed) and reply.needs_restart:
-            self.close()
+        needs_restart = isinstance(reply, messages.Failed) and reply.needs_restart
+        if (
+            not needs_restart
+            and self._tracer
+            and len(signals := self._tracer.take_signals()) > reply.absorbed_signal_count
+        ):
+            reply, needs_restart = describe_interruption(signals[0]), True
+        if needs_restart:
+            self.kill()
         return reply
 
     def _receive_reply(self) -> messages.Ready | messages.Completed | messages.Failed:
@@ -152,14 +209,14 @@ class ChildProcess:
                 return msgspec.structs.replace(reply, result=self._connection.receive_bytes(reply.result_size))
             return reply
         except (OSError, ProtocolError):
-            return messages.Failed(self._describe_exit())
+            return messages.Failed(self._describe_exit(), needs_restart=True)
 
     def _describe_exit(self) -> str:
         deadline = time.monotonic() + EXIT_TIMEOUT
-        while self.is_alive() and time.monotonic() < deadline:
+        while (status := self._get_exit_status()) is None and time.monotonic() < deadline:
             time.sleep(0.001)
-        self.close()
-        status = self._exit_status or 0
+        if status is None:
+            return "the processor closed its connection to the worker, or stopped in the middle of a message"
         if status >= 0:
             return f"the processor exited with status {status}"
         hint = ", possibly for lack of memory" if -status == signal.SIGKILL else ""

@@ -37,6 +37,7 @@ class WorkerSettings:
     prefetch_bytes: int | None = None  # For each slot. None: see `compute_prefetch_bytes`.
     archive_directory: Path | None = None  # None: the paths that archivers use.
     prefers_archive: bool = True  # See archive_mount.py.
+    hashes_code: bool = True  # See code_files.py.
 
     def __post_init__(self) -> None:
         validate_range("the length of --name", len(self.name), 1, MAX_WORKER_NAME_LENGTH)

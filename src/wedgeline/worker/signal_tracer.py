@@ -17,6 +17,7 @@ Rules:
 import contextlib
 import ctypes
 import os
+import queue
 import signal
 import socket
 import stat
@@ -24,6 +25,7 @@ import struct
 import subprocess
 import sys
 import threading
+from collections.abc import Callable
 
 from wedgeline.worker.interruption import TERMINATING_SIGNALS, has_signal_in_mask
 
@@ -39,6 +41,7 @@ SIGINFO_SIZE = 128
 SIGINFO_HEADER = struct.Struct("@iii0Pi")  # si_signo, si_errno, si_code, si_pid
 SENDER_CODES = (0, -1, -6)  # SI_USER, SI_QUEUE and SI_TKILL, for which si_pid is valid.
 PID_FORMAT = struct.Struct("@i")
+POLL_INTERVAL = 0.001  # For the processes that outlast the program.
 
 _ptrace = ctypes.CFUNCTYPE(ctypes.c_long, ctypes.c_int, ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p)(
     ("ptrace", ctypes.CDLL(None))
@@ -56,14 +59,17 @@ def can_call_ptrace() -> bool:
 
 
 class SignalTracer:
-    """Traces one program. Pass `wait_until_attached` as its `preexec_fn`, and reap it only after `wait_for_exit`.
+    """Traces one program. Pass `wait_until_attached` as its `preexec_fn`. If `is_attached`, the tracer reaps it.
 
-    The tracer is a thread, at whose exit the kernel detaches any process that the program left running.
+    The tracer is a thread. It exits at `close`, and the kernel then detaches any process that the program left running.
     """
 
     def __init__(self) -> None:
         self.interruption: signal.Signals | None = None
         self.needs_privileges = False
+        self.is_attached = False
+        self.exit_status: int | None = None
+        self._closing = threading.Event()
         self._thread_ids: set[int] = set()  # Includes exited ones, because a signal can outlast its sender.
         self._tracer_socket, self._program_socket = socket.socketpair()
         self._thread = threading.Thread(target=self._trace_program, name="signal-tracer", daemon=True)
@@ -74,12 +80,8 @@ class SignalTracer:
         self._program_socket.send(PID_FORMAT.pack(os.getpid()))
         self._program_socket.recv(1)
 
-    def wait_for_exit(self, timeout: float) -> bool:
-        """Return whether the trace has ended. If the kernel refused it, the program is then still running."""
-        self._thread.join(timeout)
-        return not self._thread.is_alive()
-
     def close(self) -> None:
+        self._closing.set()
         self._program_socket.shutdown(socket.SHUT_RDWR)
         self._thread.join()
         self._program_socket.close()
@@ -89,19 +91,24 @@ class SignalTracer:
         if not (message := self._tracer_socket.recv(PID_FORMAT.size)):
             return  # The fork failed.
         (program_pid,) = PID_FORMAT.unpack(message)
-        is_attached = _ptrace(PTRACE_SEIZE, program_pid, None, TRACE_OPTIONS) == 0
+        self.is_attached = _ptrace(PTRACE_SEIZE, program_pid, None, TRACE_OPTIONS) == 0
         self._tracer_socket.shutdown(socket.SHUT_WR)
-        if not is_attached:
+        if not self.is_attached:
             return
         self._thread_ids.add(program_pid)
-        with contextlib.suppress(ChildProcessError):  # The exec failed, or `_kill_tracees` has reaped the last one.
-            while not self.needs_privileges:
-                event = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | WAIT_FLAGS)
-                assert event is not None
-                if event.si_pid == program_pid and event.si_code in (os.CLD_EXITED, os.CLD_KILLED, os.CLD_DUMPED):
-                    return
-                self._handle_event(*os.waitpid(event.si_pid, WAIT_FLAGS))
-            self._kill_tracees()
+        with contextlib.suppress(ChildProcessError):  # No tracee is left.
+            while not self.needs_privileges and (self.exit_status is None or not self._closing.is_set()):
+                thread_id, status = os.waitpid(-1, WAIT_FLAGS | (0 if self.exit_status is None else os.WNOHANG))
+                if not thread_id:
+                    self._closing.wait(POLL_INTERVAL)
+                elif thread_id == program_pid and not os.WIFSTOPPED(status) and self.exit_status is None:
+                    self.exit_status = os.waitstatus_to_exitcode(status)
+                else:
+                    self._handle_event(thread_id, status)
+            if self.needs_privileges:
+                self._kill_tracees()
+        if self.exit_status is None:
+            self.exit_status = -signal.SIGKILL
 
     def _handle_event(self, thread_id: int, status: int) -> None:
         self._thread_ids.add(thread_id)
@@ -111,23 +118,9 @@ class SignalTracer:
         if event == EVENT_EXEC and os.geteuid() != 0 and _has_privileged_executable(thread_id):
             self.needs_privileges = True
             os.kill(thread_id, signal.SIGKILL)
-        elif not event and signal_number in TERMINATING_SIGNALS and self._is_interruption(thread_id, signal_number):
+        elif not event and _is_interruption(thread_id, signal_number, self._thread_ids.__contains__):
             self.interruption = self.interruption or signal.Signals(signal_number)
-        is_job_control_stop = event == EVENT_STOP and signal_number != signal.SIGTRAP
-        # This fails only if SIGKILL has ended the stop, which the next event reports.
-        _ptrace(PTRACE_LISTEN if is_job_control_stop else PTRACE_CONT, thread_id, None, 0 if event else signal_number)
-
-    def _is_interruption(self, thread_id: int, signal_number: int) -> bool:
-        siginfo = ctypes.create_string_buffer(SIGINFO_SIZE)
-        if _ptrace(PTRACE_GETSIGINFO, thread_id, None, siginfo) or has_signal_in_mask(
-            thread_id, "SigIgn", signal_number
-        ):
-            return False
-        _, _, code, sender_pid = SIGINFO_HEADER.unpack_from(siginfo)
-        if code not in SENDER_CODES:
-            return signal_number == signal.SIGXCPU
-        # In a container's PID namespace, `sender_pid` is 0 for a sender outside it, and is not comparable otherwise.
-        return not sender_pid or (sender_pid not in self._thread_ids and not _has_other_pid_namespace(thread_id))
+        _resume_thread(thread_id, event, signal_number)
 
     def _kill_tracees(self) -> None:
         """Ends with `ChildProcessError`. Only a thread that reports a stop is killed, so no reused pid can be."""
@@ -138,6 +131,59 @@ class SignalTracer:
             if os.WIFSTOPPED(status):
                 os.kill(thread_id, signal.SIGKILL)
                 _ptrace(PTRACE_CONT, thread_id, None, None)
+
+
+class SlotTracer:
+    """Lets the supervisor count the signals to a slot's process, whichever handler takes them.
+
+    A native library can install a handler for one call, and restore the previous one before anything in the process can
+    see it. Only the main thread is traced, which the kernel prefers for a signal to the process. The trace does not
+    follow forks and reaps nothing.
+    """
+
+    def __init__(self, pid: int) -> None:
+        self._pid = pid
+        self._signals: queue.SimpleQueue[signal.Signals] = queue.SimpleQueue()
+        outcome: queue.SimpleQueue[bool] = queue.SimpleQueue()
+        threading.Thread(target=self._trace_slot, args=(outcome,), name="slot-tracer", daemon=True).start()
+        self.is_attached = outcome.get()
+
+    def take_signals(self) -> list[signal.Signals]:
+        """Return the terminating signals from outside the slot's session since the previous call."""
+        return [self._signals.get() for _ in range(self._signals.qsize())]
+
+    def _trace_slot(self, outcome: "queue.SimpleQueue[bool]") -> None:
+        outcome.put(is_attached := _ptrace(PTRACE_SEIZE, self._pid, None, None) == 0)
+        with contextlib.suppress(ChildProcessError):  # The process has exited.
+            while is_attached and (stop := os.waitid(os.P_PID, self._pid, os.WSTOPPED | WAIT_FLAGS)):
+                event, signal_number = divmod(stop.si_status, 256)
+                if not event and _is_interruption(self._pid, signal_number, self._is_in_session):
+                    self._signals.put(signal.Signals(signal_number))
+                _resume_thread(self._pid, event, signal_number)
+
+    def _is_in_session(self, pid: int) -> bool:
+        with contextlib.suppress(OSError):
+            return os.getsid(pid) == self._pid
+        return False
+
+
+def _resume_thread(thread_id: int, event: int, signal_number: int) -> None:
+    is_job_control_stop = event == EVENT_STOP and signal_number != signal.SIGTRAP
+    # This fails only if SIGKILL has ended the stop, which the next event reports.
+    _ptrace(PTRACE_LISTEN if is_job_control_stop else PTRACE_CONT, thread_id, None, 0 if event else signal_number)
+
+
+def _is_interruption(thread_id: int, signal_number: int, is_own_process: Callable[[int], bool]) -> bool:
+    if signal_number not in TERMINATING_SIGNALS:
+        return False
+    siginfo = ctypes.create_string_buffer(SIGINFO_SIZE)
+    if _ptrace(PTRACE_GETSIGINFO, thread_id, None, siginfo) or has_signal_in_mask(thread_id, "SigIgn", signal_number):
+        return False
+    _, _, code, sender_pid = SIGINFO_HEADER.unpack_from(siginfo)
+    if code not in SENDER_CODES:
+        return signal_number == signal.SIGXCPU
+    # In a container's PID namespace, `sender_pid` is 0 for a sender outside it, and is not comparable otherwise.
+    return not sender_pid or (not is_own_process(sender_pid) and not _has_other_pid_namespace(thread_id))
 
 
 def _has_privileged_executable(pid: int) -> bool:

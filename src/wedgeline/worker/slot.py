@@ -5,6 +5,7 @@ unanswered, so it holds at most two leases, plus those of interruptible results 
 """
 
 import logging
+import math
 import secrets
 import threading
 import time
@@ -20,6 +21,7 @@ from wedgeline.client.client import Client
 from wedgeline.client.lease import Lease
 from wedgeline.errors import ConfigurationError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
+from wedgeline.protocol.fingerprints import remove_code_digest
 from wedgeline.worker import messages
 from wedgeline.worker.attempt import Attempt
 from wedgeline.worker.process import ChildProcess
@@ -28,6 +30,7 @@ from wedgeline.worker.settings import COMMIT_DELAY, INITIAL_BACKOFF, MAX_BACKOFF
 SHORT_CLAIM_TIMEOUT = 0.25  # Used when the reason for having no work is needed soon.
 CLAIM_TIMEOUT = 10.0
 LATE_CLAIM_SECONDS = 2.0  # A short claim that takes longer shows a late registry, in which no lease expires.
+FAILURE_REPORT_TIMEOUT = 10.0  # How long a lease is still renewed after the attempt timeout.
 UNVERIFIED_RESULT_WARNING = (
     "the processor marks hit_frames without processed_frames, so its results may omit frames: "
     "`archive --keep hits` and `run reprocess --hits-only` keep every frame of their wedges"
@@ -46,6 +49,9 @@ class WorkerContext:
     start_child: Callable[[], ChildProcess]
     stopping: threading.Event = field(default_factory=threading.Event)  # Claim no further wedge.
     aborting: threading.Event = field(default_factory=threading.Event)  # Release the wedges in progress.
+    received_signals: list[int] = field(
+        default_factory=list
+    )  # The terminating ones, including those that stop nothing.
     event_counts: Counter[str] = field(default_factory=Counter)
     lock: threading.Lock = field(default_factory=threading.Lock)  # Guards `event_counts`.
 
@@ -62,6 +68,7 @@ class Slot:
         self._settings = context.settings
         self._worker_id = f"{self._settings.name}/{index}"
         self._child = child
+        self._fingerprint = context.fingerprint
         self._attempt: Attempt | None = None
         self._commit_times: dict[Attempt, float] = {}  # Replaced on each change, because the supervisor reads it.
         self._failed_wedges: set[tuple[int, int]] = set()  # (run_id, wedge_index), since the last result.
@@ -105,11 +112,15 @@ class Slot:
             logger.error("cannot restart the processor", extra={"worker_id": self._worker_id, "reason": str(error)})
             self._context.stopping.wait(MAX_BACKOFF)
             return False
-        if fingerprint != self._context.fingerprint:
+        if remove_code_digest(fingerprint) != remove_code_digest(self._context.fingerprint):
             raise ConfigurationError(
                 f"the processor changed from {self._context.fingerprint!r} to {fingerprint!r} while the worker was "
                 "running; start the worker again"
             )
+        if fingerprint != self._fingerprint:
+            self._fingerprint = fingerprint
+            fields = {"event": "code_changed", "worker_id": self._worker_id, "fingerprint": fingerprint}
+            logger.warning("the code has changed, so this slot no longer serves runs of the old code", extra=fields)
         return True
 
     def _claim_wedge(self) -> Lease | None:
@@ -122,7 +133,7 @@ class Slot:
                 CLAIM_TIMEOUT if is_parked_long else SHORT_CLAIM_TIMEOUT,
                 self._settings.lease_duration,
                 self._worker_id,
-                self._context.fingerprint,
+                self._fingerprint,
                 self._request_key,
                 writes_drafts=self._settings.prefers_archive and not self._draft_error,
             )
@@ -146,23 +157,35 @@ class Slot:
         if context.stopping.is_set() or not self._child.is_alive():
             attempt.release_lease()
             return
+        signal_count = len(context.received_signals)
         outcome = self._run_processor(attempt)
         if isinstance(outcome, messages.Completed):
-            self._start_commit(attempt, outcome)
+            attempt.renewal_deadline = math.inf  # A commit waits only for calls that have their own timeouts.
+            is_unobserved = self._child.can_miss_signals() and not (
+                outcome.is_declared or outcome.absorbed_signal_count
+            )
+            if is_unobserved and len(context.received_signals) > signal_count:
+                self._child.kill()
+                attempt.release_lease()
+            else:
+                self._start_commit(attempt, outcome, signal_count)
         elif attempt.fencing_error:
             attempt.abandon_lease()
         elif context.stopping.is_set():  # The signal may have reached the processor too, so it is not a failure.
             attempt.release_lease()
         else:
             self._report_failure(attempt, outcome)
+        if not self._child.is_alive():
+            self._child.close()
 
     def _run_processor(self, attempt: Attempt) -> messages.Completed | messages.Failed:
         lease, registry = attempt.lease, self._context.client.registry
+        timeout = self._settings.compute_attempt_timeout(lease.grant.failure_count)
+        attempt.renewal_deadline = time.monotonic() + timeout + FAILURE_REPORT_TIMEOUT
         grant = lease.grant if self._settings.prefers_archive else replace(lease.grant, archive_offer=None)
         self._child.send_message(
             messages.Job(lease.run_info, grant, registry.get_membership(), registry.registry_id or "")
         )
-        timeout = self._settings.compute_attempt_timeout(lease.grant.failure_count)
         deadline = time.monotonic() + timeout
         # A stop signal usually reaches a program too, whose result would then be discarded.
         is_program = isinstance(self._settings.processor, messages.CommandProcessor)
@@ -171,7 +194,7 @@ class Slot:
             lambda: bool(attempt.fencing_error) or cancellation.is_set() or time.monotonic() > deadline
         ):
             return self._child.receive_output()
-        self._child.close()
+        self._child.kill()
         return messages.Failed(f"the processor did not finish within the attempt timeout of {timeout:g} s")
 
     def _report_failure(self, attempt: Attempt, failure: messages.Failed) -> None:
@@ -179,7 +202,8 @@ class Slot:
         send_reports(self._context.client.registry, failure.loss_reports)
         attempt.report_failure(failure.reason, failure.traceback)
 
-    def _start_commit(self, attempt: Attempt, output: messages.Completed) -> None:
+    def _start_commit(self, attempt: Attempt, output: messages.Completed, signal_count: int) -> None:
+        """`signal_count` is the length of `received_signals` at the start of the attempt."""
         now = time.monotonic()
         for earlier_attempt, commit_time in self._commit_times.items():
             if commit_time <= now:
@@ -194,11 +218,15 @@ class Slot:
         pending = {other: due_time for other, due_time in self._commit_times.items() if not other.has_ended.is_set()}
         self._commit_times = pending | {attempt: time.monotonic() + delay}
         self._failed_wedges.clear()
-        threading.Thread(target=self._commit_output, args=(attempt, output, delay), name="commit", daemon=True).start()
+        arguments = attempt, output, signal_count, delay
+        threading.Thread(target=self._commit_output, args=arguments, name="commit", daemon=True).start()
 
-    def _commit_output(self, attempt: Attempt, output: messages.Completed, delay: float) -> None:
+    def _commit_output(
+        self, attempt: Attempt, output: messages.Completed, signal_count: int, delay: float = 0.0
+    ) -> None:
+        context = self._context
         try:
-            if delay and self._context.stopping.wait(delay):
+            if delay and (context.stopping.wait(delay) or len(context.received_signals) > signal_count):
                 attempt.release_lease()
             else:
                 attempt.commit_output(output)

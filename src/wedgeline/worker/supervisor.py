@@ -17,6 +17,7 @@ from wedgeline.errors import ConfigurationError, UnavailableError
 from wedgeline.observability import configure_logging, start_metrics_server
 from wedgeline.protocol import control
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+from wedgeline.worker.interruption import TERMINATING_SIGNALS
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import WorkerSettings
 from wedgeline.worker.slot import Slot, WorkerContext
@@ -101,8 +102,10 @@ class Supervisor:
         }
 
     def run_slots(self) -> None:
-        for signal_number in STOP_SIGNALS:
-            signal.signal(signal_number, lambda number, _: self._stop_requests.put(number))
+        for signal_number in TERMINATING_SIGNALS:
+            # An ignored signal, as under `nohup`, still stops nothing. It may reach a program too, so it is recorded.
+            if signal_number in STOP_SIGNALS or signal.getsignal(signal_number) == signal.SIG_IGN:
+                signal.signal(signal_number, self._handle_signal)
         self._log_event("started", fingerprint=self._context.fingerprint, slot_count=len(self._slots))
         for thread in self._threads:
             thread.start()
@@ -111,6 +114,11 @@ class Supervisor:
         if isinstance(stop_request, Exception):
             raise stop_request
         self._log_event("stopped", reason="idle" if stop_request is None else signal.Signals(stop_request).name)
+
+    def _handle_signal(self, signal_number: int, _: object) -> None:
+        self._context.received_signals.append(signal_number)
+        if signal_number in STOP_SIGNALS:
+            self._stop_requests.put(signal_number)
 
     def _serve_slot(self, slot: Slot) -> None:
         try:

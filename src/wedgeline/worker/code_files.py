@@ -1,0 +1,127 @@
+"""The files that hold a processor's own code, so that an edit changes its fingerprint.
+
+Rules:
+- A Python file brings every file that its `import` statements name below the same root directory, whether or not the
+  statement has run yet. Other installed packages are left out, because they may differ between hosts.
+- A command line brings the scripts, parameter files and executables that it names. Executables that come from PATH or
+  from the system, and Python itself, are left out for the same reason.
+- The digest covers contents only, so it is the same in each copy of a directory.
+- A file's signature is taken before it is read, and compared after each use. A result thus never has an older digest
+  than its code.
+"""
+
+import ast
+import contextlib
+import hashlib
+import importlib.machinery
+import importlib.util
+import itertools
+import os
+import re
+import shutil
+import sys
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".jl", ".R", ".awk", ".phil", ".geom", ".cell")
+EXECUTABLE_HEADERS = (b"#!", b"\x7fELF")
+SYSTEM_DIRECTORIES = ("/usr", "/bin", "/sbin")
+PACKAGE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
+_WORD_SEPARATOR = re.compile(r"""[\s=;|&<>()'"]+""")  # An argument may be an option or the script of `sh -c`.
+
+_Signature = tuple[int, int, int] | None
+
+
+class CodeFiles:
+    def __init__(self) -> None:
+        self._signatures: dict[Path, _Signature] = {}
+        self._digests: list[bytes] = []
+        self._unimported_modules: dict[Path, str] = {}  # The name of each module that was not seen in memory yet.
+
+    def add_module(self, module_name: str) -> None:
+        """Call before the module is imported."""
+        parts = module_name.split(".")
+        if spec := importlib.util.find_spec(parts[0]):
+            file_locations = [spec.origin] if spec.has_location and spec.origin else []
+            for location in spec.submodule_search_locations or file_locations:
+                self._add_imports(Path(location).absolute().parent, [parts])
+
+    def add_command(self, arguments: Sequence[str]) -> None:
+        words = [word for argument in arguments for word in _WORD_SEPARATOR.split(argument)]
+        paths = [*arguments, *words]
+        if arguments[0].endswith(CODE_SUFFIXES):
+            paths.append(shutil.which(arguments[0]) or "")
+        for path in (Path(text).absolute() for text in paths if os.path.isfile(text)):
+            with contextlib.suppress(PermissionError):
+                if path.suffix in CODE_SUFFIXES or _is_own_executable(path):
+                    self._add_imports(path.resolve().parent, self._add_file(path, []))
+        module_names = (word for option, word in itertools.pairwise(words) if option == "-m")
+        self._add_imports(Path.cwd(), [[*name.split("."), "__main__"] for name in module_names if "/" not in name])
+
+    def compute_digest(self) -> bytes | None:
+        return hashlib.sha256(b"".join(sorted(self._digests))).digest() if self._digests else None
+
+    def find_changed_file(self, checks_imported: bool) -> Path | None:
+        """An edit of a module that is in memory has no effect, except on a subprocess: pass `checks_imported` then."""
+        for path in self._signatures if checks_imported else self._unimported_modules:
+            if _read_signature(path) != self._signatures[path]:
+                return path
+        modules = self._unimported_modules.items()
+        self._unimported_modules = {path: name for path, name in modules if name not in sys.modules}
+        return None
+
+    def _add_imports(self, root: Path, names: list[list[str]]) -> None:
+        """Each of `names` is the parts of a dotted name, of which any prefix may be a module."""
+        own_package = names[0][:1] if names and root.name in PACKAGE_DIRECTORY_NAMES else None
+        seen_names = set()
+        while names:
+            parts = names.pop()
+            if not parts or parts[0] == "wedgeline" or own_package not in (None, parts[:1]):
+                continue
+            if (name := ".".join(parts)) in seen_names:
+                continue
+            seen_names.add(name)
+            names.append(parts[:-1])
+            stem = str(root.joinpath(*parts))
+            for ending in ("/__init__.py", ".py", *importlib.machinery.EXTENSION_SUFFIXES):
+                if os.path.isfile(path := Path(stem + ending)):
+                    self._unimported_modules[path] = name
+                    names += self._add_file(path, parts if ending.startswith("/") else parts[:-1])
+
+    def _add_file(self, path: Path, package: list[str]) -> list[list[str]]:
+        """Return the names that a new Python file imports."""
+        if path in self._signatures:
+            return []
+        signature, content = _read_signature(path), path.read_bytes()
+        self._signatures[path] = signature
+        self._digests.append(hashlib.sha256(content).digest())
+        return list(_iter_imported_names(content, package)) if path.suffix == ".py" else []
+
+
+def _iter_imported_names(source: bytes, package: list[str]) -> Iterator[list[str]]:
+    with contextlib.suppress(SyntaxError, ValueError):  # The file may be for another version of Python.
+        for node in ast.walk(ast.parse(source)):
+            if isinstance(node, ast.Import):
+                yield from (alias.name.split(".") for alias in node.names)
+            elif isinstance(node, ast.ImportFrom):
+                parts = package[: len(package) + 1 - node.level] if node.level else []
+                parts += node.module.split(".") if node.module else []
+                yield from ([*parts, alias.name] for alias in node.names)
+
+
+def _is_own_executable(path: Path) -> bool:
+    target = path.resolve()
+    if any(map(target.is_relative_to, SYSTEM_DIRECTORIES)) or target.name.startswith("python"):
+        return False
+    with path.open("rb") as file:
+        return file.read(4).startswith(EXECUTABLE_HEADERS)
+
+
+def _read_signature(path: Path) -> _Signature:
+    """Opens the file, because only that makes an NFS client refresh its attributes."""
+    try:
+        with path.open("rb", buffering=0) as file:
+            status = os.fstat(file.fileno())
+    except OSError:
+        return None
+    return status.st_ino, status.st_size, status.st_mtime_ns

@@ -1,0 +1,175 @@
+"""Real workers with inherited signal settings, hidden handlers, edited code and programs that outlive their attempt."""
+
+import os
+import shlex
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from tests.support import is_running, pause_process, wait_until
+from tests.support.workers import WorkerPool, assert_results_are_correct, list_event_kinds
+
+RECORD_PIDS = "echo $PPID $$ > new; mv new pids"
+SCOPED_HANDLER_SOURCE = """
+def truncate_in_scoped_handler(wedge, _):
+    libc = ctypes.CDLL(None)
+    libc.signal.argtypes, libc.signal.restype = (ctypes.c_int, ctypes.c_void_p), ctypes.c_void_p
+    previous_handler = libc.signal(signal.SIGTERM, libc.umask)  # Its effect is a umask equal to the signal number.
+    _record_pids(os.getpid())
+    while f"Umask:\\t{signal.SIGTERM:04o}" not in Path("/proc/self/status").read_text():
+        time.sleep(0.02)
+    libc.signal(signal.SIGTERM, previous_handler)
+    return b"partial"
+"""
+
+
+@pytest.fixture
+def pool(shared_cluster, tmp_path):
+    with WorkerPool(shared_cluster, tmp_path) as pool:
+        yield pool
+
+
+def start_script(pool, script, *options, **keywords):
+    command = shlex.join(["sh", "-c", script])
+    return pool.start_worker("--command", command, "--scratch", pool.directory / "scratch", *options, **keywords)
+
+
+def append_to_processor(pool, source):
+    with (pool.directory / f"{pool.name}.py").open("a") as module:
+        module.write(source)
+
+
+@pytest.mark.parametrize("options", [[], ["--no-trace-signals"]])
+def test_inherited_ignored_sigchld_hides_no_exit_status(pool, options):
+    run = pool.create_run(1)
+    worker = start_script(pool, "echo partial; exit 3", *options, launcher=["env", "--ignore-signal=CHLD"])
+    assert "exited with status 3" in worker.wait_for_events("failed")[0]["reason"]
+    assert run.get_result(0) is None
+
+
+def test_program_inherits_no_ignored_or_blocked_signal(pool):
+    run = pool.create_run(1)
+    launcher = ["env", "--ignore-signal=HUP,QUIT,INT,CHLD,ALRM", "--block-signal=TERM,USR1"]
+    command = "grep -e ^SigBlk -e ^SigIgn /proc/self/status"
+    pool.start_worker("--command", command, "--scratch", pool.directory, launcher=launcher)
+    run.wait_until_complete(120)
+    masks = bytes(run.get_result(0).payload).split()[1::2]
+    assert [int(mask, 16) & (1 << 31) - 1 for mask in masks] == [0, 0]
+
+
+def test_worker_under_nohup_survives_sighup_and_discards_the_interrupted_result(pool):
+    run = pool.create_run(1)
+    script = f"[ -e pids ] && exec echo whole; {RECORD_PIDS}; until [ -e fixed ]; do sleep 0.02; done; echo partial"
+    worker = start_script(pool, script, launcher=["env", "--ignore-signal=HUP"])
+    pool.wait_for_processor_pids()
+    worker.send_signal(signal.SIGHUP)
+    pool.fix_processor()
+    run.wait_until_complete(120)
+    assert bytes(run.get_result(0).payload) == b"whole\n"
+
+
+def test_signal_to_a_native_handler_that_is_removed_again_fails_the_attempt(pool):
+    append_to_processor(pool, SCOPED_HANDLER_SOURCE)
+    run = pool.create_run(1, {0: "truncate_in_scoped_handler"})
+    worker = pool.start_worker()
+    (slot_pid,) = pool.wait_for_processor_pids()
+    pool.fix_processor()
+    os.kill(slot_pid, signal.SIGTERM)
+    assert_results_are_correct(run)
+    assert "received SIGTERM" in worker.list_events("failed")[0]["reason"]
+
+
+@pytest.mark.parametrize("action", ["truncate_in_scoped_handler", "truncate_in_native_handler"])
+def test_untraced_result_is_released_if_a_native_handler_may_have_taken_the_signal(pool, action):
+    append_to_processor(pool, SCOPED_HANDLER_SOURCE)
+    run = pool.create_run(1, {0: action})
+    worker = pool.start_worker("--no-trace-signals", "--shutdown-timeout", "5min")
+    (slot_pid,) = pool.wait_for_processor_pids()
+    worker.terminate()
+    worker.wait_for_events("stopping")
+    os.kill(slot_pid, signal.SIGTERM)
+    assert worker.wait(60) == 0
+    assert list_event_kinds(run, 0) == ["granted", "released"]
+
+
+def test_sigterm_to_the_supervisor_alone_lets_a_python_processor_finish(pool):
+    run = pool.create_run(1, {0: "wait_until_fixed"})
+    worker = pool.start_worker("--shutdown-timeout", "5min")
+    program_pid = pool.wait_for_processor_pids()[1]
+    wait_until(lambda: Path(f"/proc/{program_pid}/comm").read_text() == "sleep\n")  # It ignores SIGTERM now.
+    worker.terminate()
+    worker.wait_for_events("stopping")
+    pool.fix_processor()
+    assert worker.wait(60) == 0
+    assert_results_are_correct(run)
+
+
+def test_edited_module_serves_only_new_runs_unless_its_code_is_not_hashed(pool):
+    run = pool.create_run(2, {1: "wait_until_fixed"})
+    worker = pool.start_worker()
+    slot_pid, _ = pool.wait_for_processor_pids()
+    worker.wait_for_events("commit_accepted")
+    append_to_processor(pool, "THRESHOLD = 500\n")
+    os.kill(slot_pid, signal.SIGKILL)
+    worker.wait_for_events("code_changed")
+    pool.fix_processor()
+    wait_until(lambda: any("--no-hash-code" in event["reason"] for event in worker.list_events("no_work")))
+    assert_results_are_correct(pool.create_run(1))
+    assert run.get_result(1) is None
+
+    pool.run_worker("--no-hash-code", "--exit-when-idle")
+    assert_results_are_correct(run)
+
+
+def test_script_that_is_edited_during_an_attempt_has_no_result_under_the_old_digest(pool):
+    script_path = pool.directory / "step.sh"
+    script_path.write_text("echo old")
+    run = pool.create_run(1)
+    worker = start_script(pool, f"{RECORD_PIDS}; until [ -e fixed ]; do sleep 0.02; done; sh step.sh")
+    pool.wait_for_processor_pids()
+    script_path.write_text("echo edited")
+    pool.fix_processor()
+    status = run.wait_until_complete(120)
+    assert "step.sh has changed" in worker.list_events("failed")[0]["reason"]
+    assert status.fingerprint == worker.list_events("code_changed")[0]["fingerprint"]
+    assert status.fingerprint != worker.list_events("started")[0]["fingerprint"]
+
+
+def test_removed_scratch_directory_is_created_again(pool):
+    worker = start_script(pool, "echo whole")
+    worker.wait_for_events("no_work")
+    shutil.rmtree(pool.directory / "scratch")
+    assert pool.create_run(2).wait_until_complete(120).completed_wedge_count == 2
+
+
+@pytest.mark.parametrize(
+    "script",
+    ["timeout 1000 {}", "setsid {}; true", "timeout 1000 {} &"],
+    ids=["process group", "session", "orphan in another process group"],
+)
+def test_attempt_timeout_kills_a_program_outside_the_process_group(pool, script):
+    pool.create_run(1)
+    program = shlex.join(["sh", "-c", f"{RECORD_PIDS}; exec sleep 1000"])
+    start_script(pool, script.format(program), "--attempt-timeout", "1s")
+    program_pid = pool.wait_for_processor_pids()[1]
+    wait_until(lambda: not is_running(program_pid))
+
+
+def test_failed_program_leaves_no_background_process(pool):
+    pool.create_run(1)
+    start_script(pool, "sleep 1000 & echo $! > new; mv new pids; exit 1")
+    (pid,) = pool.wait_for_processor_pids()
+    wait_until(lambda: not is_running(pid))
+
+
+def test_sigkill_to_the_slot_and_then_the_supervisor_kills_the_program(pool):
+    pool.create_run(1)
+    worker = start_script(pool, f"{RECORD_PIDS}; exec sleep 1000")
+    slot_pid, program_pid = pool.wait_for_processor_pids()
+    pause_process(worker.pid)
+    os.kill(slot_pid, signal.SIGKILL)
+    wait_until(lambda: not is_running(slot_pid))
+    worker.kill()
+    wait_until(lambda: not is_running(program_pid))
