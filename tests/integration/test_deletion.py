@@ -9,6 +9,7 @@ import pytest
 from tests.support import run_cli
 from wedgeline.archive.export import export_attachments
 from wedgeline.archive.losses import LostRecords
+from wedgeline.archive.master import MasterWriter
 from wedgeline.archive.results import ResultExporter
 from wedgeline.archive.wedges import WedgeExporter
 from wedgeline.errors import PreconditionError, RunNotFoundError
@@ -32,8 +33,10 @@ def process_run(client, run, prefix=b"first"):
 
 def export_run(client, run, path):
     directory, _ = export_attachments(client, run, path)
+    exporter = WedgeExporter(client, run.info, directory)
     for index in range(2):
-        WedgeExporter(client, run.info, directory).export_wedge(index, range(2 * index, 2 * index + 2))
+        exporter.export_wedge(index, range(2 * index, 2 * index + 2))
+    MasterWriter(directory, exporter.start, exporter.origin).write_master(run.get_status())
     ResultExporter(client, run, path / "results").replace_file()
 
 

@@ -18,6 +18,7 @@ from pathlib import Path
 
 from wedgeline.errors import WedgelineError
 from wedgeline.formats.export_layout import DRAFT_SUFFIX, ExportLayout, get_draft_path
+from wedgeline.formats.file_checksum import ChecksumState, verify_checksum
 from wedgeline.formats.wedge_comparison import find_difference
 from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, WedgeContents, iter_intact_views
 from wedgeline.protocol.records import Row
@@ -45,6 +46,8 @@ def take_draft(
     if stat.S_ISREG(status.st_mode) and (status.st_uid, status.st_nlink) == (os.geteuid(), 1):
         try:
             with DiskReader(temporary_path) as reader:
+                if verify_checksum(temporary_path) is not ChecksumState.VALID:
+                    raise ValueError("it has no valid checksum")
                 views = limit_page_cache(iter_intact_views(reader), reader.fileno())
                 contents = write_outline(outline, ((row[0], bytes(view)) for row, view in views))
             problem = (

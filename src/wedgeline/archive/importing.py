@@ -4,7 +4,6 @@ The run gets new ids, and its frames go through a sender. So this needs no ident
 did not write, and cannot change a run that the registry has.
 """
 
-from dataclasses import dataclass, field
 from pathlib import Path
 
 from pyroaring import BitMap
@@ -14,19 +13,10 @@ from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.export_layout import ExportLayout
-from wedgeline.formats.hdf5 import h5py
-from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, FRAMES_PATH, iter_intact_frames, read_contents
+from wedgeline.formats.master_file import FrameLists, read_frame_lists
+from wedgeline.formats.wedge_file import iter_intact_frames, read_contents
 from wedgeline.protocol.records import format_numbers
 from wedgeline.storage.fenced_file import name_path_in_errors
-
-
-@dataclass
-class _FrameLists:
-    """What the master file knows, and the wedge files do not."""
-
-    frame_count: int = 0
-    exported_frames: BitMap = field(default_factory=BitMap)
-    excluded_frames: dict[str, BitMap] = field(default_factory=dict)  # By reason.
 
 
 def import_run(client: Client, directory: Path, name: str | None) -> Run:
@@ -39,10 +29,8 @@ def import_run(client: Client, directory: Path, name: str | None) -> Run:
         paths = _list_wedge_paths(layout)
         attachments = _read_attachments(layout, description)
     omissions = [f"attachment {key}" for key in (info.attachments if info else ()) if key not in attachments]
-    try:
-        lists = _read_frame_lists(layout.master_path)
-    except CORRUPTION_ERRORS:
-        lists = _FrameLists()
+    if (lists := read_frame_lists(layout.master_path)) is None:
+        lists = FrameLists()
         omissions.append(f"the frame count and the exclusions of {layout.master_path.name}")
     run = client.create_run(
         name or description.name,
@@ -80,18 +68,6 @@ def _send_frames(run: Run, paths: list[Path], exported_frames: BitMap) -> list[s
     if absent_frames := exported_frames - sent_frames:
         omissions.append(f"frames {format_numbers(absent_frames)} of the master file")
     return omissions
-
-
-def _read_frame_lists(master_path: Path) -> _FrameLists:
-    with h5py.File(master_path, "r", locking=False) as file:
-        group = file[FRAMES_PATH]
-        frame_count = int(group["frame_count"][()])
-        lists = _FrameLists(frame_count, BitMap(range(frame_count)))
-        for first_frame, last_frame, _ in group["gaps"][()].tolist():
-            lists.exported_frames.remove_range(first_frame, last_frame + 1)
-        for first_frame, last_frame, reason in group["excluded"][()].tolist():
-            lists.excluded_frames.setdefault(reason.decode(), BitMap()).add_range(first_frame, last_frame + 1)
-    return lists
 
 
 def _read_attachments(layout: ExportLayout, description: RunDescription) -> dict[str, bytes]:

@@ -14,6 +14,7 @@ from pathlib import Path
 from wedgeline.archive.wedges import preserve_replaced_file
 from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.formats.export_layout import ExportLayout, get_wedge_file_name
+from wedgeline.formats.file_checksum import ChecksumState, verify_checksum
 from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import may_hold_frames, read_stub_rows, write_linked_file
 from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
@@ -53,7 +54,9 @@ def _is_superseded(path: Path, successor_path: Path) -> bool:
     return read_intact_rows(path) <= rows and read_stub_rows(path) <= rows | read_stub_rows(successor_path)
 
 
-def write_linked_files(directory: ExportLayout, wedge_indexes: Iterable[int], start: StartMessage | None) -> None:
+def write_linked_files(
+    directory: ExportLayout, wedge_indexes: Iterable[int], start: StartMessage | None, verifies: bool = False
+) -> None:
     """A linked file has the modification time of the version of its target that it describes."""
 
     def write_file(path: Path, target: Path, modification_time: int, staging: Staging) -> None:
@@ -67,5 +70,7 @@ def write_linked_files(directory: ExportLayout, wedge_indexes: Iterable[int], st
         modification_time = target.stat().st_mtime_ns
         # Under this name, version 0.2.0 wrote symbolic links, or whole wedge files, which can be last copies.
         is_absent = path.is_symlink() or not path.exists()
-        if is_absent or (path.stat().st_mtime_ns != modification_time and not may_hold_frames(path)):
+        is_current = not is_absent and path.stat().st_mtime_ns == modification_time
+        is_damaged = is_current and verifies and verify_checksum(path) is ChecksumState.INVALID
+        if is_absent or is_damaged or not (is_current or may_hold_frames(path)):
             update_file(path, partial(write_file, path, target, modification_time))

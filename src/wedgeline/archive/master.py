@@ -3,6 +3,7 @@
 It describes the files that are in the directory, not the run, so it is true at any moment of a live or split export.
 """
 
+import contextlib
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -14,19 +15,21 @@ from pyroaring import BitMap
 from wedgeline.archive.summary import WedgeSummary, get_file_version, read_summary
 from wedgeline.archive.virtual_dataset import WEDGES_PATH, get_link_path, write_virtual_dataset
 from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.file_checksum import append_checksum
 from wedgeline.formats.frame_metadata import METADATA_PATH, write_metadata
 from wedgeline.formats.hdf5 import create_file, create_group, h5py, replace_nul, write_field
+from wedgeline.formats.master_file import OTHER_FORMAT_REASON, read_frame_lists
 from wedgeline.formats.nxmx import Channel, get_array_types, write_entry, write_times
 from wedgeline.formats.nxmx_warnings import list_warnings
 from wedgeline.formats.stream_v2 import StartMessage
-from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, FRAMES_PATH, FileOrigin
+from wedgeline.formats.wedge_file import FRAMES_PATH, FileOrigin
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.protocol.status import DISCARDED_REASON, Gap, RunStatus
+from wedgeline.storage.disk_reader import evict_file
 from wedgeline.storage.fenced_file import Staging, update_file
 
 NOT_EXPORTED_REASON = "not exported yet"
-OTHER_FORMAT_REASON = "exported, but not a decodable image with the channels of the other images"
 GAP_DTYPE = np.dtype([("first_frame", "<u4"), ("last_frame", "<u4"), ("reason", h5py.string_dtype())])
 
 
@@ -70,12 +73,11 @@ class MasterWriter:
         return BitMap.union(BitMap(), *(summary.stub_frames for summary in self._summaries.values()))
 
     def read_generation(self) -> int | None:
-        """Return None unless the directory has a readable master file with a generation."""
-        try:
-            with h5py.File(self._directory.master_path, "r", locking=False) as file:
-                return int(file[FRAMES_PATH].attrs["generation"])
-        except CORRUPTION_ERRORS:
-            return None
+        """Return None unless the directory has an intact master file with a generation."""
+        with contextlib.suppress(OSError):
+            evict_file(self._directory.master_path)
+        lists = read_frame_lists(self._directory.master_path)
+        return lists.generation if lists and (lists.has_start_message or not self._start) else None
 
     def write_master(
         self,
@@ -95,14 +97,20 @@ class MasterWriter:
     ) -> MasterContents:
         self.scan_wedge_files()
         contents = self._describe_contents(status, discarded_frames)
-        with create_file(staging.get_temporary_path(self._directory.master_path)) as file:
+        temporary_path = staging.get_temporary_path(self._directory.master_path)
+        with create_file(temporary_path) as file:
             self._link_wedge_files(create_group(file, WEDGES_PATH, "NXcollection"))
             if contents.channels:
                 self._write_images(file, contents, status)
             self._write_metadata(file, contents)
             write_entry(file, status.name, contents.channels, self._start, is_master=True)
             self._write_frame_lists(create_group(file, FRAMES_PATH, "NXcollection"), contents, status)
-            file[FRAMES_PATH].attrs["generation"] = generation
+            file[FRAMES_PATH].attrs.update(
+                generation=generation,
+                data_name=self._directory.data_name or self._directory.run_name,
+                has_start_message=int(self._start is not None),
+            )
+        append_checksum(temporary_path)
         staging.publish_file(self._directory.master_path)
         return contents
 
@@ -111,8 +119,12 @@ class MasterWriter:
         wedge_frames, master_name = self._list_image_wedges(contents), self._directory.master_path.name
         masked_frames = get_gap_frames(contents.gaps) | contents.unexported_frames | contents.other_format_frames
         masked_frames |= contents.discarded_frames
+        corrupt_frames = BitMap().union(*(summary.corrupt_frames for summary in self._summaries.values()))
+        unmapped_frames = masked_frames[:1] | corrupt_frames  # dxtbx's count of available images ends at the first.
         for index, channel in enumerate(contents.channels):
-            write_virtual_dataset(file, master_name, index, channel, contents.frame_count, wedge_frames, masked_frames)
+            write_virtual_dataset(
+                file, master_name, index, channel, contents.frame_count, wedge_frames, unmapped_frames
+            )
         write_times(file, self._start, range(contents.frame_count), datetime.fromtimestamp(status.creation_time, UTC))
         contents.warnings.extend(list_warnings(contents.channels, self._start))
 
@@ -130,8 +142,9 @@ class MasterWriter:
             path = self._directory.get_wedge_path(wedge_index)
             summary = known_summaries.get(wedge_index)
             if summary is None or summary.file_version != get_file_version(path):
-                summary = read_summary(path)
-            if summary and summary.origin in (None, self._origin):
+                summary = read_summary(path, self._start if self._directory.has_own_wedge_files else None)
+            # A file that is left out is due again.
+            if summary and summary.origin in (None, self._origin) and not summary.lacks_start_message:
                 self._summaries[wedge_index] = summary
 
     def _describe_contents(self, status: RunStatus, discarded_frames: BitMap) -> MasterContents:

@@ -5,6 +5,7 @@ damaged, and are otherwise only verified.
 """
 
 import contextlib
+import dataclasses
 import itertools
 import operator
 import os
@@ -81,8 +82,16 @@ class RunFiles:
 
     def add_outcome(self, outcome: WedgeOutcome) -> None:
         self._skipped_frames = (self._skipped_frames - outcome.verified_frames) | outcome.skipped_frames
-        if outcome.summary:
-            self.master_writer.add_summary(outcome.wedge_index, outcome.summary)
+        if summary := outcome.summary:
+            # All slots of the archive must list the same frames for one file, and only this one has read it.
+            if not self._is_archive and (corrupt_frames := summary.frames - outcome.verified_frames):
+                summary = dataclasses.replace(
+                    summary,
+                    frames=summary.frames - corrupt_frames,
+                    image_frames=summary.image_frames - corrupt_frames,
+                    corrupt_frames=corrupt_frames,
+                )
+            self.master_writer.add_summary(outcome.wedge_index, summary)
 
     def link_absent_files(self, sources: Iterable[ExportDirectory], wedge_indexes: list[int] | None = None) -> None:
         for source in sources:
@@ -102,7 +111,7 @@ class RunFiles:
             status.lost_frames += [Gap(*bounds, UNREADABLE_REASON) for bounds in list_intervals(unlisted_frames)]
             contents = self.master_writer.write_master(status, discarded_frames, generation, validate_lease)
             written = contents, status
-        links.write_linked_files(self.directory, self.master_writer.wedge_indexes, self.exporter.start)
+        links.write_linked_files(self.directory, self.master_writer.wedge_indexes, self.exporter.start, not written)
         return written
 
     def update_results(self, generation: int, validate_lease: Callable[[], None]) -> tuple[list[RecordSet], bool]:

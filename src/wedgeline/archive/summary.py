@@ -1,12 +1,13 @@
 """What the master file needs to know about one wedge file."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from pyroaring import BitMap
 
 from wedgeline.formats.frame_metadata import MetadataTable
 from wedgeline.formats.nxmx import Channel
+from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import FileOrigin, WedgeContents, read_contents
 
 FileVersion = tuple[int, int]
@@ -22,6 +23,8 @@ class WedgeSummary:
     metadata: MetadataTable
     origin: FileOrigin | None
     stub_frames: BitMap
+    lacks_start_message: bool
+    corrupt_frames: BitMap = field(default_factory=BitMap)  # The file lists them, but `frames` omits them.
 
 
 def get_file_version(path: Path) -> FileVersion:
@@ -29,7 +32,7 @@ def get_file_version(path: Path) -> FileVersion:
     return status.st_ino, status.st_mtime_ns
 
 
-def create_summary(file_version: FileVersion, contents: WedgeContents) -> WedgeSummary:
+def create_summary(file_version: FileVersion, contents: WedgeContents, start: StartMessage | None) -> WedgeSummary:
     return WedgeSummary(
         file_version,
         range(contents.first_frame, contents.first_frame + contents.frame_count),
@@ -39,11 +42,12 @@ def create_summary(file_version: FileVersion, contents: WedgeContents) -> WedgeS
         contents.metadata,
         contents.origin,
         BitMap(contents.stubs),
+        contents.lacks_start_message(start),
     )
 
 
-def read_summary(path: Path) -> WedgeSummary | None:
+def read_summary(path: Path, start: StartMessage | None) -> WedgeSummary | None:
     """Return None if `path` is not a readable wedge file."""
     file_version = get_file_version(path)  # First, so that a concurrent replacement makes the summary out of date.
     contents = read_contents(path)
-    return create_summary(file_version, contents) if contents else None
+    return create_summary(file_version, contents, start) if contents else None

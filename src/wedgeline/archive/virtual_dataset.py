@@ -42,7 +42,7 @@ def write_virtual_dataset(
     channel: Channel,
     frame_count: int,
     wedge_frames: Mapping[int, range],
-    masked_frames: BitMap,
+    unmapped_frames: BitMap,
 ) -> None:
     """`wedge_frames` has, by wedge index, the numbers of the frames to map from the start of that wedge's dataset."""
     channel_path, shape = get_channel_path(channel_index), (frame_count, *channel.shape)
@@ -61,8 +61,7 @@ def write_virtual_dataset(
         else:
             link = h5py.ExternalLink(master_name, source_path)
         file[f"{source_path}%%"] = link
-        # dxtbx's count of available images ends at the first frame without a mapping.
-        for numbers in iter_ranges(BitMap().union(*map(BitMap, mappings.values())) - masked_frames[:1]):
+        for numbers in iter_ranges(BitMap().union(*map(BitMap, mappings.values())) - unmapped_frames):
             images = slice(numbers.start, numbers.stop)
             layout[images] = h5py.VirtualSource(".", f"{source_path}%%", shape)[images]
     file.create_virtual_dataset(channel_path, layout, fillvalue=channel.mask_value)

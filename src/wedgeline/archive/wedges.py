@@ -3,6 +3,7 @@
 Rules:
 - A frame counts as exported only if it was restored from the synced file, read from the disk and not from the page
   cache, and has the size and checksum that the registry pinned.
+- A file with intact frames is also replaced if its other bytes are damaged, or if it lacks the run's start message.
 - A file gets its final name only after that check, so a killed export leaves whole files only.
 - A replacement keeps every intact frame and stub of the old file, which can be the last copy. That includes frames
   which the registry has forgotten. If the old file may hold anything else, it is kept under another name.
@@ -13,6 +14,7 @@ Rules:
 import dataclasses
 import heapq
 import itertools
+import logging
 import os
 import secrets
 import shutil
@@ -34,12 +36,15 @@ from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.lease import Frame, iter_table_frames
 from wedgeline.errors import StorageError
 from wedgeline.formats.nxmx import load_start_message
+from wedgeline.formats.stream_v2 import StartMessage
+from wedgeline.formats.wedge_comparison import is_complete_file
 from wedgeline.formats.wedge_file import (
     FileOrigin,
     FrameStub,
     iter_intact_frames,
     read_contents,
     read_stub_rows,
+    read_stubs,
     write_wedge_file,
 )
 from wedgeline.protocol import control
@@ -57,6 +62,8 @@ from wedgeline.storage.fenced_file import Staging, has_writer, name_path_in_erro
 from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
 
 NO_FRAMES = FrozenBitMap()
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -82,12 +89,13 @@ class _Comparison:
     saved_rows: list[Row]
     absent_rows: list[Row]
     absent_stub_rows: list[Row]
+    is_damaged: bool  # A reader would not get what `rows`, `stubs` and the start message say.
     merged_rows: dict[Path, set[Row]] = field(default_factory=dict)  # This and the next are copied from other files.
     merged_stubs: list[FrameStub] = field(default_factory=list)
 
     @property
-    def needs_merge(self) -> bool:
-        return bool(self.merged_rows or self.merged_stubs)
+    def needs_rewrite(self) -> bool:
+        return bool(self.merged_rows or self.merged_stubs or (self.is_damaged and (self.rows or self.stubs)))
 
     def create_outcome(self, written_bytes: int = 0) -> WedgeOutcome:
         stub_rows = {stub.row for stub in self.stubs}
@@ -119,6 +127,7 @@ class WedgeExporter:
         self._run_info = run_info
         self._directory = directory
         self.start = load_start_message(directory.read_attachments(run_info))
+        self._required_start = self.start if directory.has_own_wedge_files else None
         self.origin = FileOrigin(client.registry.registry_id or "", run_info.frame_set_id)
 
     def export_wedge(
@@ -150,7 +159,7 @@ class WedgeExporter:
         with name_path_in_errors("read", path):
             if not has_writer(path) and path.exists():
                 comparison = compare_files()
-                if not (comparison.absent_rows or comparison.absent_stub_rows or comparison.needs_merge):
+                if not (comparison.absent_rows or comparison.absent_stub_rows or comparison.needs_rewrite):
                     return _keep_file(path, comparison)
         # Only a read that follows the fence shows what the rename would replace.
         return update_file(path, lambda staging: self._replace_file(path, frame_numbers, compare_files(), staging))
@@ -175,13 +184,18 @@ class WedgeExporter:
         token: int | None,
     ) -> _Comparison:
         path = self._directory.get_wedge_path(wedge_index)
-        rows, stubs, summary = _read_file(path) if path.exists() else (set(), [], None)
+        rows, stubs, summary, is_damaged = (
+            _read_file(path, self._required_start) if path.exists() else (set(), [], None, False)
+        )
         # After the read, because another writer can have written the file from a newer table.
         table = self._fetch_table(frame_numbers)
         saved_rows = restore_lost_rows(unpack_rows(table.table), rows)
         saved_frames, origin = _get_numbers(saved_rows), summary and summary.origin
         # After a registry restore, a frame that the registry had forgotten can be saved again with other bytes.
         outdated_rows = {row for row in rows.difference(saved_rows) if row[0] in saved_frames}
+        if summary is None:  # The metadata is damaged, and that can include the number of a frame.
+            rows, outdated_rows = rows.intersection(saved_rows), set()
+            stubs = [stub for stub in stubs if stub.number in frame_numbers]
         is_misplaced = summary is not None and summary.frame_numbers.start != frame_numbers.start
         if is_misplaced or (origin != self.origin and (origin or outdated_rows)):
             raise StorageError(f"{path} holds frames that are not those of run {self._run_info.name}; move it away")
@@ -202,6 +216,7 @@ class WedgeExporter:
             list(saved_row_set),
             [row for row in saved_rows if row[0] in frames and row not in rows],
             [row for row in saved_rows if row[0] in non_hits and row[0] not in described_frames],
+            is_damaged,
         )
 
     def _plan_merge(self, path: Path, frame_numbers: range, old: _Comparison, other_path: Path) -> _Comparison:
@@ -209,7 +224,7 @@ class WedgeExporter:
         if not other_path.exists() or (path.exists() and path.samefile(other_path)):
             return old
         with name_path_in_errors("read", other_path):
-            rows, stubs, summary = _read_file(other_path)
+            rows, stubs, summary, _ = _read_file(other_path, None)
         if summary is None or summary.frame_numbers.start != frame_numbers.start:
             return old
         if summary.origin not in (None, self.origin):
@@ -241,7 +256,7 @@ class WedgeExporter:
         rows = old.rows.union(*old.merged_rows.values())
         new_stubs, new_frames = self._fetch_stubs(old), self._fetch_frames(old.table, old.absent_rows, rows)
         first_frames = list(itertools.islice(new_frames, 1))
-        if not (first_frames or new_stubs or old.needs_merge):
+        if not (first_frames or new_stubs or old.needs_rewrite):
             return _keep_file(path, old)
         stubs = old.stubs + old.merged_stubs + new_stubs
         old_frames = itertools.starmap(_iter_file_frames, {path: old.rows, **old.merged_rows}.items())
@@ -256,6 +271,8 @@ class WedgeExporter:
             )
             sync_file(descriptor)
         unverified_rows = rows - read_intact_rows(temporary_path)
+        if read_contents(temporary_path) is None:
+            raise StorageError(f"{path} differs from what was written to it; check the file system and export again")
         if contents.stubs:
             unverified_rows |= {stub.row for stub in contents.stubs.values()} - read_stub_rows(temporary_path)
         if unverified_rows:
@@ -263,8 +280,10 @@ class WedgeExporter:
                 f"frames {format_numbers(_get_numbers(unverified_rows))} of {path} differ from what was "
                 "written; check the file system and export again"
             )
+        if old.is_damaged:
+            logger.warning("%s is damaged or incomplete, and is written again", path, extra={"event": "file_replaced"})
         preserve_replaced_file(path, frame_numbers, temporary_path)
-        summary = create_summary(get_file_version(temporary_path), contents)
+        summary = create_summary(get_file_version(temporary_path), contents, self._required_start)
         staging.publish_file(path)
         new = dataclasses.replace(old, rows=rows, stubs=list(contents.stubs.values()), summary=summary)
         return new.create_outcome(sum(row[1] for row in rows) or path.stat().st_size)
@@ -272,7 +291,7 @@ class WedgeExporter:
     def _publish_draft(
         self, path: Path, frame_numbers: range, old: _Comparison, staging: Staging
     ) -> WedgeOutcome | None:
-        if os.path.lexists(path) or old.needs_merge or old.absent_stub_rows or not old.absent_rows:
+        if os.path.lexists(path) or old.needs_rewrite or old.absent_stub_rows or not old.absent_rows:
             return None
         name, temporary_path = self._run_info.file_run_name, staging.get_temporary_path(path)
         contents = take_draft(
@@ -286,7 +305,7 @@ class WedgeExporter:
         if contents is None:
             return None
         shutil.copymode(self._directory.description_path, temporary_path)  # The worker can have another umask.
-        summary = create_summary(get_file_version(temporary_path), contents)
+        summary = create_summary(get_file_version(temporary_path), contents, self._required_start)
         staging.publish_file(path)
         return dataclasses.replace(old, rows=set(contents.rows), summary=summary).create_outcome(path.stat().st_size)
 
@@ -296,8 +315,8 @@ class WedgeExporter:
         absent_rows = set(old.absent_stub_rows) - {stub.row for stub in stubs}
         for location in old.table.archived.locations if old.table.archived else ():
             for wedge_index in find_wedges(_get_numbers(absent_rows), location.wedge_size):
-                if contents := read_contents(get_layout(location).get_wedge_path(wedge_index)):
-                    stubs += [stub for stub in contents.stubs.values() if stub.row in absent_rows]
+                path = get_layout(location).get_wedge_path(wedge_index)
+                stubs += [stub for stub in read_stubs(path) if stub.row in absent_rows]
             absent_rows -= {stub.row for stub in stubs}
         return stubs
 
@@ -331,13 +350,14 @@ class WedgeExporter:
             yield frame.number, frame.payload
 
 
-def _read_file(path: Path) -> tuple[set[Row], list[FrameStub], WedgeSummary | None]:
-    """Return the intact rows and stubs that the disk has, and the summary of the file."""
+def _read_file(path: Path, start: StartMessage | None) -> tuple[set[Row], list[FrameStub], WedgeSummary | None, bool]:
+    """Return the intact rows and stubs that the disk has, the summary of the file, and whether the rest is damaged."""
     file_version = get_file_version(path)  # First, so that a concurrent replacement makes the summary out of date.
     rows, contents = read_intact_rows(path), read_contents(path)
     if contents is None:
-        return rows, [], None
-    return rows, list(contents.stubs.values()), create_summary(file_version, contents)
+        return rows, read_stubs(path), None, True
+    is_damaged = rows == set(contents.rows) and not is_complete_file(path, contents, start)
+    return rows, list(contents.stubs.values()), create_summary(file_version, contents, start), is_damaged
 
 
 def _iter_file_frames(path: Path, rows: set[Row]) -> Iterator[tuple[int, bytes]]:
@@ -361,7 +381,8 @@ def preserve_replaced_file(path: Path, frame_numbers: range, successor_path: Pat
     if old and new:
         is_superseded = set(old.rows) <= set(new.rows) and old.stubs.keys() <= {*new.stubs, *new.index["number"]}
     else:
-        is_superseded = new is not None and len(new.rows) == len(frame_numbers)
+        new_rows = set(new.rows if new else ())
+        is_superseded = len(new_rows) == len(frame_numbers) and read_intact_rows(path) <= new_rows
     if not is_superseded:
         os.link(path, path.with_name(f"{path.name}.damaged-{secrets.token_hex(4)}"))
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import socket
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -19,10 +20,16 @@ from wedgeline.client.archive_reader import (
     send_reports,
 )
 from wedgeline.client.run_reader import RunReader
-from wedgeline.errors import ProtocolError, StorageError
+from wedgeline.errors import ProtocolError, StorageError, UnavailableError
+from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
+from wedgeline.formats.master_file import read_frame_lists
+from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.result_file import ResultFile
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.formats.wedge_comparison import is_complete_file
 from wedgeline.formats.wedge_file import iter_intact_views, read_contents
 from wedgeline.protocol import control
+from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import ObjectPointer, Row, Series, decode_bitmap, find_wedges, unpack_rows
 from wedgeline.storage.disk_reader import DiskReader, evict_file, limit_page_cache
 
@@ -55,11 +62,27 @@ def read_attachment(path: Path, pointer: ObjectPointer) -> bytes | None:
     return payload if ObjectPointer.create(pointer.collection_id, pointer.object_id, payload) == pointer else None
 
 
-def _read_rows_or_error(path: Path) -> set[Row] | str:
+def _read_rows_or_error(attachments: dict[str, bytes], path: Path) -> set[Row] | str:
+    """A file whose metadata is damaged, or lacks the start message of `attachments`, holds no frame for its readers."""
     try:
-        return read_intact_rows(path) if path.is_file() else set()
+        rows = read_intact_rows(path) if path.is_file() else set()
+        if not rows or (contents := read_contents(path)) is None:
+            return set()
+        has_corrupt_frames = rows != set(contents.rows)
+        return (
+            rows if has_corrupt_frames or is_complete_file(path, contents, load_start_message(attachments)) else set()
+        )
     except (OSError, StorageError, ProtocolError) as error:
         return str(error)
+
+
+def _is_stream_part(part: bytes | None, result: bytes) -> bool:
+    try:
+        stream = parse_stream(result)
+    except InvalidStreamError:
+        return False
+    chunks = b"".join(chunk.text for chunk in stream.chunks)
+    return part in (chunks, stream.header + chunks)
 
 
 class ExportAudit:
@@ -76,7 +99,7 @@ class ExportAudit:
         request = control.PlanDeletion(self._run.run_id, frame_set_id=self._run.frame_set_id)
         contents = self._registry.call(request, control.RunContents, self._timeout)
         exports = self._registry.call(control.GetExports(self._run.run_id), control.ExportList, self._timeout)
-        frames = self.verify_frames(decode_bitmap(contents.frames), exports.frame_locations)
+        frames = self._verify_directories(decode_bitmap(contents.frames), exports.frame_locations)
         # Again, because reading the frames can take hours, and a takeover invalidates the `verification_id`.
         contents = self._registry.call(request, control.RunContents, self._timeout)
         return control.RunContents(
@@ -87,6 +110,56 @@ class ExportAudit:
             contents.has_metadata and any(map(self._verify_metadata, exports.frame_locations)),
             contents.verification_id,
         )
+
+    def _verify_directories(self, frames: BitMap, locations: list[control.FrameLocation]) -> BitMap:
+        """Return those of `frames` that are in the files which results name, and in a current master file."""
+        if not frames:
+            return frames
+        run, verified_frames = self._run, BitMap()
+        attachments = self._read_start_attachment(locations)
+        for location in locations:
+            layout = get_layout(location)
+            has_result_names = (location.data_name, location.wedge_size) == (run.file_run_name, run.file_wedge_size)
+            if frames == verified_frames:
+                break
+            if START_ATTACHMENT in run.attachments and not has_result_names:
+                self._problems.append(f"{layout.path} lacks the files {run.file_run_name}_data_*.h5 that results name")
+                continue
+            own_attachments = attachments if location.run_id == run.run_id else {}
+            file_attachments = own_attachments if layout.has_own_wedge_files else {}
+            if found_frames := self.verify_frames(frames - verified_frames, [location], file_attachments):
+                listed_frames = self._list_master_frames(location, load_start_message(own_attachments) is not None)
+                if found_frames - listed_frames:
+                    self._problems.append(f"{layout.master_path} is absent, damaged or out of date")
+                verified_frames |= found_frames & listed_frames
+        return verified_frames
+
+    def _read_start_attachment(self, locations: list[control.FrameLocation]) -> dict[str, bytes]:
+        pointer = self._run.attachments.get(START_ATTACHMENT)
+        for location in locations:
+            path = get_layout(location).attachment_directory / START_ATTACHMENT
+            with contextlib.suppress(OSError):
+                if pointer and (payload := read_attachment(path, pointer)):
+                    return {START_ATTACHMENT: payload}
+        return {}
+
+    def _list_master_frames(self, location: control.FrameLocation, needs_start: bool) -> BitMap:
+        """The master file of another run over the frames has that run's exclusions, and may never be written again."""
+        path = get_layout(location).master_path
+        with contextlib.suppress(OSError):
+            if path.is_file():
+                evict_file(path)
+        lists = read_frame_lists(path)
+        if lists is None or lists.data_name != location.data_name or (needs_start and not lists.has_start_message):
+            return BitMap()
+        if location.run_id == self._run.run_id:
+            status = self._reader.get_status(timeout=self._timeout)
+            excluded_frames = BitMap().union(*lists.excluded_frames.values())
+            if lists.frame_count < (status.frame_count or 0) or excluded_frames != get_gap_frames(
+                status.excluded_frames
+            ):
+                return BitMap()
+        return lists.exported_frames
 
     def _verify_metadata(self, location: control.FrameLocation) -> bool:
         path = get_layout(location).description_path
@@ -134,16 +207,16 @@ class ExportAudit:
         ending = [f"{omitted_count} more files fail too"] if omitted_count > 0 else []
         return "; ".join(self._problems[:MAX_LISTED_PROBLEM_COUNT] + ending)
 
-    def verify_frames(self, frames: BitMap, locations: list[control.FrameLocation]) -> BitMap:
+    def verify_frames(
+        self, frames: BitMap, locations: list[control.FrameLocation], attachments: dict[str, bytes] | None = None
+    ) -> BitMap:
         """Also tell the registry what the directories of an archive hold and lack."""
-        verified_frames = BitMap()
+        verified_frames, read_rows = BitMap(), partial(_read_rows_or_error, attachments or {})
         for location in locations:
             wedge_size, found_frames, absent_frames = location.wedge_size, BitMap(), BitMap()
             wedge_indexes = find_wedges(frames - verified_frames, wedge_size)
             paths = list(map(get_layout(location).get_wedge_path, wedge_indexes))
-            for index, path, rows in zip(
-                wedge_indexes, paths, self._map_files(_read_rows_or_error, paths), strict=True
-            ):
+            for index, path, rows in zip(wedge_indexes, paths, self._map_files(read_rows, paths), strict=True):
                 if rows and not isinstance(rows, str):
                     found_frames |= self._match_rows(location, index, rows)
                 wedge_frames = frames & BitMap(range(index * wedge_size, (index + 1) * wedge_size))
@@ -181,9 +254,14 @@ class ExportAudit:
                 result_file = ResultFile(path, status.creation_time)
                 if result_file.index:
                     evict_file(path)
-                for entry in self._reader.list_accepted_results(self._timeout):
-                    if entry.wedge_index in missing_wedges and result_file.read_part(entry) is not None:
-                        missing_wedges.remove(entry.wedge_index)
+                entries = [
+                    entry
+                    for entry in self._reader.list_accepted_results(self._timeout)
+                    if entry.wedge_index in missing_wedges and result_file.read_part(entry) is not None
+                ]
+                missing_wedges -= BitMap(entry.wedge_index for entry in entries) - self._find_false_parts(
+                    result_file, entries
+                )
                 if missing_wedges:
                     self._add_problem(
                         path, file.host, None if result_file.index or not path.exists() else "no valid index"
@@ -191,6 +269,16 @@ class ExportAudit:
             except OSError as error:
                 self._add_problem(path, file.host, str(error))
         return wedge_indexes - missing_wedges
+
+    def _find_false_parts(self, file: ResultFile, entries: list[control.AcceptedResult]) -> BitMap:
+        """Only its own index describes a part of a stream, so compare it with each result that can still be read."""
+        wedge_indexes = BitMap()
+        if file.index and file.index.format == "crystfel":
+            with contextlib.suppress(UnavailableError):
+                for entry, result in zip(entries, self._reader.read_results(entries, self._timeout), strict=True):
+                    if not _is_stream_part(file.read_part(entry), result.payload):
+                        wedge_indexes.add(entry.wedge_index)
+        return wedge_indexes
 
     def _verify_attachment(self, name: str, locations: list[control.FrameLocation]) -> bool:
         for location in locations:

@@ -53,6 +53,11 @@ class ExportLayout:
     def results_path(self) -> Path:
         return self.path / get_results_file_name(self.run_name)
 
+    @property
+    def has_own_wedge_files(self) -> bool:
+        """Otherwise they have the name, and can have the geometry, of the original run."""
+        return self.data_name in (None, self.run_name)
+
     def get_wedge_path(self, wedge_index: int) -> Path:
         return self.path / get_wedge_file_name(self.data_name or self.run_name, wedge_index)
 

@@ -9,7 +9,7 @@ from cbor2 import CBORTag
 
 from wedgeline.errors import ProtocolError
 from wedgeline.formats.cbor import Tag
-from wedgeline.formats.compression import CHUNK_HEADER, Compression, decompress_chunk, validate_blocks
+from wedgeline.formats.compression import CHUNK_HEADER, Compression, decompress_chunk
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -38,11 +38,6 @@ class PixelData:
         if self.compression is None:
             return np.frombuffer(self.chunk, self.dtype).reshape(self.shape).copy()
         return decompress_chunk(self.chunk, self.compression, self.shape, self.dtype)
-
-    def validate_chunk(self) -> None:
-        """Check that every compressed block lies inside `chunk`, which the HDF5 filters assume."""
-        if self.compression is not None:
-            validate_blocks(self.chunk, self.compression, self.dtype.itemsize)
 
 
 def is_unsigned(item: object) -> TypeGuard[int]:

@@ -10,10 +10,16 @@ datasets. Image `i` of a dataset is frame `first_frame + i`, and an unwritten on
 | `/entry/frames/index` | One row of `INDEX_DTYPE` for each frame. `offset` is where its part of `bytes` starts |
 | `/entry/frames/chunk_offsets` | For each row and channel, the offset at which the chunk was cut from the frame, or 0 |
 | `/entry/frames/stubs` | CBOR: a `FrameStub` for each frame whose pixels were left out. Its metadata has a row too |
+
+The checksums of the frames cover their chunks and `BYTES_PATH`. In a file with an origin, `file_checksum` covers every
+other byte. HDF5 parses a file without a valid checksum only after `hdf5_probe` has tried the same read. Frames and
+stubs are read without any variable-length value, so they survive damage to HDF5's global heap.
 """
 
+import contextlib
 import io
 import math
+import os
 from collections import Counter, deque
 from collections.abc import Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
@@ -25,8 +31,9 @@ import cbor2
 import msgspec
 import numpy as np
 
-from wedgeline.errors import ProtocolError
+from wedgeline.errors import ProtocolError, StorageError
 from wedgeline.formats.compression import get_address, get_filter
+from wedgeline.formats.file_checksum import ChecksumState, append_checksum, verify_checksum
 from wedgeline.formats.frame_metadata import (
     METADATA_PATH,
     MetadataCollector,
@@ -35,7 +42,8 @@ from wedgeline.formats.frame_metadata import (
     write_metadata,
 )
 from wedgeline.formats.hdf5 import create_file, create_group, h5py, write_field
-from wedgeline.formats.nxmx import Channel, get_array_types, get_channel_path, write_entry, write_times
+from wedgeline.formats.hdf5_probe import run_probe
+from wedgeline.formats.nxmx import DATA_PATH, Channel, get_array_types, get_channel_path, write_entry, write_times
 from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, parse_image
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import ROW_FIELDS, Payload, Row, compute_checksum
@@ -50,13 +58,14 @@ STUBS_PATH = f"{FRAMES_PATH}/stubs"
 INDEX_DTYPE = np.dtype([*ROW_FIELDS, ("offset", "<u8"), ("is_image", "u1")])
 TIME_FIELDS = ("start_time", "stop_time", "real_time")
 BYTES_CHUNK_SIZE = 256 << 10
+CHANNELS_PATH = "/entry/channels"
 APPEND_SIZE = 1 << 20  # Smaller parts are joined, because each h5py call costs about 0.1 ms.
 # The channels of a file are the most common ones among its first frames, so that one odd image masks no other.
 MIN_SAMPLE_FRAME_COUNT = 3
 MIN_SAMPLE_SIZE = 32 << 20
 MAX_SAMPLE_FRAME_COUNT = 1000
 # What h5py and the decoding of an index raise for a truncated or overwritten file.
-CORRUPTION_ERRORS = (OSError, RuntimeError, LookupError, ValueError, TypeError, msgspec.DecodeError)
+CORRUPTION_ERRORS = (OSError, RuntimeError, LookupError, ValueError, TypeError, MemoryError, msgspec.DecodeError)
 
 
 class FileOrigin(NamedTuple):
@@ -76,8 +85,10 @@ class FrameStub(NamedTuple):
 
     @classmethod
     def create(cls, number: int, payload: bytes) -> "FrameStub":
-        image = _parse_frame(number, payload).image
-        return cls(number, len(payload), compute_checksum(payload), image.metadata if image else {})
+        metadata: object = {}
+        with contextlib.suppress(ProtocolError):
+            metadata = parse_image(payload).metadata
+        return cls(number, len(payload), compute_checksum(payload), metadata)
 
     @property
     def row(self) -> Row:
@@ -93,10 +104,15 @@ class WedgeContents:
     metadata: MetadataTable = field(default_factory=MetadataTable)
     origin: FileOrigin | None = None  # None in a file of version 0.2.0 or earlier.
     stubs: Mapping[int, FrameStub] = field(default_factory=dict)  # By frame number.
+    has_start_message: bool | None = None  # None where `origin` is.
 
     @property
     def rows(self) -> list[Row]:
         return [row[:3] for row in self.index.tolist()]
+
+    def lacks_start_message(self, start: StartMessage | None) -> bool:
+        """Whether the images were written without the mask and the geometry of `start`, which was unreachable."""
+        return bool(start and self.channels and self.has_start_message is False)
 
     @property
     def image_frame_numbers(self) -> list[int]:
@@ -108,7 +124,7 @@ class _ParsedFrame(NamedTuple):
     number: int
     payload: bytes
     image: ImageMessage | None  # None unless the frame is an image message.
-    channels: list[Channel]  # Empty unless every channel is well-formed.
+    channels: list[Channel]  # Empty unless every channel can be decoded.
 
 
 class _ByteAppender:
@@ -186,7 +202,14 @@ def write_wedge_file(
         for stub in kept_stubs.values():
             collector.add_row(stub.number - frame_numbers.start, stub.metadata)
         contents = WedgeContents(
-            frame_numbers.start, len(frame_numbers), channels, index, collector.create_table(), origin, kept_stubs
+            frame_numbers.start,
+            len(frame_numbers),
+            channels,
+            index,
+            collector.create_table(),
+            origin,
+            kept_stubs,
+            None if origin is None else start is not None,
         )
         write_entry(file, run_name, channels, start)
         write_metadata(file, contents.frame_count, {0: contents.metadata})
@@ -196,7 +219,7 @@ def write_wedge_file(
             first_frame=contents.first_frame,
             frame_count=contents.frame_count,
             channels=msgspec.json.encode(channels).decode(),
-            **(origin._asdict() if origin else {}),
+            **(origin._asdict() | {"has_start_message": int(start is not None)} if origin else {}),
         )
         if kept_stubs:
             data = cbor2.dumps(list(map(tuple, kept_stubs.values())))
@@ -207,7 +230,31 @@ def write_wedge_file(
             write_times(file, start, frame_numbers, datetime.now(UTC))
             for name, seconds in zip(TIME_FIELDS, zip(*times, strict=True), strict=True):
                 write_field(group, name, seconds, "s")
+        cut_indexes = {row[0] - frame_numbers.start for row, cuts in zip(rows, chunk_offsets, strict=True) if cuts}
+        payload_ranges = _list_chunk_ranges(file[BYTES_PATH])
+        for dataset in datasets:
+            payload_ranges += _list_chunk_ranges(dataset, cut_indexes)
+    if origin and not omits_payloads:
+        _append_checksum(path, payload_ranges)
     return contents
+
+
+def _list_chunk_ranges(dataset: h5py.Dataset, indexes: Container[int] | None = None) -> list[range]:
+    """Return the byte ranges of the chunks that start at `indexes` of the first axis, by default of all."""
+    chunks: list[Any] = []
+    dataset.id.chunk_iter(chunks.append)
+    return [
+        range(chunk.byte_offset, chunk.byte_offset + chunk.size)
+        for chunk in chunks
+        if indexes is None or chunk.chunk_offset[0] in indexes
+    ]
+
+
+def _append_checksum(path: Path | BinaryIO, omitted_ranges: Iterable[range] = ()) -> None:
+    try:
+        append_checksum(path, omitted_ranges)
+    except OSError as error:
+        raise StorageError(f"could not write {path}: {error.strerror}") from None
 
 
 def write_linked_file(path: Path, run_name: str, target: Path, start: StartMessage | None) -> None:
@@ -225,11 +272,14 @@ def write_linked_file(path: Path, run_name: str, target: Path, start: StartMessa
             del file[channel_path]
         for link_path in (*channel_paths, FRAMES_PATH, *([METADATA_PATH] if has_metadata else [])):
             file[link_path] = h5py.ExternalLink(target.name, link_path)
+    _append_checksum(path)
 
 
 def may_hold_frames(path: Path) -> bool:
     """Return False only for a file of `write_linked_file`."""
     try:
+        if not _may_read_frames(path):
+            return True
         with _open_file(path) as file:
             return not isinstance(file.get(FRAMES_PATH, getlink=True), h5py.ExternalLink)
     except CORRUPTION_ERRORS:
@@ -237,17 +287,74 @@ def may_hold_frames(path: Path) -> bool:
 
 
 def read_contents(path: Path) -> WedgeContents | None:
-    """Return None if the file is absent or is not a readable wedge file."""
+    """Return None if the file is absent or is not a wedge file with intact metadata."""
     try:
+        if not has_readable_metadata(path):
+            return None
         with _open_file(path) as file:
             return replace(_read_contents(file), metadata=read_metadata(file), stubs=_read_stubs(file))
     except CORRUPTION_ERRORS:
         return None
 
 
+def has_readable_metadata(path: Path) -> bool:
+    """Return whether a wedge or master file has a valid checksum, or is from before 0.3.0 and can be read."""
+    state = verify_checksum(path)
+    return state is ChecksumState.VALID or (state is ChecksumState.ABSENT and run_probe(_read_all_metadata, path))
+
+
+def _read_all_metadata(path: Path) -> None:
+    """Raise if an object cannot be read, or if the file must have a checksum."""
+
+    def read_object(name: str, item: h5py.HLObject) -> None:
+        dict(item.attrs)
+        if isinstance(item, h5py.Dataset) and not (
+            item.is_virtual or f"/{name}".startswith((DATA_PATH, CHANNELS_PATH, BYTES_PATH))
+        ):
+            item[()]
+
+    with _open_file(path) as file:
+        attributes = file[FRAMES_PATH].attrs
+        if "registry_id" in attributes or "has_start_message" in attributes or attributes.get("format_version", 1) != 1:
+            raise ValueError(f"{path} has lost its checksum")
+        file.visititems(read_object)
+
+
+def _may_read_frames(path: Path) -> bool:
+    """Return whether HDF5 can be asked for the frames and stubs, which have checksums of their own."""
+    state = verify_checksum(path)
+    if state is ChecksumState.VALID:
+        return True
+    return run_probe(_read_chunk_indexes if state is ChecksumState.ABSENT else _read_all_frames, path)
+
+
+def _read_chunk_indexes(path: Path) -> None:
+    """Reading every frame twice would halve the rate of all files of version 0.2.0."""
+    with _open_file(path) as file:
+        _read_stubs(file)
+        with contextlib.suppress(*CORRUPTION_ERRORS):
+            for dataset in (file[BYTES_PATH], *_read_frame_index(file)[2]):
+                _list_chunk_ranges(dataset)
+
+
+def _read_all_frames(path: Path) -> None:
+    with _open_file(path) as file:
+        _read_stubs(file)
+        with contextlib.suppress(*CORRUPTION_ERRORS):
+            deque(_iter_views(file, None), 0)
+
+
+def read_stubs(path: Path) -> list[FrameStub]:
+    """Return the intact stubs, also of a file whose other metadata is damaged."""
+    with contextlib.suppress(*CORRUPTION_ERRORS):
+        if _may_read_frames(path):
+            with _open_file(path) as file:
+                return list(_read_stubs(file).values())
+    return []
+
+
 def read_stub_rows(path: Path) -> set[Row]:
-    contents = read_contents(path)
-    return {stub.row for stub in contents.stubs.values()} if contents else set()
+    return {stub.row for stub in read_stubs(path)}
 
 
 def iter_intact_frames(path: Path) -> Iterator[tuple[int, bytes]]:
@@ -256,29 +363,36 @@ def iter_intact_frames(path: Path) -> Iterator[tuple[int, bytes]]:
 
 
 def iter_intact_views(
-    source: Path | io.RawIOBase, frame_numbers: Container[int] | None = None
+    source: Path | io.FileIO, frame_numbers: Container[int] | None = None
 ) -> Iterator[tuple[Row, memoryview]]:
     """Like `iter_intact_frames`, with (number, size, checksum) and a view that the next frame overwrites."""
-    try:
-        with _open_file(source) as file:
-            contents = _read_contents(file)
-            datasets = [file[get_channel_path(index)].id for index in range(len(contents.channels))]
-            remainders = file[BYTES_PATH]
-            buffer = np.empty(min(contents.index["size"].max(initial=0), MAX_FRAME_SIZE), "u1")
-            chunk_offsets = file[FRAMES_PATH]["chunk_offsets"][()].tolist()
-            for row, offsets in zip(contents.index.tolist(), chunk_offsets, strict=True):
-                number, size, checksum, remainder_offset, _ = row
-                if frame_numbers is not None and number not in frame_numbers:
-                    continue
-                chunks = zip(datasets, offsets, strict=True) if any(offsets) else ()
-                try:
-                    _restore_frame(buffer[:size], remainders, remainder_offset, number - contents.first_frame, chunks)
-                except CORRUPTION_ERRORS:
-                    continue
-                if compute_checksum(view := buffer[:size].data) == checksum:
-                    yield (number, size, checksum), view
-    except CORRUPTION_ERRORS:
-        return
+    with contextlib.suppress(*CORRUPTION_ERRORS):
+        if _may_read_frames(source if isinstance(source, Path) else Path(os.fsdecode(source.name))):
+            with _open_file(source) as file:
+                yield from _iter_views(file, frame_numbers)
+
+
+def _read_frame_index(file: h5py.File) -> tuple["NDArray[Any]", list[list[int]], list[h5py.Dataset]]:
+    """Return the index, the chunk offsets and the image datasets."""
+    chunk_offsets = file[FRAMES_PATH]["chunk_offsets"][()]
+    datasets = [file[get_channel_path(index)] for index in range(chunk_offsets.shape[-1])]
+    return file[FRAMES_PATH]["index"][()], chunk_offsets.tolist(), datasets
+
+
+def _iter_views(file: h5py.File, frame_numbers: Container[int] | None) -> Iterator[tuple[Row, memoryview]]:
+    index, chunk_offsets, datasets = _read_frame_index(file)
+    first_frame, remainders = int(file[FRAMES_PATH].attrs["first_frame"]), file[BYTES_PATH]
+    buffer = np.empty(min(index["size"].max(initial=0), MAX_FRAME_SIZE), "u1")
+    for (number, size, checksum, remainder_offset, _), offsets in zip(index.tolist(), chunk_offsets, strict=True):
+        if frame_numbers is not None and number not in frame_numbers:
+            continue
+        chunks = zip((dataset.id for dataset in datasets), offsets, strict=True) if any(offsets) else ()
+        try:
+            _restore_frame(buffer[:size], remainders, remainder_offset, number - first_frame, chunks)
+        except CORRUPTION_ERRORS:
+            continue
+        if compute_checksum(view := buffer[:size].data) == checksum:
+            yield (number, size, checksum), view
 
 
 def _open_file(source: Path | io.RawIOBase) -> h5py.File:
@@ -291,16 +405,18 @@ def _read_contents(file: h5py.File) -> WedgeContents:
         raise ProtocolError(f"{file.filename} has format version {version}, expected {FORMAT_VERSION}")
     channels = msgspec.json.decode(group.attrs["channels"], type=list[Channel])
     first_frame, frame_count = int(group.attrs["first_frame"]), int(group.attrs["frame_count"])
-    origin = None
+    origin, has_start_message = None, None
     if "registry_id" in group.attrs:
         origin = FileOrigin(group.attrs["registry_id"], int(group.attrs["frame_set_id"]))
-    return WedgeContents(first_frame, frame_count, channels, group["index"][()], origin=origin)
+        has_start_message = bool(group.attrs["has_start_message"])
+    index = group["index"][()]
+    return WedgeContents(first_frame, frame_count, channels, index, origin=origin, has_start_message=has_start_message)
 
 
 def _read_stubs(file: h5py.File) -> dict[int, FrameStub]:
     try:
         return {entry[0]: FrameStub(*entry) for entry in cbor2.loads(file[STUBS_PATH][()].tobytes())}
-    except CORRUPTION_ERRORS:  # The dataset is absent, or fails its checksum.
+    except (*CORRUPTION_ERRORS, cbor2.CBORDecodeError):  # The dataset is absent, or fails its checksum.
         return {}
 
 
@@ -328,7 +444,8 @@ def _parse_frame(number: int, payload: bytes) -> _ParsedFrame:
     try:
         image = parse_image(payload)
         for pixels in image.channels.values():
-            pixels.validate_chunk()
+            if pixels.compression:  # One corrupt chunk would fail every read of a slice that includes it.
+                pixels.to_array()
     except ProtocolError:
         return _ParsedFrame(number, payload, image, [])
     channels = [Channel(name, data.shape, data.dtype.str, data.compression) for name, data in image.channels.items()]
@@ -367,12 +484,8 @@ def _write_image(
         for dataset, pixels in () if omits_payloads else zip(datasets, channel_pixels, strict=True):
             dataset.id.write_direct_chunk((image_index,) + (0,) * len(pixels.shape), pixels.chunk)
         return [range(start, start + len(pixels.chunk)) for start, pixels in zip(offsets, channel_pixels, strict=True)]
-    try:
-        arrays = [pixels.to_array() for pixels in channel_pixels]
-    except ProtocolError:
-        return None
-    for dataset, array in zip(datasets, arrays, strict=True):
-        dataset[image_index] = array
+    for dataset, pixels in zip(datasets, channel_pixels, strict=True):
+        dataset[image_index] = pixels.to_array()
     return []
 
 

@@ -1,0 +1,69 @@
+"""A checksum after the end of an HDF5 file, where HDF5 ignores it. It can be verified before HDF5 parses any byte.
+
+The trailer is the bounds of the byte ranges that it covers, as pairs of `BOUND_DTYPE`, and then `FOOTER`. The checksum
+is the XXH3-64 of those bounds and those bytes. A wedge file leaves out what the checksums of its frames cover.
+"""
+
+import os
+import struct
+from collections.abc import Iterable
+from enum import Enum, auto
+from pathlib import Path
+from typing import BinaryIO
+
+import numpy as np
+import xxhash
+
+MAGIC = b"WDGLSUM1"
+FOOTER = struct.Struct("<QQ8s")  # The size of the bounds in bytes, the checksum, and `MAGIC`.
+BOUND_DTYPE = np.dtype("<u8")
+READ_SIZE = 1 << 20
+MAX_BOUNDS_SIZE = 1 << 28
+
+
+class ChecksumState(Enum):
+    VALID = auto()
+    INVALID = auto()
+    ABSENT = auto()  # As in the files of version 0.2.0 and earlier.
+
+
+def append_checksum(target: Path | BinaryIO, omitted_ranges: Iterable[range] = ()) -> None:
+    if isinstance(target, Path):
+        with target.open("r+b") as file:
+            return append_checksum(file, omitted_ranges)
+    size, bounds = target.seek(0, os.SEEK_END), [0]
+    for omitted in sorted(omitted_ranges, key=lambda omitted: omitted.start):
+        if bounds[-1] == omitted.start:
+            bounds[-1] = omitted.stop
+        else:
+            bounds += omitted.start, omitted.stop
+    encoded_bounds = np.array([*bounds, size], BOUND_DTYPE).tobytes()
+    checksum = _compute_checksum(target, encoded_bounds)
+    target.seek(size)
+    target.write(encoded_bounds + FOOTER.pack(len(encoded_bounds), checksum, MAGIC))
+    return None
+
+
+def verify_checksum(path: Path) -> ChecksumState:
+    with path.open("rb") as file:
+        footer_offset = file.seek(max(0, file.seek(0, os.SEEK_END) - FOOTER.size))
+        bounds_size, checksum, magic = FOOTER.unpack(file.read(FOOTER.size).ljust(FOOTER.size))
+        if magic != MAGIC:
+            return ChecksumState.ABSENT
+        if not 0 < bounds_size <= min(footer_offset, MAX_BOUNDS_SIZE) or bounds_size % (2 * BOUND_DTYPE.itemsize):
+            return ChecksumState.INVALID
+        hdf5_size = file.seek(footer_offset - bounds_size)
+        encoded_bounds = file.read(bounds_size)
+        bounds = np.frombuffer(encoded_bounds, BOUND_DTYPE).tolist()
+        is_valid = bounds == sorted(bounds) and bounds[-1] == hdf5_size
+        is_valid = is_valid and _compute_checksum(file, encoded_bounds) == checksum
+    return ChecksumState.VALID if is_valid else ChecksumState.INVALID
+
+
+def _compute_checksum(file: BinaryIO, encoded_bounds: bytes) -> int:
+    hasher = xxhash.xxh3_64(encoded_bounds)
+    for start, stop in np.frombuffer(encoded_bounds, BOUND_DTYPE).reshape(-1, 2).tolist():
+        file.seek(start)
+        for offset in range(start, stop, READ_SIZE):
+            hasher.update(file.read(min(READ_SIZE, stop - offset)))
+    return hasher.intdigest()

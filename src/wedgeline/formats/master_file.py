@@ -1,0 +1,48 @@
+"""Reads what a master file says about the frames of its run."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from pyroaring import BitMap
+
+from wedgeline.formats.hdf5 import h5py
+from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, FRAMES_PATH, has_readable_metadata
+
+OTHER_FORMAT_REASON = "exported, but not a decodable image with the channels of the other images"
+
+
+@dataclass
+class FrameLists:
+    """What the master file knows, and the wedge files do not."""
+
+    frame_count: int = 0
+    exported_frames: BitMap = field(default_factory=BitMap)
+    excluded_frames: dict[str, BitMap] = field(default_factory=dict)  # By reason.
+    generation: int | None = None  # This and the next are None in a file of version 0.2.0 or earlier.
+    data_name: str | None = None  # The run after which the wedge files are named.
+    has_start_message: bool = False
+
+
+def read_frame_lists(path: Path) -> FrameLists | None:
+    """Return None if the file is absent or damaged."""
+    try:
+        if not (path.is_file() and has_readable_metadata(path)):
+            return None
+        with h5py.File(path, "r", locking=False) as file:
+            return _read_group(file[FRAMES_PATH])
+    except CORRUPTION_ERRORS:
+        return None
+
+
+def _read_group(group: h5py.Group) -> FrameLists:
+    frame_count = int(group["frame_count"][()])
+    lists = FrameLists(frame_count, BitMap(range(frame_count)))
+    for first_frame, last_frame, reason in group["gaps"][()].tolist():
+        if reason.decode() != OTHER_FORMAT_REASON:
+            lists.exported_frames.remove_range(first_frame, last_frame + 1)
+    for first_frame, last_frame, reason in group["excluded"][()].tolist():
+        lists.excluded_frames.setdefault(reason.decode(), BitMap()).add_range(first_frame, last_frame + 1)
+    if "has_start_message" in group.attrs:
+        lists.generation, lists.data_name = int(group.attrs["generation"]), group.attrs["data_name"]
+        lists.has_start_message = bool(group.attrs["has_start_message"])
+    return lists
