@@ -17,7 +17,7 @@ from tests.support.etcd import EtcdMembers
 from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.etcd_log import read_log_summary
-from wedgeline.cluster.etcd_member import EtcdMember, build_etcd_command, get_etcd_directory, get_peer_url, start_etcd
+from wedgeline.cluster.etcd_member import build_etcd_command, get_etcd_directory, get_peer_url, start_etcd
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.cluster.parent_death import add_parent_death_signal
 from wedgeline.registry.etcd import load_tls_credentials
@@ -155,19 +155,19 @@ def test_members_restart_after_the_log_was_compacted_into_a_snapshot(members, lo
 
 
 def test_empty_member_completes_a_quorum_of_two_voters(members):
-    """Member 2 was killed between its removal and its promotion, and then member 1 lost its disk."""
-    member_id = read_log_summary(get_etcd_directory(members.nodes[2])).member_id
+    """Member 2 was removed as a dead voter, and then member 1 lost its disk."""
     members.kill(2)
     members.write_keys(0, range(5))
-    asyncio.run(EtcdMember(members.config, members.nodes[0]).remove_member(member_id))
+    wait_until(lambda: len(read_log_summary(get_etcd_directory(members.nodes[0])).configurations[-1]) == 2)
     members.write_keys(0, range(5, 10))
     members.kill(0, 1)
     members.wipe(1)
 
     members.start(0, 1)
-    assert members.count_keys(1) == 10
+    members.wait_for_refusal(0, "may be on registry-2;")  # An old disk 0 and a rejoining member 1 look the same.
     members.start(2)
     members.wait_for_voters()
+    assert members.count_keys(1) == 10
 
 
 def test_member_with_a_damaged_database_does_not_block_the_others(members):

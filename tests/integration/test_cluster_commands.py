@@ -199,6 +199,8 @@ def test_halted_coordinators_resume_after_recover(tmp_path):
         asyncio.run(halt_registry())
         for node in nodes:
             read_until(node.stdout, "has halted")
+        wait_until(lambda: sum(finding["detail"] == "a rollback" for finding in run_check(cluster.config_path, 1)) == 3)
+        assert "a rollback" in run_cli("status", cluster=cluster, expected_status=1).stderr
         run_cli("registry", "recover", cluster=cluster)
         assert run_json_command("status", "--timeout", "120s", cluster=cluster)["epoch"] > 1000
         for node in nodes:

@@ -10,7 +10,17 @@ from wedgeline.cluster.files import write_file
 from wedgeline.cluster.recovery import collect_seen_epoch
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import PreconditionError
-from wedgeline.registry.dump import count_runs, decode_dump, encode_dump, omit_damaged_records, read_dump, restore_dump
+from wedgeline.registry.dump import (
+    count_runs,
+    decode_dump,
+    describe_corruption,
+    encode_dump,
+    encode_marked_head,
+    omit_damaged_records,
+    read_dump,
+    restore_dump,
+    validate_dump,
+)
 from wedgeline.units import format_size
 
 ADOPTION_TIMEOUT = 30.0
@@ -23,7 +33,10 @@ def dump_registry(config: ClusterConfig, path: Path, force: bool) -> str:
         raise PreconditionError(f"{path} exists; choose another name, or pass --force to replace a regular file")
     dump = asyncio.run(read_dump(config))
     write_file(path, encode_dump(dump), 0o600)
-    return f"Wrote {path} ({format_size(path.stat().st_size)}). Runs: {count_runs(dump)}."
+    summary = f"Wrote {path} ({format_size(path.stat().st_size)}). Runs: {count_runs(dump)}."
+    if problem := describe_corruption(dump):
+        return f"{summary} It is corrupt, as every etcd member that answers is: {problem}. Keep the earlier dumps."
+    return summary
 
 
 def restore_registry(config: ClusterConfig, path: Path, force: bool, omit_damaged: bool = False) -> str:
@@ -32,17 +45,18 @@ def restore_registry(config: ClusterConfig, path: Path, force: bool, omit_damage
     if omit_damaged:
         dump = omit_damaged_records(dump)
     # Whatever was saved under an id is in two failure domains, so one that answers has seen the epoch of that id.
-    seen_epoch, silent_receivers = collect_seen_epoch(config)
+    seen_epoch, silent_receivers, registry_ids = collect_seen_epoch(config)
     if len({receiver.domain for receiver in silent_receivers}) > 1:
         raise PreconditionError(
             f"{', '.join(receiver.name for receiver in silent_receivers)} do not answer, so the ids that were issued "
             "after the dump are unknown; start them, or remove those that are gone for good from the cluster file"
         )
+    validate_dump(dump, str(path), registry_ids)
     credential, nodes = config.load_credential(), config.registry_nodes
     get_report = functools.partial(probes.get_guard_report, include_log=True, timeout=probes.COMMAND_TIMEOUT)
     reports = probes.probe_nodes(get_report, nodes, credential)
-    if len(reports) == len(nodes) and not any(report.state.log for report in reports.values()):
-        probes.permit_bootstrap(nodes[0], credential)
+    if len(reports) == len(nodes) and not any(report.state.log or report.is_rebuilding for report in reports.values()):
+        probes.permit_bootstrap(nodes[0], credential, encode_marked_head(dump))
     epoch = asyncio.run(restore_dump(config, dump, seen_epoch, force))
     summary = f"Restored {path} and raised the epoch to {epoch}. Runs: {count_runs(dump)}."
     if stale_names := _wait_for_receiver_epochs(config, epoch):

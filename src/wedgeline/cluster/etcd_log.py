@@ -14,11 +14,15 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import google_crc32c
+import msgspec
+from aetcd.rpc import rpc_pb2
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from google.protobuf.message import DecodeError
 
 from wedgeline.cluster.etcd_binary import Version, parse_version
 from wedgeline.cluster.launch_policy import LogSummary
+from wedgeline.errors import RegistryMismatchError
+from wedgeline.registry.schema import HEAD_KEY, Head, decode_stored
 
 _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = range(1, 6)
 _CONFIGURATION_ENTRY = 1
@@ -30,6 +34,7 @@ _UNDECIDED_VERSION = (3, 0, 0)  # What a new cluster records until its leader ha
 _VERSION_ENTRY = re.compile(
     rb"(?:\x08.{1,10}\x12\x03PUT\x1a\x0a/0/version\x22|\xa2\x06.\x08.{1,10}\xa2\x51.\x0a).(\d+\.\d+\.\d+)", re.DOTALL
 )
+_HEAD_COMPARISON = b"\x1a%c%s\x3a" % (len(HEAD_KEY), HEAD_KEY)  # The key and the value tag of a `Compare`.
 
 
 def _define_message(name: str, **fields: type) -> Any:
@@ -47,6 +52,7 @@ def _define_message(name: str, **fields: type) -> Any:
 _Record = _define_message("Record", type=int, crc=int, data=bytes)
 _Metadata = _define_message("Metadata", member_id=int)
 _Entry = _define_message("Entry", type=int, term=int, index=int, data=bytes)
+_Request = _define_message("Request", id=int, v2=bytes, range=bytes, put=bytes, delete_range=bytes, txn=bytes)
 _HardState = _define_message("HardState", term=int, vote=int, commit=int)
 _SnapshotMark = _define_message("SnapshotMark", index=int, term=int)
 _ConfigurationChange = _define_message("ConfigurationChange", id=int, type=int, member_id=int, context=bytes)
@@ -126,6 +132,14 @@ def _get_voters(members: dict[int, _Member]) -> dict[str, int]:
     return {member.peer_url: member_id for member_id, member in members.items() if member.is_voter}
 
 
+def _decode_expected_head(entry_data: bytes) -> Head | None:
+    """A transaction may have failed, but the head that it expects was confirmed before it was sent."""
+    try:
+        return decode_stored(rpc_pb2.TxnRequest.FromString(_Request.FromString(entry_data).txn).compare[0].value, Head)
+    except (DecodeError, IndexError, msgspec.DecodeError, RegistryMismatchError):
+        return None
+
+
 def read_log_summary(etcd_directory: Path) -> LogSummary | None:
     """Return None if the directory holds no log, or none that etcd could start from."""
     try:
@@ -136,6 +150,7 @@ def read_log_summary(etcd_directory: Path) -> LogSummary | None:
 
 def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     member_id = commit_index = 0
+    last_transaction = b""
     first_index, last_position = 1, (0, 0)  # The WAL holds every entry from the one to the other.
     snapshots: list[tuple[int, int]] = []
     changes: list[tuple[int, Any]] = []
@@ -151,6 +166,8 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
             versions.pop(entry.index, None)
             if entry.type == _CONFIGURATION_ENTRY:
                 changes.append((entry.index, _ConfigurationChange.FromString(entry.data)))
+            elif _HEAD_COMPARISON in entry.data:
+                last_transaction = entry.data
             elif match := _VERSION_ENTRY.match(entry.data):
                 versions[entry.index] = parse_version(match[1].decode())
         elif record.type == _STATE_RECORD:
@@ -185,7 +202,10 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     cluster_version = versions.get(max((index for index in versions if index <= commit_index), default=0), ())
     if cluster_version == _UNDECIDED_VERSION:
         cluster_version = ()
-    return LogSummary(member_id, last_position, [voters for voters in configurations if voters], cluster_version)
+    configurations = [voters for voters in configurations if voters]
+    return LogSummary(
+        member_id, last_position, configurations, cluster_version, _decode_expected_head(last_transaction)
+    )
 
 
 def commit_whole_log(etcd_directory: Path, summary: LogSummary, term_increase: int) -> None:

@@ -26,16 +26,22 @@ class GuardReport(Message, frozen=True, kw_only=True):
     wait_reason: str | None
     needs_operator: bool
     free_bytes: int
+    is_rebuilding: bool = False  # The node then counts as absent, so that no other guard builds on its old log.
+    corruption: str | None = None  # What the last check of its records has found.
+    peer_urls: dict[str, str] = {}  # Of its cluster file, by node name.
 
 
 class PermitBootstrap(Message, frozen=True):
-    """Reply: `GuardReport`. Has the effect of the bootstrap marker, until etcd is a voter or the guard exits."""
+    """Reply: `GuardReport`. Creates a registry that has only `head`, which must keep coordinators from taking over."""
+
+    head: bytes
 
 
 class RebuildQuorum(Message, frozen=True):
     """Reply: `QuorumRebuilt`. `seen_epoch` is the highest epoch that any other node reported."""
 
     seen_epoch: int
+    accepts_corruption: bool = False
 
 
 class QuorumRebuilt(Message, frozen=True):

@@ -1,9 +1,12 @@
 """Decides whether an etcd member may start while no quorum runs. No I/O.
 
 Any one disk may be empty or old, and nothing on that disk shows it. The rules:
-- A registry is created only with the bootstrap marker, with every node present, and if no log has seen an election.
+- A registry is created only with the bootstrap marker, with every node present, and if no node has been a voter.
 - Otherwise every voter that the most advanced log names must be present, because an absent one may hold the only
   remaining copy of an acknowledged write.
+- The list of voters may itself be from the old disk. So unless a second voter has a log, or one has kept running, every
+  configured node must be present.
+- A log from which etcd cannot start counts as an empty disk, if the others suffice without it.
 - Members with a less advanced log start only as far as a majority needs them. They are then too few to elect a leader
   among themselves, so the first election includes the most advanced log.
 - Every guard ranks the members in the same order, so guards that decide at the same time choose the same members.
@@ -14,8 +17,15 @@ from collections.abc import Mapping
 
 import msgspec
 
+from wedgeline.registry.schema import Head
+
 _BOOTSTRAP_TERM = 1  # The term of the initial membership entries. The first leader has a higher one.
+MAX_FAILURE_COUNT = 3  # After this many launches, the database is taken to be corrupt.
 RECOVERY_HINT = "run `wedgeline registry recover`"
+LOST_REGISTRY_REASON = (
+    "no registry node has a log, and this cluster was bootstrapped before; restore a data directory, "
+    "run `wedgeline registry restore` with a dump, or create a new cluster with `wedgeline cluster init`"
+)
 
 
 class LogSummary(msgspec.Struct, frozen=True):
@@ -24,6 +34,7 @@ class LogSummary(msgspec.Struct, frozen=True):
     # Member ids by peer URL: the committed voters, then the voters after each change that may have been committed.
     configurations: list[dict[str, int]]
     cluster_version: tuple[int, ...] = ()  # The version of etcd that the data is committed to. Empty in a new log.
+    head: Head | None = None  # The last that it shows as confirmed.
 
 
 class MemberState(msgspec.Struct, frozen=True):
@@ -31,6 +42,12 @@ class MemberState(msgspec.Struct, frozen=True):
     is_running: bool = False
     has_bootstrap_marker: bool = False
     failure_count: int = 0  # Consecutive launches in which etcd exited before it served.
+    has_used_bootstrap: bool = False
+    is_recovered: bool = False  # This guard process has just built the log, for an operator.
+
+    @property
+    def is_failing(self) -> bool:
+        return self.failure_count >= MAX_FAILURE_COUNT
 
 
 class Action(enum.Enum):
@@ -50,32 +67,34 @@ class Decision(msgspec.Struct, frozen=True):
 def decide_launch(own_url: str, names: Mapping[str, str], states: Mapping[str, MemberState]) -> Decision:
     """`names` has every configured node and `states` those whose guard answers, both by peer URL."""
     logs = {url: state.log for url, state in states.items() if state.log is not None}
-    newest_log = max(logs.values(), key=lambda log: log.position, default=None)
+    newest_log = max((logs[url] for url in sorted(logs)), key=lambda log: log.position, default=None)
     if newest_log is None or newest_log.position[0] <= _BOOTSTRAP_TERM:
         return _decide_bootstrap(own_url, names, states)
 
     configurations = newest_log.configurations
     voter_urls = {url for voters in configurations for url in voters}
-    if absent_urls := voter_urls - states.keys():
-        return Decision(
-            Action.WAIT_FOR_OPERATOR,
-            f"no quorum runs, and the newest writes may be on {_join_names(names, absent_urls)}; "
-            f"start every registry node, or if a quorum is lost for good, {RECOVERY_HINT}",
-        )
     # A log under a member id that has since been removed is as useless as none.
     positions = {
         url: log.position
         for url, log in logs.items()
         if any(voters.get(url) == log.member_id for voters in configurations)
     }
-    for voters in configurations:
-        empty_urls = {url for url in voters if positions.get(url, (0, 0)) == (0, 0)}
-        if len(empty_urls) > len(voters) // 2:
-            return Decision(
-                Action.WAIT_FOR_OPERATOR,
-                f"a majority of the voters has lost its log ({_join_names(names, empty_urls)}), so acknowledged "
-                f"writes may be lost; restore a data directory, or {RECOVERY_HINT}",
-            )
+    is_current = len(positions) > 1 or any(states[url].is_running or states[url].is_recovered for url in positions)
+    if absent_urls := (voter_urls if is_current else voter_urls | names.keys()) - states.keys():
+        return Decision(
+            Action.WAIT_FOR_OPERATOR,
+            f"no quorum runs, and the newest writes may be on {_join_names(names, absent_urls)}; "
+            f"start every registry node, or if a quorum is lost for good, {RECOVERY_HINT}",
+        )
+    if empty_urls := _find_empty_majority(configurations, positions):
+        return Decision(
+            Action.WAIT_FOR_OPERATOR,
+            f"a majority of the voters has lost its log ({_join_names(names, empty_urls)}), so acknowledged "
+            f"writes may be lost; restore a data directory, or {RECOVERY_HINT}",
+        )
+    usable_positions = {url: position for url, position in positions.items() if not states[url].is_failing}
+    if not _find_empty_majority(configurations, usable_positions):
+        positions = usable_positions
 
     def rank_member(url: str) -> tuple[int, int, int, str]:
         term, index = positions.get(url, (-1, -1))
@@ -100,18 +119,23 @@ def decide_launch(own_url: str, names: Mapping[str, str], states: Mapping[str, M
     return Decision(Action.START_EMPTY, reason, sorted(voter_urls))
 
 
+def _find_empty_majority(configurations: list[dict[str, int]], positions: Mapping[str, tuple[int, int]]) -> set[str]:
+    for voters in configurations:
+        empty_urls = {url for url in voters if positions.get(url, (0, 0)) == (0, 0)}
+        if len(empty_urls) > len(voters) // 2:
+            return empty_urls
+    return set()
+
+
 def _decide_bootstrap(own_url: str, names: Mapping[str, str], states: Mapping[str, MemberState]) -> Decision:
     if absent_urls := names.keys() - states.keys():
         return Decision(
             Action.WAIT_FOR_OPERATOR,
             f"no registry node that answers has a log; start {_join_names(names, absent_urls)}",
         )
-    if not any(state.has_bootstrap_marker for state in states.values()):
-        return Decision(
-            Action.WAIT_FOR_OPERATOR,
-            "no registry node has a log, and this cluster was bootstrapped before; restore a data directory, "
-            "run `wedgeline registry restore` with a dump, or create a new cluster with `wedgeline cluster init`",
-        )
+    has_marker = any(state.has_bootstrap_marker for state in states.values())
+    if not has_marker or any(state.has_used_bootstrap for state in states.values()):
+        return Decision(Action.WAIT_FOR_OPERATOR, LOST_REGISTRY_REASON)
     # New members that start at the same moment each wait 1 s for an answer from every other, so they start in turn.
     if earlier_urls := {url for url, state in states.items() if url < own_url and state.log is None}:
         return Decision(Action.WAIT_FOR_ELECTION, f"waiting for {_join_names(names, earlier_urls)} to start")

@@ -84,7 +84,8 @@ def _check_coordinator(node: RegistryNodeConfig, credential: Credential) -> Iter
     except CONNECTION_ERRORS as error:
         yield _describe_unreachable(subject, node.host, node.port, error)
     else:
-        yield Finding(subject, "ok", f"active in epoch {pong.epoch}" if pong.is_active else pong.detail or "standby")
+        level: Level = "error" if "`wedgeline registry " in pong.detail else "ok"  # It names a remedy.
+        yield Finding(subject, level, f"active in epoch {pong.epoch}" if pong.is_active else pong.detail or "standby")
 
 
 def _check_guard(config: ClusterConfig, node: RegistryNodeConfig, credential: Credential) -> Iterator[Finding]:
@@ -104,6 +105,9 @@ def _check_guard(config: ClusterConfig, node: RegistryNodeConfig, credential: Cr
     if not report.is_voter:
         yield Finding(subject, "error", report.wait_reason or "etcd runs, but is not a voter in a quorum")
         return
+    if report.corruption:
+        remedy = "start every registry node, and if this lasts, run `wedgeline registry dump` and restore that dump"
+        yield Finding(subject, "error", f"its database is corrupt: {report.corruption}; {remedy}")
     for port in (node.etcd_client_port, node.etcd_peer_port):
         try:
             socket.create_connection((node.host, port), probes.COMMAND_TIMEOUT).close()

@@ -40,13 +40,15 @@ def get_guard_report(
     return unwrap_reply(reply, GuardReport)
 
 
-def request_quorum_rebuild(node: RegistryNodeConfig, credential: Credential, seen_epoch: int) -> int:
-    reply = _call_guard(node, credential, RebuildQuorum(seen_epoch), REBUILD_TIMEOUT)
+def request_quorum_rebuild(
+    node: RegistryNodeConfig, credential: Credential, seen_epoch: int, accepts_corruption: bool = False
+) -> int:
+    reply = _call_guard(node, credential, RebuildQuorum(seen_epoch, accepts_corruption), REBUILD_TIMEOUT)
     return unwrap_reply(reply, QuorumRebuilt).epoch
 
 
-def permit_bootstrap(node: RegistryNodeConfig, credential: Credential) -> None:
-    unwrap_reply(_call_guard(node, credential, PermitBootstrap(), LOG_READ_TIMEOUT), GuardReport)
+def permit_bootstrap(node: RegistryNodeConfig, credential: Credential, head: bytes) -> None:
+    unwrap_reply(_call_guard(node, credential, PermitBootstrap(head), REBUILD_TIMEOUT), GuardReport)
 
 
 def get_receiver_report(

@@ -2,12 +2,13 @@
 
 import asyncio
 import functools
+from typing import NamedTuple
 
 from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_member import EtcdMember, find_quorum, get_peer_url
 from wedgeline.cluster.quorum_rebuild import raise_epoch_past
 from wedgeline.config import ClusterConfig, ReceiverConfig
-from wedgeline.errors import UnavailableError
+from wedgeline.errors import PreconditionError, UnavailableError
 
 ELECTION_TIMEOUT = 3.0  # Seconds that a registry between two leaders gets to show that it has a quorum.
 
@@ -15,25 +16,31 @@ ELECTION_TIMEOUT = 3.0  # Seconds that a registry between two leaders gets to sh
 def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
     """Rebuild the quorum if none runs, raise the epoch and clear a halt. Return a sentence that says what was done.
 
-    The quorum is rebuilt from `node_name`, or if that is None, from the most advanced log among the nodes that answer.
+    The quorum is rebuilt from `node_name`, or if that is None, from the most advanced log that etcd can start from.
     """
     credential = config.load_credential()
     members = [EtcdMember(config, node) for node in config.registry_nodes]
     candidates = config.registry_nodes if node_name is None else [config.get_registry_node(node_name)]
     has_quorum = asyncio.run(_wait_for_quorum(members))
-    seen_epoch, silent_receivers = collect_seen_epoch(config)
+    seen_epoch, silent_receivers, _ = collect_seen_epoch(config)
     evidence = f"{len(config.receivers) - len(silent_receivers)} of {len(config.receivers)} receivers answered"
+    get_report = functools.partial(probes.get_guard_report, include_log=True, timeout=probes.COMMAND_TIMEOUT)
+    reports = probes.probe_nodes(get_report, config.registry_nodes, credential)
+    if any(report.is_rebuilding for report in reports.values()):
+        raise PreconditionError("another command is rebuilding the quorum; see `wedgeline cluster check`")
+    logs = [report.state.log for report in reports.values() if report.state.log]
+    seen_epoch = max([seen_epoch, *(log.head.position.epoch for log in logs if log.head)])
     if has_quorum:
+        if node_name in reports and reports[node_name].needs_operator:
+            raise PreconditionError(f"a quorum runs without {node_name}; stop the other registry nodes first")
         epoch = asyncio.run(raise_epoch_past(config, seen_epoch))
         return (
             f"etcd has a quorum. Cleared any halt and raised the epoch to {epoch} ({evidence}). "
             "Halted coordinators resume by themselves; start any that has exited."
         )
 
-    get_report = functools.partial(probes.get_guard_report, include_log=True, timeout=probes.COMMAND_TIMEOUT)
-    reports = probes.probe_nodes(get_report, candidates, credential)
     positions = {
-        node: log.position
+        node: (not reports[node.name].state.is_failing, log.position)
         for node in candidates
         if node.name in reports
         and (log := reports[node.name].state.log)
@@ -46,22 +53,29 @@ def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
             "run `wedgeline registry serve` on the surviving nodes first"
         )
     source_node = max(positions, key=positions.__getitem__)
-    epoch = probes.request_quorum_rebuild(source_node, credential, seen_epoch)
+    epoch = probes.request_quorum_rebuild(source_node, credential, seen_epoch, node_name is not None)
     return (
         f"Rebuilt the registry from {source_node.name} and raised the epoch to {epoch} ({evidence}). "
         "Start the other registry nodes now: until they have joined, the registry has one copy."
     )
 
 
-def collect_seen_epoch(config: ClusterConfig) -> tuple[int, list[ReceiverConfig]]:
-    """Return the highest epoch that a receiver or a coordinator has seen, and the receivers that did not answer."""
+class Evidence(NamedTuple):
+    seen_epoch: int  # The highest that a receiver or a coordinator has seen.
+    silent_receivers: list[ReceiverConfig]
+    registry_ids: dict[str, str]  # By receiver name.
+
+
+def collect_seen_epoch(config: ClusterConfig) -> Evidence:
     credential = config.load_credential()
     get_report = functools.partial(probes.get_receiver_report, timeout=probes.COMMAND_TIMEOUT)
     ping_coordinator = functools.partial(probes.ping_coordinator, timeout=probes.COMMAND_TIMEOUT)
     reports = probes.probe_nodes(get_report, config.receivers, credential)
     pongs = probes.probe_nodes(ping_coordinator, config.registry_nodes, credential)
     epochs = [*(report.seen_position.epoch for report in reports.values()), *(pong.epoch for pong in pongs.values())]
-    return max(epochs, default=0), [receiver for receiver in config.receivers if receiver.name not in reports]
+    silent_receivers = [receiver for receiver in config.receivers if receiver.name not in reports]
+    registry_ids = {name: report.registry_id for name, report in reports.items() if report.registry_id}
+    return Evidence(max(epochs, default=0), silent_receivers, registry_ids)
 
 
 async def _wait_for_quorum(members: list[EtcdMember]) -> bool:

@@ -30,21 +30,29 @@ def serve_registry_node(config_path: Path, name: str | None, only: Component | N
     name = config.get_registry_node(name or find_local_node_name(config.registry_nodes, "registry node")).name
     configure_logging(name)
     coroutines: list[Coroutine[Any, Any, object]] = []
+    launch_attempted = None
     if only != "coordinator":
         from wedgeline.cluster.guard import LaunchGuard
 
         guard = LaunchGuard(config, name, ensure_etcd_binary(config), config_path.with_name(BOOTSTRAP_MARKER))
         coroutines += [guard.serve_reports(), guard.supervise_etcd(exit_if_killed=only == "etcd")]
+        launch_attempted = guard.first_attempt_ended
     if only != "etcd":
-        coroutines.append(_serve_coordinator(config, name, exit_if_halted=only == "coordinator"))
+        coroutines.append(
+            _serve_coordinator(config, name, exit_if_halted=only == "coordinator", launch_attempted=launch_attempted)
+        )
     with contextlib.suppress(KeyboardInterrupt):
         uvloop.run(run_until_first_ends(_wait_for_termination(), *coroutines))
 
 
-async def _serve_coordinator(config: ClusterConfig, name: str, exit_if_halted: bool) -> None:
-    from wedgeline.registry.coordinator import serve_coordinator
+async def _serve_coordinator(
+    config: ClusterConfig, name: str, exit_if_halted: bool, launch_attempted: asyncio.Event | None
+) -> None:
+    from wedgeline.registry.coordinator import report_halt, serve_coordinator
     from wedgeline.registry.recovery import wait_until_recovered
 
+    if launch_attempted:  # No client can reach the coordinator of a replaced host, so it must not take over.
+        await launch_attempted.wait()
     while True:
         try:
             return await serve_coordinator(config, name)
@@ -52,7 +60,9 @@ async def _serve_coordinator(config: ClusterConfig, name: str, exit_if_halted: b
             if exit_if_halted:
                 raise
             # etcd stays up, because `registry recover` clears the halt through it.
-            await run_until_first_ends(wait_until_recovered(config), _log_halt(error))
+            await run_until_first_ends(
+                wait_until_recovered(config), _log_halt(error), report_halt(config, name, str(error))
+            )
 
 
 async def _log_halt(error: RegistryMismatchError) -> None:

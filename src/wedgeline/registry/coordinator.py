@@ -54,7 +54,7 @@ class Coordinator:
         self._relay_tasks: dict[int, asyncio.Task[None]] = {}  # By connection id.
         self._connection_ids = itertools.count()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._is_flush_scheduled = False
+        self._is_flush_scheduled = self._is_reporting_halt = False
         self._relay_handshake_slots = asyncio.Semaphore(MAX_RELAY_HANDSHAKE_COUNT)
         self._turns = TurnQueue()
         self._logged_state = (Phase.STANDBY, False)
@@ -78,14 +78,25 @@ class Coordinator:
             stop_metrics_server()  # This process can serve again after a recovery.
             raise
         finally:
-            self._failure.cancel()
-            for connection in self._connections.values():
-                connection.abort()
-            for task in self._tasks:
-                task.cancel()
-            self._records.close()
-            await asyncio.gather(*self._tasks, return_exceptions=True)
-            await self._store.close()
+            await self._stop_tasks()
+
+    async def report_halt(self, reason: str) -> None:
+        """Answer each client with `reason`, until cancelled."""
+        self._core.phase, self._core.halt_reason, self._is_reporting_halt = Phase.HALTED, reason, True
+        try:
+            await self._listener.serve_forever()
+        finally:
+            await self._stop_tasks()
+
+    async def _stop_tasks(self) -> None:
+        self._failure.cancel()
+        for connection in self._connections.values():
+            connection.abort()
+        for task in self._tasks:
+            task.cancel()
+        self._records.close()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._store.close()
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> "asyncio.Task[None]":
         task = asyncio.create_task(coroutine)
@@ -127,7 +138,7 @@ class Coordinator:
     def _flush_outputs(self) -> None:
         self._is_flush_scheduled = False
         core = self._core
-        if core.phase == Phase.HALTED:
+        if core.phase == Phase.HALTED and not self._is_reporting_halt:
             raise RegistryMismatchError(core.halt_reason)
         answers: dict[int, list[bytes]] = {}  # By connection id.
         for output in core.take_outputs():
@@ -323,6 +334,10 @@ class Coordinator:
             metrics |= compute_status_metrics(status)
             metrics |= compute_group_metrics(status)
         return metrics
+
+
+async def report_halt(config: ClusterConfig, node_name: str, reason: str) -> None:
+    await Coordinator(config, node_name).report_halt(reason)
 
 
 async def serve_coordinator(config: ClusterConfig, node_name: str) -> None:

@@ -317,7 +317,9 @@ class CoordinatorCore:
         epoch = self.head.position.epoch if self.head else 0
         if self.is_active:
             return control.Pong(True, epoch, active_name=self._node_name)
-        if self.is_quota_exceeded:
+        if self.phase == Phase.HALTED and self.halt_reason:
+            detail = self.halt_reason
+        elif self.is_quota_exceeded:
             detail = f"etcd has exceeded its quota; if that lasts, {QUOTA_HINT}"
         elif self._is_suspended or not self._is_store_reachable:
             detail = "it cannot reach a quorum of etcd"

@@ -8,6 +8,7 @@ marks the head, so that none takes over from a partial registry. The last remove
 
 import contextlib
 import secrets
+from collections.abc import Mapping
 
 import msgspec
 import xxhash
@@ -84,6 +85,8 @@ def omit_damaged_records(dump: Dump) -> Dump:
     for key, record_type in record_types.items():
         try:
             records[key] = record = schema.decode_stored(dump[key], record_type)
+            if record.key != key:
+                raise ValueError(f"its key was {record.key.decode()}")
         except Exception as error:
             try:
                 damaged_records.add_error(key, record_type, error)
@@ -119,6 +122,28 @@ async def read_dump(config: ClusterConfig) -> Dump:
     return dump
 
 
+def validate_dump(dump: Dump, file_name: str, registry_ids: Mapping[str, str]) -> None:
+    """Refuse a dump that no coordinator would serve. `registry_ids` has the one that each receiver belongs to."""
+    registry_id = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head).registry_id
+    if registry_ids and registry_id not in registry_ids.values():
+        name = min(registry_ids)
+        raise PreconditionError(
+            f"{file_name} is a dump of registry {registry_id}, but {name} belongs to registry {registry_ids[name]}; "
+            "restore a dump of this cluster"
+        )
+    if describe_corruption(dump) == DIGEST_MISMATCH:
+        raise PreconditionError(
+            f"{file_name} is a dump of a corrupt registry: {DIGEST_MISMATCH}; restore an earlier dump, or pass "
+            "--omit-damaged to accept the records as they are"
+        )
+
+
+def encode_marked_head(dump: Dump) -> bytes:
+    """Return the first head of an etcd that is created for the restore of `dump`."""
+    dumped_head = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head)
+    return schema.encode_stored(_create_marked_head(dumped_head, dumped_head.position.epoch + 1))
+
+
 async def restore_dump(config: ClusterConfig, dump: Dump, seen_epoch: int, force: bool) -> int:
     """Replace the registry, and return its epoch. `seen_epoch` is the highest that any other node reported."""
     dumped_head = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head)
@@ -130,7 +155,7 @@ async def restore_dump(config: ClusterConfig, dump: Dump, seen_epoch: int, force
         return (await _write_records(store, head, last_writes, None)).position.epoch
 
 
-def create_marked_head(dumped_head: schema.Head, epoch: int) -> schema.Head:
+def _create_marked_head(dumped_head: schema.Head, epoch: int) -> schema.Head:
     """Return a head that keeps coordinators from taking over. Its digest is that of the complete dump."""
     head = create_first_head(dumped_head, epoch, secrets.token_hex(16), None)
     return msgspec.structs.replace(head, recovery_epoch=epoch, halt_reason=RESTORE_HALT_REASON)
@@ -151,7 +176,7 @@ async def _mark_head(store: EtcdStore, dumped_head: schema.Head, seen_epoch: int
     while True:  # A transaction that is refused returns the present head.
         previous = decode_head(value)
         epoch = max(seen_epoch, previous.position.epoch if previous else 0) + EPOCH_MARGIN
-        head = create_marked_head(dumped_head, epoch)
+        head = _create_marked_head(dumped_head, epoch)
         transaction = Transaction(value, schema.encode_stored(head), deleted_prefixes=prefixes)
         value = (await retry_until_available(store.commit_transaction, transaction)).value
         if value == transaction.new_head:

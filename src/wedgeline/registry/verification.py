@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+import msgspec
+
 from wedgeline.registry import migration, schema
 from wedgeline.registry.digest import DIGEST_MODULUS, compute_digest
 from wedgeline.registry.election import RESTORE_HALT_REASON, decode_head
@@ -26,7 +28,10 @@ async def find_corruption(store: EtcdStore, member_index: int) -> str | None:
     head_page = await store.read_page(ReadPage(schema.HEAD_KEY, schema.HEAD_KEY, 1, 0, member_index))
     if problem := describe_corrupt_value(head_page.values):
         return problem
-    head = decode_head(head_page.values.get(schema.HEAD_KEY))
+    try:
+        head = decode_head(head_page.values.get(schema.HEAD_KEY))
+    except msgspec.DecodeError:
+        return "the head cannot be decoded"
     if head and head.halt_reason == RESTORE_HALT_REASON:
         return None
     digest, revision = 0, head_page.revision

@@ -84,3 +84,25 @@ def test_bootstrap_needs_the_marker_and_every_node():
 def test_marker_that_was_copied_again_does_not_replace_a_registry():
     states = {url: MemberState(has_bootstrap_marker=True) for url in "ab"} | {"c": create_state("c", (2, 9))}
     assert set(decide_actions(states).values()) == {Action.WAIT_FOR_OPERATOR}
+
+
+@pytest.mark.parametrize("voters", ["a", "ab"])
+def test_one_log_does_not_prove_that_an_absent_node_is_no_voter(voters):
+    states = {"a": create_state("a", (2, 9), [voters]), "b": MemberState()}
+    assert set(decide_actions(states).values()) == {Action.WAIT_FOR_OPERATOR}
+    states["a"] = create_state("a", (2, 9), [voters], is_recovered=True)
+    assert decide_actions(states)["a"] == Action.START_FROM_DISK
+
+
+def test_most_advanced_log_that_cannot_start_yields_only_to_a_majority():
+    states = {url: create_state(url, (2, 4)) for url in "bc"} | {"a": create_state("a", (2, 9), failure_count=3)}
+    assert [decide_actions(states)[url] for url in "abc"] == [Action.WAIT_FOR_ELECTION, *[Action.START_FROM_DISK] * 2]
+    states["c"] = MemberState()
+    assert decide_actions(states)["a"] == Action.START_FROM_DISK
+
+
+def test_every_guard_prefers_the_same_of_two_recovered_logs():
+    states = {url: create_state(url, (9, 9), [url]) for url in "abc"}
+    for order in itertools.permutations("abc"):
+        actions = decide_actions({url: states[url] for url in order})
+        assert [url for url in order if actions[url] in START_ACTIONS] == ["a"]

@@ -32,6 +32,7 @@ def probe_timeouts(monkeypatch):
 def test_restore_probes_with_the_command_timeout(monkeypatch, config, probe_timeouts):
     monkeypatch.setattr(backup, "decode_dump", Mock())
     monkeypatch.setattr(backup, "count_runs", Mock())
+    monkeypatch.setattr(backup, "validate_dump", Mock())
     monkeypatch.setattr(backup, "restore_dump", AsyncMock())
     backup.restore_registry(config, Mock(), force=False)
     assert probe_timeouts == [5.0] * 4  # The receiver, the coordinator, the guard, and the receiver again.
@@ -47,7 +48,7 @@ def test_recover_probes_with_the_command_timeout(monkeypatch, config, probe_time
 
 def test_guard_requests_connect_with_the_command_timeout(config, probe_timeouts):
     with pytest.raises(TimeoutError):
-        probes.permit_bootstrap(config.registry_nodes[0], None)
+        probes.permit_bootstrap(config.registry_nodes[0], None, b"head")
     with pytest.raises(TimeoutError):
         probes.request_quorum_rebuild(config.registry_nodes[0], None, seen_epoch=1)
     assert probe_timeouts == [5.0] * 2

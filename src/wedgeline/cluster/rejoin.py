@@ -1,0 +1,122 @@
+"""What a guard proves before it gives up its log, or takes the place of another member, to join a running quorum."""
+
+import contextlib
+import enum
+import shutil
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
+
+from wedgeline.cluster.etcd_member import EtcdMember, get_peer_url
+from wedgeline.cluster.guard_messages import GuardReport
+from wedgeline.cluster.launch_policy import LogSummary
+from wedgeline.config import ClusterConfig, RegistryNodeConfig
+from wedgeline.errors import ConfigurationError, UnavailableError
+from wedgeline.registry import schema
+from wedgeline.registry.election import decode_head
+from wedgeline.registry.machine import MAX_EPOCH_COUNT
+from wedgeline.storage.files import sync_directory
+
+
+class LogRelation(enum.Enum):
+    CONTAINED = enum.auto()  # The quorum has every write that the log shows as confirmed.
+    WRITTEN_OFF = enum.auto()  # An operator has accepted the loss of any that it lacks.
+    AHEAD = enum.auto()
+    FOREIGN = enum.auto()
+
+
+async def _read_value(peer: EtcdMember, key: bytes) -> bytes | None:
+    entries = (await peer.call(rpc_pb2_grpc.KVStub, "Range", rpc_pb2.RangeRequest(key=key))).kvs
+    if entries and schema.is_corrupt(entries[0].value):
+        raise UnavailableError(f"the database of {peer.node.name} has a corrupt {key.decode()}")
+    return entries[0].value if entries else None
+
+
+async def compare_log(log: LogSummary | None, peer: EtcdMember) -> LogRelation:
+    """Compare registry positions. Raft's cannot be used: two registries at the same addresses share their ids."""
+    if log is None or log.head is None:
+        return LogRelation.CONTAINED
+    epoch, batch = log.head.position.epoch, log.head.position.batch
+    head = decode_head(await _read_value(peer, schema.HEAD_KEY))
+    if head is None or head.registry_id != log.head.registry_id:
+        return LogRelation.FOREIGN
+    if epoch < head.recovery_epoch:
+        return LogRelation.WRITTEN_OFF
+    if epoch == head.position.epoch:
+        is_contained = head.first_batch == log.head.first_batch and batch <= head.position.batch
+    elif value := await _read_value(peer, schema.EpochRecord.format_key(epoch)):
+        record = schema.decode_stored(value, schema.EpochRecord)
+        is_contained = record.first_batch == log.head.first_batch and batch <= record.last_batch
+    else:
+        is_contained = epoch < head.position.epoch - MAX_EPOCH_COUNT
+    return LogRelation.CONTAINED if is_contained else LogRelation.AHEAD
+
+
+def describe_refusal(relation: LogRelation, name: str, directory: Path) -> str | None:
+    remedy = f"to keep them, stop the other registry nodes and run `wedgeline registry recover --name {name}`"
+    if relation == LogRelation.AHEAD:
+        return (
+            f"the running quorum lacks confirmed writes that {name} holds; {remedy}; "
+            "to accept their loss, run `wedgeline registry recover` now"
+        )
+    if relation == LogRelation.FOREIGN:
+        return (
+            f"the running quorum is another registry, and lacks the writes that {name} holds; {remedy}; "
+            f"to join it, move {directory} elsewhere"
+        )
+    return None
+
+
+def get_replaced_directory(directory: Path) -> Path:
+    """Return where the previous log stays until the member has verified the records that it has received."""
+    return directory.with_name("etcd-replaced")
+
+
+def set_log_aside(directory: Path, is_permanent: bool) -> None:
+    """Rename, so that a crash leaves the whole log or none of it."""
+    if not directory.exists():
+        return
+    target = get_replaced_directory(directory)
+    if is_permanent:
+        target = directory.with_name(f"etcd-before-recovery-{time.time_ns()}")
+    shutil.rmtree(target, ignore_errors=True)
+    directory.rename(target)
+    sync_directory(directory.parent)
+
+
+async def check_not_replaced(
+    config: ClusterConfig,
+    node: RegistryNodeConfig,
+    log: LogSummary | None,
+    members: list[Any],
+    reports: Iterable[GuardReport],
+) -> None:
+    """Raise `ConfigurationError` if another host has the name of `node`.
+
+    A replacement starts before the other nodes know its address, so their disagreement counts only against a host that
+    has been a member before.
+    """
+    own_url = get_peer_url(node)
+    expected_urls = {report.peer_urls.get(node.name) for report in reports} - {None}
+    if any(member.peerURLs[0] == own_url for member in members):
+        return
+    other_url = None
+    if log and own_url not in expected_urls and any(own_url in voters for voters in log.configurations):
+        other_url = next(iter(expected_urls), None)
+    for member in members:
+        if member.name == node.name and member.clientURLs:
+            address = urlsplit(member.clientURLs[0])
+            other_node = msgspec.structs.replace(node, host=address.hostname, etcd_client_port=address.port)
+            with contextlib.suppress(UnavailableError):
+                await EtcdMember(config, other_node).get_status()
+                other_url = member.peerURLs[0]
+    if other_url:
+        raise ConfigurationError(
+            f"{node.name} now runs at {other_url}, not at {own_url}; disable the service on this host, or to move "
+            f"the node here, stop the other and start this one with an empty {node.data_directory}"
+        )

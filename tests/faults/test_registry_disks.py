@@ -1,0 +1,284 @@
+"""Old, foreign and corrupt registry disks, replaced hosts, and operators' commands that overlap or are interrupted."""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from aetcd.rpc import rpc_pb2
+
+import wedgeline
+from tests.support import run_cli, wait_until
+from tests.support.etcd import EtcdMembers
+from wedgeline.cluster import backup, layout, probes
+from wedgeline.cluster.etcd_log import read_log_summary
+from wedgeline.cluster.etcd_member import EtcdMember, get_etcd_directory, get_peer_url
+from wedgeline.cluster.local import LocalCluster
+from wedgeline.errors import PreconditionError
+from wedgeline.registry import dump, schema
+from wedgeline.registry.election import RESTORE_HALT_REASON
+from wedgeline.registry.etcd import EtcdStore
+from wedgeline.registry.verification import find_corruption
+
+
+@pytest.fixture
+def members(create_cluster):
+    return EtcdMembers(create_cluster(receiver_count=0))
+
+
+def read_log(members, index):
+    return read_log_summary(get_etcd_directory(members.nodes[index]))
+
+
+def list_voters(members, index):
+    def get_voter_urls():
+        with contextlib.suppress(wedgeline.UnavailableError):
+            entries = asyncio.run(EtcdMember(members.config, members.nodes[index]).list_members())
+            return {entry.peerURLs[0] for entry in entries if not entry.isLearner}
+
+    return wait_until(get_voter_urls)
+
+
+def kill_all_members(members):
+    """Pause them first, so that none is removed as a dead voter."""
+    for index in range(3):
+        members.cluster.signal_node(f"etcd-{index}", signal.SIGSTOP)
+    members.kill(0, 1, 2)
+
+
+def restart_coordinators(cluster):
+    for index in range(3):
+        cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
+    for index in range(3):
+        cluster.start_node(f"coordinator-{index}")
+
+
+def test_old_disk_on_which_a_node_is_the_only_voter_waits_for_the_others(members, tmp_path):
+    members.kill(1, 2)
+    run_cli("registry", "recover", cluster=members.cluster)
+    members.count_keys(0)
+    members.copy_disk(0, tmp_path / "old")
+    members.start(1, 2)
+    members.wait_for_voters()
+    members.write_keys(0, range(5))
+    kill_all_members(members)
+    members.restore_disk(0, tmp_path / "old")
+
+    members.start(0)
+    members.wait_for_refusal(0, "may be on registry-1, registry-2;")
+    members.start(1, 2)
+    members.wait_for_voters()
+    assert [members.count_keys(index) for index in range(3)] == [5, 5, 5]
+
+
+@pytest.mark.parametrize("quorum", ["older", "foreign"])
+def test_guard_keeps_a_log_whose_writes_the_quorum_lacks(members, tmp_path, quorum):
+    cluster = members.cluster
+    for index in range(3):
+        members.copy_disk(index, tmp_path / str(index))
+    with wedgeline.connect(cluster.config_path) as client:
+        client.create_run("run", None)
+        client.create_run("next", None)
+    members.count_keys(2)
+    for index in range(3):
+        cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
+    kill_all_members(members)
+    shutil.move(members.nodes[2].data_directory, tmp_path / "newest")
+    members.nodes[2].data_directory.mkdir()
+    for index in range(3):
+        if quorum == "older":
+            members.restore_disk(index, tmp_path / str(index))
+        else:
+            members.wipe(index)
+    if quorum == "foreign":
+        next(cluster.directory.glob("bootstrap-used-*")).rename(cluster.directory / "bootstrap")
+    cluster.start()
+    members.kill(2)
+    members.restore_disk(2, tmp_path / "newest")
+    log = read_log(members, 2)
+
+    members.start(2)
+    members.wait_for_refusal(2, "registry recover --name registry-2")
+    assert read_log(members, 2) == log
+    result = run_cli("registry", "recover", "--name", "registry-2", cluster=cluster, expected_status=1)
+    assert "stop the other registry nodes" in result.stderr
+    members.kill(0, 1)
+    run_cli("registry", "recover", "--name", "registry-2", cluster=cluster)
+    restart_coordinators(cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        assert [run.name for run in client.list_runs(timeout=120)] == ["run", "next"]
+    if quorum == "older":
+        members.start(0, 1)
+        members.wait_for_voters()
+        assert list(members.nodes[0].data_directory.glob("etcd-before-recovery-*"))
+
+
+@pytest.mark.parametrize("witness", ["role directory", "receiver"])
+def test_copied_bootstrap_marker_creates_no_second_registry(create_cluster, witness):
+    cluster = create_cluster(receiver_count=2 if witness == "receiver" else 0)
+    members = EtcdMembers(cluster)
+    wait_until(lambda: not (cluster.directory / "bootstrap").exists())
+    kill_all_members(members)
+    (cluster.directory / "bootstrap").touch()
+    for path in cluster.directory.glob("bootstrap-used-*") if witness == "receiver" else ():
+        path.unlink()
+    for index in range(3):
+        members.wipe(index)
+    members.start(0, 1, 2)
+    members.wait_for_refusal(min(range(3), key=lambda index: get_peer_url(members.nodes[index])), "bootstrapped before")
+    assert [read_log(members, index) for index in range(3)] == [None] * 3
+
+
+def test_flipped_bit_changes_no_result_and_its_database_is_replaced(create_cluster):
+    async def describe_member(index):
+        async with EtcdStore(cluster.config) as store:
+            return await find_corruption(store, index)
+
+    cluster = create_cluster(receiver_count=2)
+    members = EtcdMembers(cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", "processor", wedge_size=1)
+        with run.open_sender() as sender:
+            sender.send_frame(0, b"frame")
+        client.claim_wedge("processor", timeout=60, worker_id="first-worker").commit(b"result")
+        for index in range(3):
+            cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
+        value = (
+            members.call(0, "Range", rpc_pb2.RangeRequest(key=schema.WedgeRecord(run.info.run_id, 0).key)).kvs[0].value
+        )
+        paths = [get_etcd_directory(node) / "member/snap/db" for node in members.nodes]
+        wait_until(lambda: all(value in path.read_bytes() for path in paths))
+        members.write_keys(0, [0])
+        members.call(
+            0,
+            "Compact",
+            rpc_pb2.CompactionRequest(
+                revision=members.call(0, "Put", rpc_pb2.PutRequest(key=b"x")).header.revision, physical=True
+            ),
+        )
+        member_id = read_log(members, 0).member_id
+        assert [members.count_keys(index) for index in range(3)] == [1, 1, 1]
+        members.kill(1, 2, 0)
+        paths[0].write_bytes(paths[0].read_bytes().replace(value, value.replace(b"first-worker", b"girst-worker")))
+        members.start(0, 1, 2)
+        cluster.start_node("coordinator-0")
+        assert run.get_result(0, timeout=120).worker_id == "first-worker"
+        wait_until(lambda: (log := read_log(members, 0)) and log.member_id != member_id, 120)
+        members.wait_for_voters()
+        members.count_keys(0)
+        assert asyncio.run(describe_member(0)) is None
+
+
+def test_corrupt_database_with_the_longest_log_blocks_nobody(members):
+    members.write_keys(0, range(5))
+    leader_index = wait_until(lambda: [i for i, report in enumerate(members.get_reports()) if report.is_leader])[0]
+    follower_indexes = sorted({0, 1, 2} - {leader_index})
+    for index in follower_indexes:
+        assert members.count_keys(index) == 5
+    for index in follower_indexes:  # The coordinators' next requests reach only the leader's log.
+        members.cluster.signal_node(f"etcd-{index}", signal.SIGSTOP)
+    members.kill(*follower_indexes)
+    members.kill(leader_index)
+    corrupt_index = max(range(3), key=lambda index: read_log(members, index).position)
+    (get_etcd_directory(members.nodes[corrupt_index]) / "member/snap/db").write_bytes(b"damaged" * 10_000)
+
+    members.start(corrupt_index, *({0, 1, 2} - {corrupt_index}))
+    members.wait_for_voters()
+    assert [members.count_keys(index) for index in range(3)] == [5, 5, 5]
+
+
+def test_two_voters_restart_without_a_dead_third(members):
+    members.kill(2)
+    wait_until(lambda: len(list_voters(members, 0)) == 2)
+    members.write_keys(0, range(5))
+    members.kill(1)
+    members.start(1)
+    assert members.count_keys(1) == 5
+    members.start(2)
+    members.wait_for_voters()
+
+
+def test_concurrent_rebuilds_leave_one_quorum(members):
+    def request_rebuild(index):
+        with contextlib.suppress(PreconditionError):
+            return probes.request_quorum_rebuild(members.nodes[index], members.config.load_credential(), 1)
+
+    members.write_keys(0, range(5))
+    assert members.count_keys(1) == 5
+    kill_all_members(members)
+    members.start(0, 1)
+    with ThreadPoolExecutor() as executor:
+        assert sum(epoch is not None for epoch in executor.map(request_rebuild, [0, 1])) == 1
+    wait_until(lambda: len(list_voters(members, 0)) == 2)
+    assert request_rebuild(1) is None
+    assert [members.count_keys(index) for index in (0, 1)] == [5, 5]
+
+
+def test_replaced_host_exits_and_evicts_nobody(members, tmp_path):
+    cluster = members.cluster
+    members.kill(2)
+    cluster.signal_node("coordinator-2", signal.SIGKILL)
+    old_path = shutil.copy(cluster.config_path, cluster.directory / "old.toml")
+    spare_node = LocalCluster.create(tmp_path, receiver_count=0).config.registry_nodes[0]
+    document = tomllib.loads(cluster.config_path.read_text())
+    document["registry"][2] |= {key: getattr(spare_node, key) for key in layout.REGISTRY_PORT_KEYS}
+    document["registry"][2]["data_directory"] = "replacement"
+    cluster.config_path.write_text(layout.format_config(document))
+    members = EtcdMembers(cluster)
+    members.start(2)
+    members.wait_for_voters()
+    member_id = read_log(members, 2).member_id
+
+    def start_old_host():
+        result = run_cli("registry", "serve", "--name", "registry-2", cluster=old_path, expected_status=1, timeout=60)
+        assert f"now runs at {get_peer_url(members.nodes[2])}" in result.stderr
+        assert "started as a standby" not in result.stdout + result.stderr
+
+    members.count_keys(2)
+    start_old_host()
+    assert read_log(members, 2).member_id == member_id
+    for index in (0, 1):
+        members.kill(index)
+        members.start(index)
+        members.wait_for_voters()
+    members.kill(2)
+    start_old_host()
+    shutil.rmtree(cluster.directory / "etcd-2")
+
+
+def test_restore_that_is_interrupted_on_empty_disks_creates_no_registry(create_cluster, tmp_path, monkeypatch):
+    cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
+    members = EtcdMembers(cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        client.create_run("run", None)
+        backup.dump_registry(cluster.config, path, force=False)
+        kill_all_members(members)
+        for index in range(3):
+            members.wipe(index)
+        members.start(0, 1, 2)
+        with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+            patch.setattr(backup, "restore_dump", lambda *_: 1 / 0)
+            backup.restore_registry(cluster.config, path, force=False)
+        members.wait_for_voters()
+        value = members.call(0, "Range", rpc_pb2.RangeRequest(key=schema.HEAD_KEY)).kvs[0].value
+        assert schema.decode_stored(value, schema.Head).halt_reason == RESTORE_HALT_REASON
+        backup.restore_registry(cluster.config, path, force=False)
+        assert [run.name for run in client.list_runs(timeout=120)] == ["run"]
+
+
+def test_restore_refuses_a_foreign_dump_and_one_that_lacks_a_record(cluster, shared_cluster, tmp_path):
+    path = tmp_path / "registry.dump"
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        backup.dump_registry(shared_cluster.config, path, force=False)
+        with pytest.raises(PreconditionError, match="restore a dump of this cluster"):
+            backup.restore_registry(cluster.config, path, force=True)
+        records = asyncio.run(dump.read_dump(cluster.config))
+        del records[schema.RunRecord.format_key(run.info.run_id)]
+        path.write_bytes(dump.encode_dump(records))
+        with pytest.raises(PreconditionError, match="changed, renamed or missing"):
+            backup.restore_registry(cluster.config, path, force=True)
+        assert [run.name for run in client.list_runs()] == ["run"]
