@@ -1,15 +1,19 @@
 """The checks that follow the last fault: everything completes, is readable, and returns to its target of copies."""
 
+import contextlib
+
 from tests.simulation import records
 from tests.simulation.history import collect_numbers
 from tests.simulation.sender import MAX_FRAME_COUNT
 from tests.simulation.worker import Reader
 from tests.simulation.workload import POLL_INTERVAL
+from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import unpack_rows
 
 LIVENESS_TIMEOUT = 200.0  # Virtual seconds from the start. Faults end within about 40.
+FORCE_DELAY = 60.0  # From the start. Read errors have ended by then, so an unreadable copy is corrupt.
 
 
 class Auditor(Reader):
@@ -20,6 +24,7 @@ class Auditor(Reader):
         self._obstacle = None
         self.start_task(self._run_audit())
         self.start_task(self._start_workers())
+        self.call_later(FORCE_DELAY, self.resume_task, self._force_blocked_finishes(), None)
         self.call_later(LIVENESS_TIMEOUT, self._fail_liveness)
 
     def _fail_liveness(self):
@@ -40,6 +45,20 @@ class Auditor(Reader):
             if senders and not any(sender.is_alive for sender in senders) and not archive.has_stored_frames(senders):
                 self.record_event("check: frames released without a worker")
                 archive.are_workers_absent = False
+
+    def _force_blocked_finishes(self):
+        """The operator follows the advice of status, for a corrupt frame that may or may not have been acknowledged."""
+        while True:
+            for run in self.history.list_live_runs() if self.history.healing_time is not None else ():
+                with self.tolerate_replacement(run), contextlib.suppress(InvalidRequestError):
+                    status = yield from self.read_status(run)
+                    if status.unadopted_frame_count:
+                        self.record_event("user: finish forced", status.summary)
+                        frame_count = status.frame_count or self.world.planned_frame_counts.get(run.frame_set_id)
+                        self.history.record_excludable_gaps(run, range(self.world.frame_count_limit))
+                        request = control.FinishRun(run.run_id, frame_count, force=True, frame_set_id=run.frame_set_id)
+                        yield from self.registry.call_until_answered(request)
+            yield 5.0
 
     def _run_audit(self):
         yield from self._wait_until_clear(self._find_activity)
@@ -64,6 +83,8 @@ class Auditor(Reader):
         while True:
             status = yield from self.read_status(run, wait_seconds=2)
             self._obstacle = f"promise 3: {run.name} is not drained: {status}"
+            if status.is_finish_pending:  # After a restore, it waits for senders that may be alive.
+                continue
             unsaved = collect_numbers(status.gaps).union(range(status.frame_count, MAX_FRAME_COUNT))
             if forgotten := sorted(unsaved & self.history.frame_sets[run.frame_set_id].rows.keys()):
                 self._obstacle = f"promise 1: the frames {forgotten} of {run.name} have not returned after the restore"

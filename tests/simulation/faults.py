@@ -363,11 +363,11 @@ class FaultInjector(Process):
         return self._corrupt_copies(self.world.hosts.values(), self._choose_record()[1])
 
     def _fail_reads(self):
-        """A read error may hit the last copy. It ends within the product's `QUARANTINE_TIMEOUT`."""
+        """A read error destroys nothing, so it may hit the last copy."""
         host, address = self._choose_record()
         if host:
             yield from self._fail_reads_of(
-                host, self.random.choice([[address], list(host.disk.records)]), self.random.choice([0.1, 0.7, 2, 6])
+                host, self.random.choice([[address], list(host.disk.records)]), self._draw_duration()
             )
 
     def _fail_reads_of(self, host, addresses, duration):

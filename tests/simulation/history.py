@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from tests.simulation.copies import CopyLedger
+from tests.simulation.finishing import FinishLedger
 from tests.simulation.stages import StageLedger
 from wedgeline.health.findings import DEFECT_TITLE
 from wedgeline.protocol.records import Series, decode_bitmap, unpack_rows
@@ -69,6 +70,8 @@ class KnownState(NamedTuple):
     failed: frozenset
     excluded: frozenset
     is_finished: bool
+    buffered: dict  # The frames that senders have announced and still hold, by sender.
+    lost_results: frozenset
 
 
 def collect_numbers(gaps):
@@ -82,6 +85,7 @@ class History:
         self.deleted_ids = set()  # Collections whose deletion has been requested.
         self.copies = CopyLedger(scheduler, self)
         self.stages = StageLedger(scheduler, self)
+        self.finishing = FinishLedger(scheduler, self)
         self.reserved_ids = set()  # Of runs that are reserved, and not known to be created.
         self.released_objects = set()  # (series, number)
         self.forgotten_ids = set()  # Of the runs that a restore may have removed, until they are seen again.
@@ -129,6 +133,7 @@ class History:
         """Forget what clients were told after `copy_knowledge`, except the bytes of frames, which must all return."""
         runs, frame_sets = knowledge
         self.is_restored = True
+        self.finishing = FinishLedger(self._scheduler, self)
         self.forgotten_ids = self.runs.keys() - runs.keys()
         for run_id, run in self.runs.items():
             old = runs.get(run_id, RunHistory(run.info))
@@ -337,7 +342,8 @@ class History:
         sets = map(
             frozenset, (history.results, frame_set.acknowledged, frame_set.saved, frame_set.failed, history.excluded)
         )
-        return KnownState(history.watermark, *sets, frame_set.frame_count is not None)
+        is_finished = frame_set.frame_count is not None
+        return KnownState(history.watermark, *sets, is_finished, *self.finishing.get_known_state(run))
 
     def _record_frame_count(self, run, frame_count):
         frame_set = self.frame_sets[run.frame_set_id]
@@ -345,6 +351,7 @@ class History:
         frame_set.frame_count = frame_count
         excluded = sorted(number for number in frame_set.rows if number >= frame_count)
         assert not excluded, f"promise 1: the frame count {frame_count} excludes the saved frames {excluded}"
+        self.finishing.check_frame_count(run, frame_count)
 
     def check_status(self, run, known, status):
         history, frame_set = self.runs[run.run_id], self.frame_sets[run.frame_set_id]
@@ -389,6 +396,7 @@ class History:
         assert not missing, f"promise 1: status says that the frames {sorted(missing)} are not saved"
         below_watermark = set(range(min(watermark * run.wedge_size, extent)))
         assert below_watermark <= saved | excluded, f"promise 4: the watermark {watermark} is past a gap"
+        self.finishing.check_status(run, known, status)
         frame_set.saved |= saved
 
     def check_results(self, run, known, results):

@@ -57,7 +57,7 @@ class RaceInjector(FaultInjector):
         return [partial(self._corrupt_copies, [receiver.host], self._choose_task_address(receiver))]
 
     def _quarantine_unreported_frame(self, sender):
-        duration = self.random.uniform(1, 4)
+        duration = self.random.uniform(1, 16)  # Beyond the product's `QUARANTINE_TIMEOUT`.
         read_errors = [
             partial(self._fail_reads_of, host, [address], duration)
             for host, address in self._list_acknowledged_copies()

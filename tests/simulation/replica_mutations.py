@@ -1,5 +1,6 @@
 """Deliberate bugs in the handling of copies. Each function takes a `pytest.MonkeyPatch`."""
 
+from tests.simulation.finishing_mutations import end_read_errors_by_timeout
 from wedgeline.receiver.inventory import InventoryChanges
 from wedgeline.receiver.tasks import TaskTracker
 from wedgeline.registry.frame_sets.sealing import Sealer
@@ -34,6 +35,7 @@ def drain_only_required_records(monkeypatch):
 
 
 def seal_without_quarantined_frames(monkeypatch):
+    end_read_errors_by_timeout(monkeypatch)
     monkeypatch.setattr(Sealer, "_has_quarantined_frames", lambda *_: False)
 
 

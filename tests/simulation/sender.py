@@ -93,6 +93,11 @@ class Sender(Process):
             self.record_event("check: frames of an open sender released without a worker")
         self._intake.post_event(events.FlushRequested(None, is_final=True))
 
+    def list_buffered_frames(self):
+        """Return the numbers of which no frame has an outcome yet."""
+        futures = list(zip(self.rows, self._futures, strict=False))
+        return {row[0] for row, _ in futures} - {row[0] for row, future in futures if future.done()}
+
     def _schedule_drain(self):
         self.call_later(0, self._drain_intake)
 
@@ -216,6 +221,7 @@ class Sender(Process):
             self.history.check_opened_session(expected_frames, decode_bitmap(reply.saved_frames))
         elif isinstance(reply, control.FrameTable):
             self.history.record_saved_rows(self.run, [row for row in unpack_rows(reply.table) if row[1]])
-        else:
+        elif isinstance(reply, control.ReportReceipt):
             self.history.record_report(self.run, unpack_rows(request.table), failed_frames)
+            self.history.finishing.record_report(self, request.frame_extent, self._core.ledger.frame_count)
         return reply

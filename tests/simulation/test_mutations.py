@@ -4,7 +4,14 @@ import re
 
 import pytest
 
-from tests.simulation import archive_mutations, coordinator, mutations, replica_mutations, stage_mutations
+from tests.simulation import (
+    archive_mutations,
+    coordinator,
+    finishing_mutations,
+    mutations,
+    replica_mutations,
+    stage_mutations,
+)
 from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.world import SimulationError, World
 
@@ -44,6 +51,11 @@ SEED_LIMIT = 2000  # Most mutations are caught within 50 seeds.
         (archive_mutations.discard_unclassified_frames, "release: frame .* is in no file"),
         (archive_mutations.discard_without_any_hit, "has no hit at all"),
         (archive_mutations.discard_after_incomplete_results, "no complete result of run"),
+        (finishing_mutations.ignore_buffered_frames, "finish: the frame count .* omits"),
+        (finishing_mutations.end_read_errors_by_timeout, "promise 1"),
+        (finishing_mutations.ignore_sealed_senders, "drain: "),
+        (finishing_mutations.ignore_lost_frames, "complete: .* lost frames"),
+        (finishing_mutations.trust_uncounted_copies, "complete: .* no copy"),
         (mutations.omit_last_gap, "promise [15]"),
         (replica_mutations.keep_one_copy, "drop: "),
         (replica_mutations.confirm_unreadable_copies, "drop: "),

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.simulation.restore import Operator
 from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.worker import Reader
 from tests.simulation.world import World
@@ -101,10 +102,10 @@ def test_link_replaces_no_last_copy_of_a_released_frame():
 
 
 def test_run_is_archived_if_its_wedge_file_has_more_frames_than_that_of_the_oldest_run():
-    assert "archiver: files merged" in World(15199681).run()
+    assert "archiver: files merged" in World(1661).run()
 
 
-@pytest.mark.parametrize("seed", [7024622, 7041046])
+@pytest.mark.parametrize("seed", [1149, 7041046])
 def test_job_of_a_deleted_run_loses_its_lease_before_it_links(seed):
     details = []
     World(seed, write_trace=lambda _time, _name, _event, detail: details.append(str(detail))).run()
@@ -125,7 +126,7 @@ def test_reader_of_a_recovered_run_gets_no_rows_of_another_frame_set():
 
 
 def test_pending_drop_relies_on_the_copy_that_a_drain_has_made():
-    assert "fault: race, stall drop" in World(13200710).run()
+    assert "fault: race, stall drop" in World(1991).run()
 
 
 @pytest.mark.parametrize("seed", [13142664, 13172203])
@@ -138,7 +139,14 @@ def test_replaced_placeholder_is_not_reported_as_deleted():
 
 
 def test_operator_does_not_delete_the_run_whose_id_a_deleted_placeholder_guessed():
-    assert "user: run id names other frames" in World(14184636).run()
+    world = World(0)
+    world.history.record_run(control.RunInfo(1, 2, "run", "processor", 100, [], b"{}", {}))
+    world.history.deleted_ids.add(4)
+    operator = Operator(world, "operator")
+    operator.registry = SimpleNamespace(call_until_answered=lambda request: iter([request]))
+    placeholder = control.RunInfo(1, 4, "recovered-0-4", None, 100, [], b"{}", {})
+    assert [request.frame_set_id for request in operator._resume_run(placeholder)] == [4]
+    assert world.history.deleted_ids == {4}
 
 
 def test_gaps_of_a_placeholder_sender_follow_the_policy_of_the_adopted_run():
@@ -146,7 +154,7 @@ def test_gaps_of_a_placeholder_sender_follow_the_policy_of_the_adopted_run():
 
 
 def test_quarantined_repeat_of_a_discarded_frame_is_kept():
-    assert "sender: released frame repeated" in World(14164370).run()
+    assert "sender: released frame repeated" in World(2980).run()
 
 
 def test_pause_that_is_delayed_across_a_restore_is_not_applied():

@@ -28,6 +28,7 @@ class User(Reader):
     def _run_script(self):
         draw_chance = self.scheduler.draw_chance
         runs = [run := (yield from self._create_run(None))]
+        self.world.planned_frame_counts[run.frame_set_id] = self._frame_count
         for name in run.stage_names:
             stage = yield from self.registry.call_until_answered(control.GetRun(f"{run.name}.{name}"))
             self._record_creation(stage)

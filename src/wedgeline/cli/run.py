@@ -19,6 +19,7 @@ from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.config import load_config
 from wedgeline.errors import InvalidRequestError, RunNotFoundError
+from wedgeline.health.run_rules import has_unreadable_data
 from wedgeline.protocol.gaps import format_gaps
 from wedgeline.protocol.status import RunStatus
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
@@ -84,12 +85,13 @@ def finish_run(
     *,
     frame_count: Annotated[int | None, Parameter(alias="--frames")] = None,
     stopped_early: bool = False,
+    force: bool = False,
     reason: str | None = None,
     json: JsonFlag = False,
     timeout: Timeout = DEFAULT_TIMEOUT,
     cluster: ClusterFile = None,
 ) -> int:
-    """Close a run, which releases its short last wedge. The exit status is 3 if it has gaps.
+    """Close a run, which releases its short last wedge. The exit status is 3 if it has gaps or lost data.
 
     Parameters
     ----------
@@ -98,13 +100,15 @@ def finish_run(
         Default: one more than the highest frame that was sent, or the expected frame count if that is higher.
     stopped_early
         The expected frames after the highest one that was sent were never taken, so they are not gaps.
+    force
+        Stop waiting for a silent sender, and for frames that lack two readable copies. Those frames become gaps.
     reason
         Why the run ended.
     """
     with Client(load_config(cluster)) as client:
         named_run = client.get_run(run, timeout)
         # It may have to seal a session.
-        named_run.finish(frame_count, reason, max(timeout, SLOW_REQUEST_TIMEOUT), stopped_early)
+        named_run.finish(frame_count, reason, max(timeout, SLOW_REQUEST_TIMEOUT), stopped_early, force=force)
         status = named_run.get_status(GAP_LIMIT, timeout)
     if json:
         print_json(status)
@@ -124,6 +128,8 @@ def _describe_finish(status: RunStatus) -> str:
         text += f"; {status.saved_frame_count:,} of the {status.expected_frame_count:,} expected are saved"
     if status.gap_count:
         text += f"; {status.missing_frame_count:,} missing, see `wedgeline gaps {status.name}`"
+    if status.lost_frame_count or has_unreadable_data(status):
+        text += f"; {escape_text(status.summary)}"
     return text
 
 

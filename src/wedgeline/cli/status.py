@@ -17,7 +17,7 @@ from wedgeline.config import load_config
 from wedgeline.errors import AuthenticationError, InvalidRequestError, UnavailableError, WedgelineError
 from wedgeline.health import indicators
 from wedgeline.health.findings import shorten_reason
-from wedgeline.health.run_rules import select_current_run
+from wedgeline.health.run_rules import has_unreadable_data, select_current_run
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.limits import MAX_FAULT_PAGE_SIZE
@@ -36,7 +36,8 @@ class Report(msgspec.Struct, frozen=True):
 
 
 def get_exit_status(run: RunStatus) -> int:
-    return EXIT_GAPS if run.is_finished and indicators.count_failed_frames(run) else 0
+    lacks_data = indicators.count_failed_frames(run) or run.lost_frame_count or has_unreadable_data(run)
+    return EXIT_GAPS if run.is_finished and lacks_data else 0
 
 
 def _fetch_report(client: Client, run_name: str | None, gap_limit: int | None, timeout: float) -> Report:
@@ -137,7 +138,7 @@ def show_status(
     timeout: Timeout = DEFAULT_TIMEOUT,
     cluster: ClusterFile = None,
 ) -> int:
-    """Show the state of the cluster or of one run. The exit status is 3 if the named run is finished and has gaps.
+    """Show the state of the cluster or of one run. The exit status is 3 if the named run is finished and lacks data.
 
     Parameters
     ----------
@@ -167,13 +168,15 @@ def show_status(
 def show_gaps(
     run: RunName, *, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None
 ) -> int:
-    """List the missing frames of a run. The exit status is 3 if the run is finished and has gaps."""
+    """List the missing frames of a run. The exit status is 3 if the run is finished and lacks frames or results."""
     with Client(load_config(cluster)) as client:
         status = client.get_run(run, timeout).get_status(None, timeout)
     if json:
         print_json({"gaps": status.gaps, "lost_frames": status.lost_frames})
     elif status.gaps or status.lost_frames:
         print_table(("FRAMES", "STATE", "REASON"), list(_iter_gap_rows(status)))
+    elif has_unreadable_data(status):
+        print(f"run {run} has no known gaps; {escape_text(status.summary)}")
     else:
         print(f"run {run} has no gaps{'' if status.is_finished else ' so far'}")
     return get_exit_status(status)

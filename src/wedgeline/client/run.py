@@ -24,7 +24,6 @@ from wedgeline.protocol.records import (
     Payload,
     decode_bitmap,
 )
-from wedgeline.protocol.status import Health
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.sender.api import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 
@@ -65,17 +64,19 @@ class Run(RunReader):
         timeout: float | None = DEFAULT_TIMEOUT,
         stopped_early: bool = False,
         may_lack_last_frames: bool = False,
+        force: bool = False,
     ) -> None:
         """Fix the frame count. If senders of partitions have yet to close, that happens after the last of them.
 
         The default `frame_count` covers every frame that is saved, has failed or is in the buffer of a sender. It is
         at least `expected_frame_count`, unless `stopped_early` states that the remaining frames were never taken.
         With `may_lack_last_frames`, status calls it uncertain unless it reaches `expected_frame_count`.
+        `force` ends the wait for a silent sender, and for frames that lack two readable copies. They become gaps.
         """
         if frame_count is not None:
             validate_range("frame_count", frame_count, 0, limits.MAX_FRAME_COUNT)
         request = control.FinishRun(
-            self.info.run_id, frame_count, reason, bool(stopped_early), may_lack_last_frames=bool(may_lack_last_frames)
+            self.info.run_id, frame_count, reason, bool(stopped_early), bool(may_lack_last_frames), bool(force)
         )
         start_time = time.monotonic()
         try:
@@ -95,7 +96,7 @@ class Run(RunReader):
             findings = self.get_status(0, DIAGNOSIS_TIMEOUT).findings
         except UnavailableError:
             return None
-        problems = [finding.detail for finding in findings if finding.health == Health.CRITICAL]
+        problems = [finding.detail for finding in findings if finding.is_problem]
         return " | ".join(problems) or "the last frames of its sender are still being collected; repeat the call"
 
     def exclude_frames(

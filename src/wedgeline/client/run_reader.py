@@ -127,12 +127,21 @@ class RunReader:
             request = control.GetRunStatus(self.info.run_id, 11, wait_seconds)
             grace_seconds = None if timeout is None else max(deadline - time.monotonic() - wait_seconds, 2)
             status = self._call(request, control.RunStatusReply, grace_seconds).status
-            if status.is_drained and not status.lost_result_count:
+            is_lost = status.lost_result_count or (status.required_lost_frame_count and not allow_gaps)
+            if status.is_drained and status.are_copies_counted and not is_lost:
                 break
-            if status.is_drained:
+            if status.is_drained and not status.are_copies_counted:
+                if time.monotonic() >= deadline:
+                    raise UnavailableError(f"run {self.name} is not complete after {timeout:g} s: {status.summary}")
+                time.sleep(LOSS_POLL_INTERVAL)
+            elif status.is_drained:
                 loss_deadline = min(loss_deadline, time.monotonic() + DEFAULT_TIMEOUT)  # Receivers may be restarting.
                 if time.monotonic() >= loss_deadline:
-                    raise IncompleteRunError(self._describe_lost_results(status.lost_result_wedges))
+                    raise IncompleteRunError(
+                        self._describe_lost_results(status.lost_result_wedges)
+                        if status.lost_result_count
+                        else f"run {self.name} has no reachable copy of frames {format_gaps(status.lost_frames)}"
+                    )
                 time.sleep(LOSS_POLL_INTERVAL)
             elif time.monotonic() >= deadline:
                 raise UnavailableError(
@@ -144,6 +153,8 @@ class RunReader:
             raise IncompleteRunError(
                 f"run {self.name} lacks frames {format_gaps(status.gaps)}; send them again, or exclude them"
             )
+        if not status.is_complete and not allow_gaps:
+            raise IncompleteRunError(f"run {self.name} is not complete: {status.summary}")
         return self.get_status() if status.gap_count > len(status.gaps) else status
 
     def get_result(self, wedge_index: int, timeout: float = DEFAULT_TIMEOUT) -> Result | None:

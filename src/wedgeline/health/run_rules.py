@@ -76,10 +76,22 @@ def _format_saved_frames(run: RunStatus) -> str:
     return format_count(run.saved_frame_count, "frame")
 
 
+def has_unreadable_data(run: RunStatus) -> bool:
+    """Whether a result, or a frame that was acknowledged and is not excluded, is not known to be readable."""
+    return bool(
+        not run.are_copies_counted
+        or run.required_lost_frame_count
+        or run.lost_result_count
+        or run.lacks_archived_objects
+        or run.unreadable_directory
+        or run.is_frame_count_uncertain
+    )
+
+
 def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
-    if not storage.is_confirmed:
+    if not storage.is_confirmed or not run.are_copies_counted:
         # Until then, a count of zero lost records is no more reliable than any other.
-        if run.saved_frame_count or run.lost_object_count:
+        if run.saved_frame_count or run.lost_object_count or run.is_drained:
             detail = "the registry has just become available, and knows the copies once every receiver has reported"
             yield _create_blocker(Health.WARNING, "Recovering", detail)
         return
@@ -124,6 +136,15 @@ def check_receivers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
         yield from map(describe_down_receiver, storage.down_receivers)
 
 
+def _format_finish_command(run: RunStatus) -> str:
+    """Without one of the two options, a finish would wait for the partitions that have not closed."""
+    command, expected_count = f"wedgeline run finish {run.parent or run.name}", run.expected_frame_count or 0
+    if run.is_finished or not run.has_partitions:
+        return command
+    is_short = run.saved_frame_count + run.missing_frame_count < expected_count
+    return f"{command} --frame-count {expected_count}" if is_short else f"{command} --stopped-early"
+
+
 def check_sealing(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     if run.sealing_receivers is None or not storage.is_confirmed:
         return
@@ -133,7 +154,11 @@ def check_sealing(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
             f"they may be on {format_list(names)}; restart the receiver, "
             f"or use `wedgeline drain {names[0] if len(names) == 1 else 'NAME'} --dead` if it is gone"
         )
-    detail = f"the last frames of a sender that stopped cannot be recovered: {remedy}"
+    frames = _format_frames(run.unadopted_frame_count, run.unadopted_frames) if run.unadopted_frames else ""
+    detail = (
+        f"the last frames of a sender that stopped cannot be recovered: {remedy}. To finish without "
+        f"{f'{frames} and any later ones' if frames else 'them'}, use `{_format_finish_command(run)} --force`"
+    )
     yield _create_blocker(Health.CRITICAL, "Cannot finish", detail)
 
 
@@ -237,14 +262,27 @@ def check_sender(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         detail = "the sender has frames, but none is being saved; its log names the cause"
         yield _create_blocker(Health.WARNING, "Stalled", detail, needs_action=True)
         return
+    if run.silent_sender_count:
+        detail = (
+            "a sender is connected but silent, and may have frames in its buffer; resume or end its process, or "
+            f"give up those frames with `{_format_finish_command(run)} --force`"
+        )
+        yield _create_blocker(Health.WARNING, "Sender lost", detail, needs_action=True)
+        return
     if run.is_finished:
         return
-    remedy = f"start it again, or use `wedgeline run finish {run.name}`"
+    remedy = f"start it again, or use `{_format_finish_command(run)}`"
     is_partial = 0 < run.saved_frame_count + run.missing_frame_count < (run.expected_frame_count or 0)
     is_silent = is_partial and run.seconds_since_frame >= NO_FRAMES_SECONDS
     if run.lost_sender_count:
         detail = f"a sender was killed or cut off with {_format_saved_frames(run)} saved; {remedy}"
-        yield _create_blocker(Health.WARNING, "Sender lost", detail)
+        yield _create_blocker(Health.WARNING, "Sender lost", detail, needs_action=True)
+    elif run.is_finish_pending and not run.sender_count and run.seconds_since_frame >= NO_FRAMES_SECONDS:
+        detail = (
+            f"the finish waits for a partition whose sender has not started, with {_format_saved_frames(run)} saved; "
+            f"start that sender, or use `{_format_finish_command(run)}`"
+        )
+        yield _create_blocker(Health.WARNING, "Partition missing", detail, needs_action=True)
     elif is_silent and run.sender_count:
         detail = (
             f"a sender is open, but has saved nothing for {format_duration(run.seconds_since_frame)}, after "
@@ -253,7 +291,7 @@ def check_sender(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         yield _create_blocker(Health.WARNING, "No frames", detail)
     elif is_silent:
         detail = f"the sender closed with {_format_saved_frames(run)} saved; {remedy}"
-        yield _create_blocker(Health.WARNING, "No frames", detail)
+        yield _create_blocker(Health.WARNING, "No frames", detail, needs_action=True)
 
 
 def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:

@@ -229,6 +229,7 @@ class FinishRun(RunRequest, frozen=True):
     reason: Text | None = None
     stopped_early: bool = False
     may_lack_last_frames: bool = False  # A derived count below the expected one, or without one, is uncertain.
+    force: bool = False  # Stop waiting for frames that are unreachable, and for senders that are silent.
 
 
 class ExcludeFrames(RunRequest, frozen=True):
@@ -557,7 +558,11 @@ class OpenSession(RunRequest, frozen=True):
 
     `previous_session_id` is the sender's own last session. It is sealed first if it is still open.
     `unreported_frames` is a roaring bitmap of every acknowledgment in that session without a confirmed report. The
-    sender takes no further one, so the seal need not wait for any other frame.
+    sender takes no further one, so the seal need not wait for any other frame. `unreported_table` has the rows of the
+    first 65,536 of them.
+
+    With `is_idle`, the sender has no frame. The request then gets `UnavailableError` instead of parking, and `Done` if
+    the run is finished or another sender has taken the partition.
     """
 
     request_key: Key
@@ -565,6 +570,9 @@ class OpenSession(RunRequest, frozen=True):
     partition: Partition
     previous_session_id: Identifier | None = None
     unreported_frames: bytes | None = None
+    unreported_table: bytes = b""
+    frame_extent: Count = 0  # As in `ReportFrames`.
+    is_idle: bool = False
 
 
 class SessionOpened(Message, frozen=True):
@@ -572,6 +580,7 @@ class SessionOpened(Message, frozen=True):
     frame_count: int | None  # Set if the run is finished: frame numbers must be below it.
     saved_frames: bytes  # Roaring bitmap of the whole run. `GetFrameTable` has the checksums.
     stripe_size: StripeSize | None = None
+    failed_frames: bytes | None = None  # Roaring bitmap of the gaps that senders have reported.
 
 
 class FailedFrames(msgspec.Struct, frozen=True, array_like=True):
@@ -596,6 +605,23 @@ class ReportFrames(Message, frozen=True):
     needs_adoption: bool = False  # With `is_final`: receivers may hold frames that the sender has reported as failed.
     receipt_position: Position = Position()  # From the latest `ReportReceipt` received before this report was built.
     frame_extent: Count = 0  # One more than the highest frame number that the sender has accepted, buffered or not.
+    retried_frames: bytes | None = None  # Roaring bitmap that covers the reported gaps which are in the buffer again.
+
+
+class CloseSender(Message, frozen=True):
+    """Reply: `Done`. Replaces the final report of a sender whose session is sealed, or that has aborted.
+
+    It also covers the session that an unanswered `OpenSession` with `next_request_key` may have opened. The other
+    fields are as in `OpenSession` and `ReportFrames`.
+    """
+
+    frame_set_id: Identifier
+    session_id: Identifier
+    next_request_key: Key
+    frame_extent: Count = 0
+    failures: list[FailedFrames] = []
+    unreported_frames: bytes | None = None
+    unreported_table: bytes = b""
 
 
 class ReportReceipt(Message, frozen=True):
@@ -999,6 +1025,7 @@ AdminRequest = (
     | AdoptRun
     | OpenSession
     | ReportFrames
+    | CloseSender
     | DrainReceiver
     | AcceptDisks
     | SyncReceiver

@@ -93,8 +93,8 @@ class RunStatus(msgspec.Struct, kw_only=True):
     wedge_size: int
     creation_time: float
     is_finished: bool
-    is_drained: bool  # Finished, no session is open, and every wedge whose frames are all saved has its result.
-    is_complete: bool  # Drained, with no gap.
+    is_drained: bool  # Finished, no sender has frames to deliver, and every wedge of saved frames has its result.
+    is_complete: bool  # Drained, with no gap that is not excluded, and every frame and result is known to be readable.
     is_packed: bool
     finish_reason: str | None
     frame_count: int | None  # None until the run is finished.
@@ -148,7 +148,13 @@ class RunStatus(msgspec.Struct, kw_only=True):
     is_sender_cut_off: bool = False  # Receivers hear from a sender, but the registry does not.
     is_losing_frames: bool = False  # An open sender has given up frames in the last 10 s.
     lost_sender_count: int = 0  # Senders that ended without closing, and have no successor.
-    sealing_receivers: list[str] | None = None  # Set while sealing is overdue: the receivers that have not answered.
+    silent_sender_count: int = 0  # Senders that are connected but have not reported for 10 s, as after SIGSTOP.
+    has_partitions: bool = False  # Its latest senders each had a share of the frames.
+    sealing_receivers: list[str] | None = None  # Set while an adoption is overdue: the receivers that are silent.
+    unadopted_frame_count: int = 0  # Frames that this adoption waits for. They lack two readable copies.
+    unadopted_frames: list[Gap] = []  # The first few ranges.
+    are_copies_counted: bool = True  # False from a takeover until the counts of lost records are known.
+    required_lost_frame_count: int = 0  # Lost frames that are not excluded.
     is_recovering: bool = False  # The registry had an outage in the last 5 s, so the rates are not reliable.
     eta_seconds: float | None
     is_exported: bool  # Every saved frame is in a verified file, which a current master file lists.

@@ -4,6 +4,8 @@ from collections import deque
 from dataclasses import dataclass
 
 RATE_WINDOW = 10
+# Outages restart the timer of a silent client this often at most. Otherwise a slow etcd would keep it alive for ever.
+MAX_RESTART_COUNT = 3
 
 
 @dataclass(slots=True)

@@ -94,7 +94,7 @@ class StateMachine:
         self.reconciler = Reconciler(state, sessions, self._sealer, OrphanCollector(state, scheduler, self._packer))
         self._receivers = Receivers(state, sessions, self._sealer, self.reconciler, store_status.timer_failures)
         self.excluder = Excluder(state, scheduler, sessions)
-        self._finisher = Finisher(state, sessions, self.excluder)
+        self._finisher = Finisher(state, sessions, self._sealer, self.excluder)
         self._epochs: dict[int, schema.EpochRecord] = {}
         self._old_records: list[schema.Record] = []
         self._client_ids: dict[int, str] = {}  # By connection id.
@@ -158,6 +158,7 @@ class StateMachine:
             control.FinishRun: self._finisher.finish_run,
             control.OpenSession: sessions.open_session,
             control.ReportFrames: self._report_frames,
+            control.CloseSender: self._close_sender,
             control.ClaimWedge: scheduler.claim_wedge,
             control.CancelClaim: scheduler.cancel_claim,
             control.RenewLease: scheduler.renew_lease,
@@ -370,10 +371,15 @@ class StateMachine:
 
     def _report_frames(self, call: PendingCall, request: control.ReportFrames) -> control.Reply | Topic:
         reply = self.sessions.report_frames(call, request)
-        if request.failures:
+        if request.failures and not isinstance(reply, Failure):
             frame_set_id = self.sessions.records[request.session_id].frame_set_id
             self.excluder.exclude_reported_gaps(self.state.frame_sets[frame_set_id])
         return reply
+
+    def _close_sender(self, _: PendingCall, request: control.CloseSender) -> control.Reply:
+        if frame_set := self.sessions.close_sender(request):
+            self.excluder.exclude_reported_gaps(frame_set)
+        return control.Done()
 
     def _sync_receiver(self, call: PendingCall, request: control.SyncReceiver) -> control.Reply:
         if registration := request.archive:

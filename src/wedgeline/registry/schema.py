@@ -112,7 +112,7 @@ class PendingFinish(msgspec.Struct, frozen=True, array_like=True):
 
     frame_count: int | None = None
     stopped_early: bool = False
-    client_ids: tuple[str, ...] = ()  # The clients that have requested it after a session of theirs was sealed.
+    client_ids: tuple[str, ...] = ()  # Only version 0.2.0 has set it, and nothing reads it.
     recovery_epoch: int = 0  # That of the registry at the request.
     may_lack_last_frames: bool = False
 
@@ -145,10 +145,11 @@ class FrameSetRecord(Record):
     frame_count: int | None = None
     finish_reason: str | None = None
     pending_finish: PendingFinish | None = None
-    sender_extent: int = 0  # One more than the highest frame in the buffer of a sender that a finish has sealed.
+    sender_extent: int = 0  # As `SessionRecord.frame_extent`, for senders whose sessions lack it or are forgotten.
     stripe_size: int | None = None  # None: each frame is placed by its own size.
     expects_partitions: bool = False  # The sender of one partition gave the frame count before the others had closed.
     is_frame_count_uncertain: bool = False  # Acknowledged frames past it may have been lost before their report.
+    abandoned_epoch: int = 0  # The recovery epoch whose forgotten frames a forced finish has stopped waiting for.
 
 
 class ArchiveRecord(Record):
@@ -278,6 +279,13 @@ class SessionState(enum.IntEnum):
     ENDED = 3  # By a final report.
 
 
+class SenderState(enum.IntEnum):
+    UNKNOWN = 0  # It has not reported yet, or has lost its connection.
+    ACTIVE = 1  # It has reported, and may have buffered frames.
+    IDLE = 2  # Its frames are delivered, or a later session has its partition.
+    CLOSED = 3  # It has sent `CloseSender`.
+
+
 class SessionRecord(Record):
     KIND = "session"
     KEY_FIELD_COUNT = 2
@@ -292,6 +300,9 @@ class SessionRecord(Record):
     has_final_report: bool = False  # It is sealed only to adopt frames that had no acknowledgment.
     uncertain_extent: int | None = None  # Frames from this number on may have lost both copies before their report.
     has_unconfirmed_repeats: bool = False  # It reported released frames whose copies may be repeats or stale.
+    frame_extent: int = 0  # One more than the highest frame that its sender has accepted, buffered or not.
+    sender_state: SenderState = SenderState.UNKNOWN
+    is_abandoned: bool = False  # A forced finish has stopped the wait for its unreachable frames.
 
 
 class RunRecord(Record):

@@ -8,6 +8,8 @@ Rules:
 - While no session is open, frames are suspended. They are compared again under the next session, because they may have
   been adopted, or written by another sender, in between.
 - New frames never wait for the registry while the session is open.
+- The registry awaits a sender whose session it has sealed. That sender always answers: it requests the next session,
+  even without frames, or states that it has closed. So does one that aborts.
 
 A batch is in exactly one of `_suspended`, `_unchecked` (until the registry returns its pinned rows), `queue`,
 `_in_flight` and `_parked` (while the holder of its remote payload is unavailable).
@@ -16,6 +18,7 @@ A batch is in exactly one of `_suspended`, `_unchecked` (until the registry retu
 import contextlib
 import enum
 import itertools
+import math
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Hashable, Iterator, Sequence
 from dataclasses import dataclass
@@ -38,6 +41,7 @@ from wedgeline.sender.send_queue import SendQueue
 
 KEEPALIVE_INTERVAL = 0.5  # Between reports of an idle session, and between heartbeats.
 REGISTRY_RETRY_DELAY = 0.5
+IDLE_RETRY_DELAY = 0.2  # A finished run with gaps is not drained until its idle sender has said that it is idle.
 PROBLEM_DELAY = 1.0  # Frames that have waited less than this are merely on their way.
 WARNING_DELAY = 2.0
 WARNING_INTERVAL = 10.0
@@ -53,8 +57,8 @@ _Key = TypeVar("_Key", bound=Hashable)
 
 class State(enum.Enum):
     OPEN = enum.auto()
-    ENDING = enum.auto()  # The final report is in flight.
-    NO_SESSION = enum.auto()  # Sealed or ended. The next session is opened when there is something to do.
+    ENDING = enum.auto()  # The final report, or `CloseSender`, is in flight.
+    NO_SESSION = enum.auto()  # Sealed or ended. After an end, the next session is opened only for a frame.
     OPENING = enum.auto()
     CLOSED = enum.auto()
 
@@ -62,8 +66,8 @@ class State(enum.Enum):
 TRANSITIONS = {
     State.OPEN: {State.ENDING, State.NO_SESSION, State.CLOSED},
     State.ENDING: {State.NO_SESSION, State.CLOSED},
-    State.NO_SESSION: {State.OPENING, State.CLOSED},
-    State.OPENING: {State.OPEN, State.CLOSED},
+    State.NO_SESSION: {State.OPENING, State.ENDING, State.CLOSED},
+    State.OPENING: {State.OPEN, State.NO_SESSION, State.CLOSED},
     State.CLOSED: set(),
 }
 
@@ -122,6 +126,8 @@ class SenderCore:
         self._retry_time: float | None = None  # When to repeat `_request`, which the registry could not serve.
         self._is_closing = False
         self._is_reopened = False
+        self._is_sealed = False  # The last session was sealed, and the registry does not know of a close.
+        self._idle_request_time = math.inf  # When to request a session without having a frame for it.
         self._is_report_urgent = self._was_report_last = self._is_report_awaited = False
         # Senders of other partitions may propose another stripe size. The registry keeps the first.
         self._needs_stripe_size = opened.stripe_size is None and settings.partition.count > 1
@@ -164,6 +170,8 @@ class SenderCore:
             case events.FlushRequested():
                 self._is_closing |= event.is_final
                 self._frame_waiters.append((self._sequence, event))
+            case events.ReportRequested():
+                self._is_report_awaited = True
             case events.StreamLost():
                 self.failover.on_disconnect(event.receiver, event.reason)
             case events.MembershipChanged():
@@ -416,14 +424,18 @@ class SenderCore:
     def _suspend_batches(self) -> None:
         self._change_state(State.NO_SESSION)
         self._suspended = self._withdraw_batches()
-        self._registry_progress_time = self._now
+        self._is_sealed = True
+        self._registry_progress_time = self._idle_request_time = self._now
 
     def _abort(self, error: errors.WedgelineError) -> None:
-        if self.state is not State.CLOSED:
+        was_closed = self.state is State.CLOSED
+        if not was_closed:
             self._change_state(State.CLOSED)
             self._closing_error = error
         for batch in self._withdraw_batches():
             self._resolve_batch(batch, error)
+        if not was_closed:  # Nothing waits for the answer. The client repeats the request for as long as it is open.
+            self._actions.append(events.CallRegistry(self._create_close_request()))
 
     # Time
 
@@ -477,22 +489,35 @@ class SenderCore:
     def _advance_session(self) -> None:
         if self.state is State.OPEN:
             self._advance_open_session()
-        elif self.state is State.NO_SESSION and self.has_work:
+        elif self.state is not State.NO_SESSION:
+            return
+        elif self.has_work or (self._now >= self._idle_request_time and not self._is_closing):
             self._change_state(State.OPENING)
-            key = f"{self._settings.request_key}-{self.session_id}"
-            frames = self.ledger.get_unreported_frames().serialize()
+            self._idle_request_time = math.inf
             self._call_registry(
                 control.OpenSession(
-                    key,
+                    self._get_next_request_key(),
                     self._run.run_id,
                     self._settings.partition,
                     self.session_id,
-                    frames,
+                    self.ledger.get_unreported_frames().serialize(),
+                    self.ledger.get_unreported_table(),
+                    self.ledger.frame_extent,
+                    is_idle=not self.has_work,
                     frame_set_id=self._run.frame_set_id,
                 )
             )
-        elif self.state is State.NO_SESSION and self._is_closing:
+        elif self._is_closing and self._is_sealed:
+            self._change_state(State.ENDING)
+            self._call_registry(self._create_close_request())
+        elif self._is_closing:
             self._change_state(State.CLOSED)
+
+    def _get_next_request_key(self) -> str:
+        return f"{self._settings.request_key}-{self.session_id}"
+
+    def _create_close_request(self) -> control.CloseSender:
+        return self.ledger.create_close_request(self._run.frame_set_id, self.session_id, self._get_next_request_key())
 
     def _advance_open_session(self) -> None:
         ledger, idle_seconds = self.ledger, self._now - self._report_time
@@ -523,13 +548,21 @@ class SenderCore:
                 self._change_state(State.ENDING)
             self._report_time = self._now
             self._is_report_urgent = False
-            self._call_registry(ledger.create_report(self.session_id, self.stripe_size, is_final))
+            self._call_registry(
+                ledger.create_report(self.session_id, self.stripe_size, is_final, self._pending_numbers)
+            )
 
     def _handle_answer(self, reply: control.Reply) -> None:
         if self.state is State.CLOSED:
             return
         error = reply.to_error() if isinstance(reply, Failure) else None
         request = self._request
+        is_idle_request = isinstance(request, control.OpenSession) and request.is_idle
+        if is_idle_request and isinstance(error or reply, errors.UnavailableError | control.Done):
+            self._change_state(State.NO_SESSION)
+            self._request = None
+            self._idle_request_time = self._now + IDLE_RETRY_DELAY if error else math.inf
+            return
         if isinstance(error, errors.UnavailableError) and not isinstance(request, control.GetFrameTable):
             self._retry_time = self._now + REGISTRY_RETRY_DELAY
             return
@@ -543,6 +576,8 @@ class SenderCore:
             self._abort(error)
         elif isinstance(reply, control.SessionOpened):
             self._start_session(reply)
+        elif isinstance(request, control.CloseSender):
+            self._change_state(State.CLOSED)
         elif isinstance(request, control.ReportFrames) and isinstance(reply, control.ReportReceipt):
             self.ledger.confirm_report(request, reply)
             self._is_report_awaited = reply.is_report_awaited
@@ -574,7 +609,7 @@ class SenderCore:
 
     def _start_session(self, opened: control.SessionOpened) -> None:
         self._change_state(State.OPEN)
-        self._is_reopened = True
+        self._is_reopened, self._is_sealed = True, False
         self._report_time = self._acknowledgment_time = self._registry_progress_time = self._now
         self.session_id = opened.session_id
         self.stripe_size = opened.stripe_size or self.stripe_size

@@ -219,6 +219,7 @@ class SenderLoop:
         self._drivers[driver.sender_id] = driver
         for event in (events.MembershipChanged(self._membership), *self.streams.list_latest_events()):
             driver.handle_event(event)
+        driver.handle_event(events.ReportRequested())
         driver.handle_tick()
         is_added.put(None)
 

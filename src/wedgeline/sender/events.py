@@ -45,6 +45,10 @@ class FlushRequested(NamedTuple):
     is_final: bool
 
 
+class ReportRequested(NamedTuple):
+    """Report without delay. The registry awaits a sender after a seal only if that sender has reported."""
+
+
 class RepliesReceived(NamedTuple):
     receiver: str
     replies: Sequence[data.Credit | data.CopyOutcome]
@@ -80,6 +84,7 @@ Event = (
     | GapsReported
     | SpaceRequested
     | FlushRequested
+    | ReportRequested
     | RepliesReceived
     | StreamLost
     | RegistryAnswered

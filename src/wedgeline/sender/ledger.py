@@ -30,6 +30,7 @@ class FrameLedger:
         self._failed_frames = BitMap()
         self._conflicting_frames = BitMap()
         self._failed_repeats = BitMap()  # Saved before they failed, but perhaps lost since, or with other bytes.
+        self._gap_frames = BitMap()  # Reported as gaps at any time, by any sender.
         self._unreported_table = bytearray()
         self._unreported_gaps: defaultdict[str, BitMap] = defaultdict(BitMap)
         self._in_flight_change_count: int | None = None  # None if the report in flight leaves something out.
@@ -38,6 +39,7 @@ class FrameLedger:
     def start_session(self, opened: control.SessionOpened) -> None:
         self.saved_frames = decode_bitmap(opened.saved_frames)
         self.frame_count = opened.frame_count
+        self._gap_frames |= decode_bitmap(opened.failed_frames) if opened.failed_frames else BitMap()
         self._pinned_rows: dict[int, Row] = {}  # Of frames that are not saved.
         self._pinned_numbers = BitMap()
         self._pages: dict[int, bytearray] = {}  # A cache of the rows of saved frames, oldest first.
@@ -118,15 +120,18 @@ class FrameLedger:
         if reason not in self._unreported_gaps and len(self._unreported_gaps) >= MAX_FAILURE_REASON_COUNT:
             reason = "the sender could not save it"
         self._unreported_gaps[reason] |= numbers
+        self._gap_frames |= numbers
         self.change_count += 1
 
     def get_unsaved_frames(self) -> BitMap:
         """Return the frames that conflicted, or that failed and were not saved later."""
         return (self._failed_frames - self.saved_frames) | self._failed_repeats | self._conflicting_frames
 
-    def create_report(self, session_id: int, stripe_size: int | None, is_final: bool) -> control.ReportFrames:
-        table = bytes(self._unreported_table[: MAX_REPORT_ROW_COUNT * ROW.size])
-        self._in_flight_change_count = self.change_count if len(table) == len(self._unreported_table) else None
+    def get_unreported_table(self) -> bytes:
+        """Return as many rows as one request may hold."""
+        return bytes(self._unreported_table[: MAX_REPORT_ROW_COUNT * ROW.size])
+
+    def _encode_gaps(self) -> list[control.FailedFrames]:
         gaps = []
         for reason, numbers in self._unreported_gaps.items():
             numbers.run_optimize()
@@ -137,15 +142,44 @@ class FrameLedger:
                 count //= 2
                 encoded = numbers[:count].serialize()
             gaps.append(control.FailedFrames(encoded, reason))
+        return gaps
+
+    def _encode_retried_frames(self, buffered_frames: BitMap | None) -> bytes | None:
+        if not self._gap_frames or not buffered_frames or not (frames := buffered_frames & self._gap_frames):
+            return None
+        if len(frames.serialize()) > MAX_GAP_BITMAP_SIZE:
+            frames.add_range(frames.min(), frames.max())
+            frames.run_optimize()
+        return frames.serialize()
+
+    def create_report(
+        self, session_id: int, stripe_size: int | None, is_final: bool, buffered_frames: BitMap | None = None
+    ) -> control.ReportFrames:
+        table = self.get_unreported_table()
+        self._in_flight_change_count = self.change_count if len(table) == len(self._unreported_table) else None
         return control.ReportFrames(
             session_id,
             table,
-            gaps,
+            self._encode_gaps(),
             is_final,
             stripe_size=stripe_size,
             needs_adoption=is_final and bool(self._pinned_rows),
             receipt_position=self._receipt_position,
             frame_extent=self.frame_extent,
+            retried_frames=self._encode_retried_frames(buffered_frames),
+        )
+
+    def create_close_request(self, frame_set_id: int, session_id: int, next_request_key: str) -> control.CloseSender:
+        """No later request follows, so its `frame_extent` also covers the gaps that do not fit."""
+        frame_extent = max([self.frame_extent, *(numbers.max() + 1 for numbers in self._unreported_gaps.values())])
+        return control.CloseSender(
+            frame_set_id,
+            session_id,
+            next_request_key,
+            frame_extent,
+            self._encode_gaps(),
+            self.get_unreported_frames().serialize(),
+            self.get_unreported_table(),
         )
 
     def confirm_report(self, report: control.ReportFrames, receipt: control.ReportReceipt) -> None:

@@ -87,16 +87,17 @@ def test_derived_frame_count_waits_for_a_partition_that_has_not_started(harness,
     assert admin.get_status(run).frame_count == 4
 
 
-@pytest.mark.parametrize("ending", ["stopped early", "frame count", "its client finishes"])
+@pytest.mark.parametrize("ending", ["stopped early", "frame count", "its sender closes"])
 def test_derived_frame_count_waits_for_a_sealed_partition(harness, admin, run, ending):
     sender = harness.create_client()
-    sender.open_session(run, Partition(1, 2))
+    session_id = sender.open_session(run, Partition(1, 2))
     save_partition(admin, run, Partition(0, 2), [0])
     admin.finish_run(run)
     harness.advance_time(15)
     assert not admin.get_status(run).is_finished
-    if ending == "its client finishes":
-        sender.finish_run(run)
+    if ending == "its sender closes":
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
+        harness.advance_time(0.1)
     else:
         admin.finish_run(run, 1 if ending == "frame count" else None, stopped_early=ending == "stopped early")
     assert admin.get_status(run).frame_count == 1

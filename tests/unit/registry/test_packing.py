@@ -56,7 +56,7 @@ def test_run_with_several_parts_is_listed_once_in_commit_order(harness, admin):
         receiver.is_running = False  # Skips the invariant checks of 300 syncs.
     harness.advance_time(PACK_DELAY + 1)
     harness.restart_coordinator()
-    assert admin.get_status(run).is_packed
+    assert admin.get_cluster_status().runs[0].is_packed
     results = []
     while not (page := admin.wait_for_reply(control.ListResults(run.run_id, len(results)))).is_drained:
         results += page.results

@@ -319,17 +319,19 @@ def test_superseded_copy_restores_a_frame_whose_repeat_is_lost(harness, admin, r
     assert (count_damage(admin, run), harness.list_holders(series, 3)) == ((0, 0), [0, 1])
 
 
-@pytest.mark.parametrize(("error_seconds", "saved_frame_count"), [(5, 1), (15, 0)])
-def test_sealing_waits_a_bounded_time_for_a_quarantined_frame(harness, admin, run, error_seconds, saved_frame_count):
+@pytest.mark.parametrize("error_seconds", [5, 15, 100])
+def test_sealing_waits_for_a_quarantined_frame_without_a_timeout(harness, admin, run, error_seconds):
     sender = harness.create_client()
     series = Series(run.frame_set_id, sender.open_session(run))
-    harness.receivers[0].quarantined[series] = BitMap([0])
+    for receiver in harness.receivers[:2]:  # An acknowledged frame has two copies.
+        receiver.quarantined[series] = BitMap([0])
     sender.disconnect()
     finish = admin.send(control.FinishRun(run.run_id, None))
     harness.advance_time(error_seconds)
+    assert not admin.get_status(run).is_drained
     harness.store_frames(run, series.origin, [0], holders=[0])
-    harness.wait_until(lambda: finish.reply)
-    assert admin.get_status(run).saved_frame_count == saved_frame_count
+    harness.wait_until(lambda: finish.reply and admin.get_status(run).saved_frame_count)
+    assert (admin.get_status(run).frame_count, admin.get_status(run).saved_frame_count) == (1, 1)
 
 
 def test_drain_does_not_trust_listed_copies_that_are_corrupt(harness, admin, run):

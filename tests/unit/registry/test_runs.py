@@ -40,6 +40,7 @@ def test_finish_releases_the_short_last_wedge(harness, admin, run, frame_count):
 def test_gaps_are_derived_and_a_later_session_fills_them(harness, admin, run):
     session_id = admin.open_session(run)
     failure = control.FailedFrames(BitMap([12, 13]).serialize(), "buffer full")
+    harness.store_frames(run, session_id, set(range(30)) - {12, 13, 14})
     admin.report_frames(session_id, set(range(30)) - {12, 13, 14}, failures=[failure])
     read = admin.send(control.GetRunStatus(run.run_id, 100))
     admin.confirm_reports(session_id)

@@ -190,6 +190,7 @@ def test_disk_loss_long_before_the_last_report_does_not_block_sealing(harness, a
         harness.advance_time(1)
         sender.report_frames(session_id)
     harness.receivers[0].stop()
+    sender.disconnect()
     assert admin.finish_run(run) == control.Done()
 
 
@@ -240,6 +241,7 @@ def test_takeover_during_sealing(harness, admin, run, sender):
     harness.restart_coordinator()
     with pytest.raises(SessionSealedError):
         sender.report_frames(session_id)
+    sender.disconnect()
     admin.finish_run(run)
     assert admin.get_status(run).frame_count == 3
 

@@ -8,7 +8,7 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.placement import Partition
 from wedgeline.registry import bitmaps
 from wedgeline.registry.model.frame_set import FrameSet
-from wedgeline.registry.schema import SessionRecord, SessionState
+from wedgeline.registry.schema import SenderState, SessionRecord, SessionState
 
 
 def list_latest_sessions(frame_set: FrameSet) -> list[SessionRecord]:
@@ -25,32 +25,40 @@ def is_partitioned(frame_set: FrameSet) -> bool:
     return any(record.partition.count > 1 for record in list_latest_sessions(frame_set))
 
 
-def list_unclosed_sessions(frame_set: FrameSet) -> list[SessionRecord]:
-    """Return the latest sessions that were sealed without a final report."""
-    records = list_latest_sessions(frame_set)
-    return [record for record in records if record.state == SessionState.SEALED and not record.has_final_report]
+def is_sender_closed(record: SessionRecord) -> bool:
+    return record.state == SessionState.ENDED or record.has_final_report or record.sender_state == SenderState.CLOSED
 
 
-def select_closed_partitions(
-    frame_set: FrameSet, numbers: BitMap, client_ids: tuple[str, ...] = (), first_session_id: int = 0
-) -> BitMap:
-    """Return the `numbers` whose latest sender has closed, and has a session id of at least `first_session_id`.
+def list_lost_sessions(frame_set: FrameSet) -> list[SessionRecord]:
+    """Return the latest sessions that were sealed, and whose sender has neither closed nor shown that it is alive."""
+    records = (record for record in list_latest_sessions(frame_set) if not is_sender_closed(record))
+    return [each for each in records if each.state == SessionState.SEALED and each.sender_state == SenderState.UNKNOWN]
 
-    A sender whose session was sealed closes without a report. `client_ids` have shown by a request that they are done.
-    """
+
+def select_closed_partitions(frame_set: FrameSet, numbers: BitMap, first_session_id: int = 0) -> BitMap:
+    """Return the `numbers` whose latest sender has closed, and has a session id of at least `first_session_id`."""
     return bitmaps.compute_union(
         bitmaps.select_partition(numbers, record.partition)
         for record in list_latest_sessions(frame_set)
-        if record.session_id >= first_session_id
-        and (record.state == SessionState.ENDED or record.has_final_report or record.client_id in client_ids)
+        if record.session_id >= first_session_id and is_sender_closed(record)
     )
 
 
-def has_unclosed_partition(frame_set: FrameSet, client_ids: tuple[str, ...]) -> bool:
+def has_unclosed_partition(frame_set: FrameSet) -> bool:
     """Whether the latest senders were partitioned, and some frame number has no sender among them that closed."""
     periods = [record.partition.count * record.partition.block_size for record in list_latest_sessions(frame_set)]
     numbers = bitmaps.create_range(0, min(math.lcm(*periods), MAX_FRAME_COUNT))
-    return is_partitioned(frame_set) and select_closed_partitions(frame_set, numbers, client_ids) != numbers
+    return is_partitioned(frame_set) and select_closed_partitions(frame_set, numbers) != numbers
+
+
+def find_buffered_frames(frame_set: FrameSet, first_frame: int) -> BitMap:
+    """Return the frames from `first_frame` on that a sender which has not closed may hold, or held when it died."""
+    frames = bitmaps.compute_union(
+        bitmaps.select_partition(bitmaps.create_range(first_frame, record.frame_extent), record.partition)
+        for record in list_latest_sessions(frame_set)
+        if record.frame_extent > first_frame and not is_sender_closed(record)
+    )
+    return frames - frame_set.saved - (frame_set.find_failed_frames() - frame_set.find_retried_frames())
 
 
 def get_partition_extent(frame_set: FrameSet, partition: Partition) -> int:

@@ -15,7 +15,7 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
+from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.records import ROW
 from wedgeline.protocol.status import Gap
 from wedgeline.registry import bitmaps
@@ -28,16 +28,24 @@ RECENT_FRAME_COUNT = 1 << 16
 STATUS_REPORT_TIMEOUT = 1.5  # Seconds since the last whole report of a session, after which status does not wait.
 
 
-def record_report(state: State, frame_set: FrameSet, request: control.ReportFrames) -> control.ReportReceipt:
+def is_whole_report(request: control.ReportFrames) -> bool:
+    """A full report may have left frames unreported."""
+    return len(request.table) < MAX_REPORT_ROW_COUNT * ROW.size
+
+
+def record_report(
+    state: State, frame_set: FrameSet, request: control.ReportFrames, retried_frames: BitMap
+) -> control.ReportReceipt:
     """Call after `request` has been applied."""
     progress = frame_set.report_progress.setdefault(request.session_id, ReportProgress())
-    progress.frame_extent = max(progress.frame_extent, min(request.frame_extent, MAX_FRAME_COUNT))
-    if len(request.table) < MAX_REPORT_ROW_COUNT * ROW.size:  # A full report may have left frames unreported.
+    if request.receipt_position >= progress.position:
+        progress.retried_frames = retried_frames
+    if is_whole_report(request):
         progress.position = max(progress.position, request.receipt_position)
         progress.report_time = state.clock.service
     state.parked.notify_topic(TopicKind.REPORT, frame_set.frame_set_id)
     is_report_awaited = progress.position < frame_set.awaited_report_position
-    failed_frames = _encode_recent_failures(frame_set, progress.frame_extent)
+    failed_frames = _encode_recent_failures(frame_set, frame_set.sessions[request.session_id].frame_extent)
     return control.ReportReceipt(state.batches.position, is_report_awaited, failed_frames)
 
 
@@ -71,13 +79,13 @@ def request_frame_reports(call: PendingCall, frame_set: FrameSet, numbers: BitMa
 
 
 def find_unconfirmed_frames(state: State, call: PendingCall, frame_set: FrameSet) -> BitMap:
-    """Return the failed or lost frames that a silent sender may have saved since, or wait for a responsive sender.
+    """Return the failed or lost frames that a sender retries or may have saved since, or wait for its report.
 
     Status must answer while a sender is paused or cut off. It then lists such frames as pending.
     """
-    if not frame_set.active_sessions:
+    if not frame_set.active_sessions and not frame_set.awaited_sessions:
         return BitMap()
-    frames = bitmaps.compute_union(frame_set.failures.values()) - frame_set.saved
+    frames = frame_set.find_failed_frames() - frame_set.saved
     frames |= state.locations.find_lost_frames(frame_set.frame_set_id)
     late_sessions = request_frame_reports(call, frame_set, frames)
     is_responsive = False
@@ -88,7 +96,8 @@ def find_unconfirmed_frames(state: State, call: PendingCall, frame_set: FrameSet
         is_responsive |= state.clock.service - progress.report_time < STATUS_REPORT_TIMEOUT
     if is_responsive:
         raise NotReadyError(Topic(TopicKind.REPORT, frame_set.frame_set_id))
-    return bitmaps.compute_union(bitmaps.select_partition(frames, record.partition) for record in late_sessions)
+    late_frames = (bitmaps.select_partition(frames, record.partition) for record in late_sessions)
+    return bitmaps.compute_union(late_frames) | (frames & frame_set.find_retried_frames())
 
 
 def mark_pending_gaps(unconfirmed_frames: BitMap, *gap_lists: list[Gap]) -> None:

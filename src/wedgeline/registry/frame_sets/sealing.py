@@ -25,7 +25,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
-from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, RecordTable, Series
+from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, RecordTable, Series, count_overlaps
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.forgotten import ForgottenRuns
 from wedgeline.registry.frame_sets.sessions import ActiveSession, Sessions
@@ -33,6 +33,7 @@ from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, selec
 from wedgeline.registry.model.inventory import Receiver, find_copies
 from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.replica_policy import Inventory
+from wedgeline.registry.parking import TopicKind
 from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
@@ -154,6 +155,13 @@ class Sealer:
             if series.collection_id == frame_set.frame_set_id
         )
 
+    def is_adoption_blocked(self, frame_set: FrameSet) -> bool:
+        """Whether every receiver that is up has listed its frames, and none of those is ready for adoption."""
+        series_list = (series for series in self._sessions.adoption_series if series.holds_frames)
+        return self._state.locations.has_all_inventories() and not any(
+            self._find_candidates(series)[1] for series in series_list if series.collection_id == frame_set.frame_set_id
+        )
+
     def may_have_unreported_frames(self, frame_set: FrameSet) -> bool:
         """Whether a sender may have had an acknowledgment that the registry was never told of, or has forgotten."""
         frame_set_id, reported_series = frame_set.frame_set_id, self._state.locations.reported_series
@@ -169,6 +177,40 @@ class Sealer:
                 if frames != find_copies(session.series, frames, self._list_readable_receivers())[0]:
                     return True
         return False
+
+    def _find_uncertain_domains(self, session: ActiveSession) -> set[str]:
+        unanswered_domains = {receiver.info.failure_domain for receiver in self.list_unanswered_receivers(session)}
+        return unanswered_domains | set(session.record.disk_loss_domains)
+
+    def find_blocking_frames(self, session: ActiveSession) -> BitMap:
+        """Return the unsaved frames of a sealing session that receivers list, and that may have been acknowledged.
+
+        That takes two failure domains, each of which has a copy, readable or not, or is uncertain.
+        """
+        if session.record.has_final_report:
+            return BitMap()
+        series, frames_by_domain = session.series, dict[str, BitMap]()
+        for receiver in self._list_readable_receivers():
+            held = receiver.inventory.get(series, BitMap()) | receiver.quarantined.get(series, BitMap())
+            bitmaps.add_numbers(frames_by_domain, receiver.info.failure_domain, held - session.frame_set.saved)
+        frames = session.frame_set.select_unsaved_frames(bitmaps.compute_union(frames_by_domain.values()))
+        if session.unreported_frames is not None:
+            frames &= session.unreported_frames
+        frames_by_domain |= dict.fromkeys(self._find_uncertain_domains(session), frames)
+        return frames & count_overlaps(frames_by_domain.values(), 2)[1]
+
+    def _save_listed_frames(self, session: ActiveSession) -> None:
+        """Save the frames that cannot be adopted, but whose acknowledgment and row their sender has stated.
+
+        Status then counts their copies, as after a report, and the sender need not wait for a disk with its buffer.
+        """
+        rows, elapsed = session.unreported_rows, self._state.clock.service - session.contact_time
+        if rows is None or elapsed < SECOND_COPY_TIMEOUT or session.series in self._adoptable_frames:
+            return
+        frames = self.find_blocking_frames(session) & bitmaps.convert_to_bitmap(rows["number"])
+        if frames := frames - self._find_superseded_frames(session.series):
+            self._state.save_frames(session.frame_set, session.series.origin, select_rows(rows, frames), [])
+            self._state.batches.end_group()
 
     def list_unanswered_receivers(self, session: ActiveSession) -> list[Receiver]:
         return [
@@ -199,11 +241,37 @@ class Sealer:
         self._restorable_frames = self._find_restorable_frames()
         self._update_single_copy_repeats()
         for session in sealing:
-            if self._is_sealing_complete(session):
+            self._save_listed_frames(session)
+            is_listed = self._are_frames_listed(session)
+            if is_listed and not self.find_blocking_frames(session):
                 self._sessions.end_session(session, SessionState.SEALED)
+            elif self._is_abandonment_due(session):
+                self._sessions.end_session(session, SessionState.SEALED, has_absent_domains=not is_listed)
+            elif is_listed:
+                self._state.parked.notify_topic(TopicKind.FINISH, session.frame_set.frame_set_id)
 
-    def _is_sealing_complete(self, session: ActiveSession) -> bool:
-        """Return whether `session` can end without turning an acknowledged frame into a gap.
+    def has_unlisted_frames(self, frame_set: FrameSet) -> bool:
+        """Whether an active session may have a frame that neither a report nor an inventory names."""
+        return any(
+            session.record.state == SessionState.OPEN
+            or self.list_unanswered_receivers(session)
+            or not self._are_frames_listed(session)
+            for session in map(self._sessions.active.__getitem__, frame_set.active_sessions)
+        )
+
+    def _is_abandonment_due(self, session: ActiveSession) -> bool:
+        """An operator gives up only what is unreachable, so every frame that can be adopted now still is."""
+        elapsed = self._state.clock.service - session.contact_time
+        unanswered = self.list_unanswered_receivers(session)
+        return (
+            session.record.is_abandoned
+            and elapsed >= SECOND_COPY_TIMEOUT
+            and session.series not in self._adoptable_frames
+            and not any(receiver.is_up or receiver.is_awaited for receiver in unanswered)
+        )
+
+    def _are_frames_listed(self, session: ActiveSession) -> bool:
+        """Return whether each acknowledged frame of `session` is saved, or is among its `find_blocking_frames`.
 
         If the sender has listed its acknowledged frames, and they are saved, the inventories add nothing. Otherwise
         the argument rests on the two copies of an acknowledged frame. A receiver has *answered* once it refuses the
@@ -213,8 +281,8 @@ class Sealer:
         inventories is left to adopt. If every receiver has answered, no further copy can appear, so lost disks are no
         reason to wait.
 
-        A listed frame with one copy may have its second in an uncertain domain, so it blocks the session until repair
-        has copied it. Without an uncertain domain it had no acknowledgment, and `SECOND_COPY_TIMEOUT` ends the wait.
+        A listed frame that may have been acknowledged blocks the session without a timeout, until it has two readable
+        copies. Any other had no acknowledgment, and `SECOND_COPY_TIMEOUT` or `QUARANTINE_TIMEOUT` ends the wait for it.
         `LAST_DOMAIN_TIMEOUT` is not needed for safety: it gives a slow domain time to list its frames, so that they
         are saved before the session ends, and not afterwards.
         """
@@ -224,14 +292,12 @@ class Sealer:
             return True  # Every acknowledged frame is saved, and the other frames can still be adopted later.
         if session.series in self._adoptable_frames or self._has_quarantined_frames(session):
             return False
-        unanswered = self.list_unanswered_receivers(session)
-        unanswered_domains = {receiver.info.failure_domain for receiver in unanswered}
-        uncertain_domains = unanswered_domains | set(session.record.disk_loss_domains)
         if session.series in self._restorable_frames and elapsed < LAST_DOMAIN_TIMEOUT:
             return False
-        if session.series in self.single_copy_frames:
-            # Repair cannot make the second copies on full disks, which must not block a run for ever.
-            return not uncertain_domains and elapsed >= SECOND_COPY_TIMEOUT
+        # Repair cannot make the second copies on full disks, which must not block a run for ever.
+        if session.series in self.single_copy_frames and elapsed < SECOND_COPY_TIMEOUT:
+            return False
+        unanswered, uncertain_domains = self.list_unanswered_receivers(session), self._find_uncertain_domains(session)
         if not unanswered:
             return True
         may_answer = any(receiver.is_up or receiver.is_awaited for receiver in unanswered)

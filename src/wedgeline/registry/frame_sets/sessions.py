@@ -5,26 +5,38 @@
 
 An open or sealing session holds its partition, so each frame number has one writer. A session that receivers still hear
 from is alive: neither a disconnect nor silence at the coordinator seals it.
+
+A seal ends a session, but not its sender, which may have buffered frames. A sender that has reported is therefore
+*awaited* after a seal, until it opens its next session, states that it is idle or closed, is replaced by another
+sender, or has lost its connection. The kernel keeps the connection of a paused process, so silence alone never ends it.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from pyroaring import BitMap
 
-from wedgeline.errors import FrameConflictError, InvalidRequestError, PartitionHeldError, SessionSealedError
+from wedgeline.errors import (
+    FrameConflictError,
+    InvalidRequestError,
+    PartitionHeldError,
+    SessionSealedError,
+    UnavailableError,
+)
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT
-from wedgeline.protocol.messages import Position
+from wedgeline.protocol.messages import Failure, Position
+from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import ID_COUNTER_BITS, Series, decode_bitmap
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frame_sets.partitions import get_partition_extent
-from wedgeline.registry.frame_sets.report_barrier import record_report
+from wedgeline.registry.clock import MAX_RESTART_COUNT
+from wedgeline.registry.frame_sets.partitions import get_partition_extent, is_sender_closed
+from wedgeline.registry.frame_sets.report_barrier import is_whole_report, record_report
 from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
 from wedgeline.registry.model.inventory import find_copies
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
-from wedgeline.registry.schema import SessionRecord, SessionState
+from wedgeline.registry.schema import SenderState, SessionRecord, SessionState
 from wedgeline.registry.state import State
 
 SENDER_SILENCE_TIMEOUT = 10.0
@@ -33,7 +45,7 @@ CUT_OFF_TIMEOUT = 3.0  # A sender that is alive, and has not reported for this m
 MAX_REPORT_FAILURE_SIZE = 2 << 20
 # After this many reports over SENDER_SILENCE_TIMEOUT, a sender has reported each acknowledgment from before them.
 CATCH_UP_REPORT_COUNT = 10
-# How long a finish or a new session waits for their adoption, from a takeover or a receiver's first inventory after it.
+# How long a new session waits for their adoption, from a takeover or a receiver's first inventory after it.
 FORGOTTEN_FRAMES_TIMEOUT = 60.0
 
 
@@ -46,8 +58,11 @@ class ActiveSession:
     seal_position: Position  # A directive confirmed after it excludes a sealing session, and follows every disk loss.
     receiver_contact_time: float = -math.inf  # When a receiver last said that it hears from the sender.
     is_disconnected: bool = False  # Its client has had no connection for the grace period, and no report since.
-    report_count: int = 0  # Since `disk_loss_time`.
+    restart_count: int = 0  # How often outages have restarted `contact_time` since its last report.
+    report_count: int = 0  # Distinct whole reports that were built after the latest disk loss.
+    receipt_position: Position = field(default_factory=Position)  # Of the last of them.
     unreported_frames: BitMap | None = None  # From its sender's request for the next session.
+    unreported_rows: Rows | None = None  # Sorted rows of the first of those frames.
     is_sender_responsive: bool = False  # It was sealed directly after a report, or at its sender's request.
 
     @property
@@ -62,10 +77,14 @@ class Sessions:
         self.active: dict[int, ActiveSession] = {}
         self.adoption_series: dict[Series, None] = {}  # Series that may have frames to adopt.
         self._forgotten_frames_deadline = 0.0
+        self._connection_times: dict[int, float] = {}  # When each awaited sender was last connected, by session id.
+        self._request_times: dict[int, float] = {}  # Of the senders that are active, by session id.
+        self._restart_time = 0.0
 
     def finish_restore(self) -> None:
         """Seal the sessions from before `registry recover`. Their senders would not repeat a forgotten report."""
         self.restart_adoption_timeout()
+        self._restart_time = self._state.clock.service
         for session_id, session in self.active.items():
             if session_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch:
                 self.start_sealing(session)
@@ -73,44 +92,62 @@ class Sessions:
     def restart_adoption_timeout(self) -> None:
         self._forgotten_frames_deadline = self._state.clock.service + FORGOTTEN_FRAMES_TIMEOUT
 
-    def awaits_forgotten_frames(self, frame_set: FrameSet) -> bool:
-        """Whether frames that the registry has forgotten through `registry recover` may be about to be adopted."""
-        state, frame_set_id = self._state, frame_set.frame_set_id
-        if frame_set_id >> ID_COUNTER_BITS >= state.head.recovery_epoch:
-            return False
+    def _predates_recovery(self, identifier: int) -> bool:
+        return identifier >> ID_COUNTER_BITS < self._state.head.recovery_epoch
+
+    def _is_adopting_forgotten_frames(self, frame_set: FrameSet) -> bool:
         is_adopting = any(
-            series.collection_id == frame_set_id
+            series.collection_id == frame_set.frame_set_id
             for series in self.adoption_series
             if series.holds_frames and series.origin not in self.active
         )
-        is_pending = is_adopting or not state.locations.has_all_inventories()
-        return is_pending and state.clock.service < self._forgotten_frames_deadline
+        return is_adopting or not self._state.locations.has_all_inventories()
 
-    def awaits_adoption(self, frame_set: FrameSet) -> bool:
-        """As `awaits_forgotten_frames`, but also for quarantined frames and, without a timeout, for frames that only
-        the archive or absent receivers hold. A frame count or an exclusion is permanent. A new session must not wait.
+    def awaits_forgotten_frames(self, frame_set: FrameSet) -> bool:
+        """Whether frames that the registry has forgotten through `registry recover` may be about to be adopted."""
+        return (
+            self._predates_recovery(frame_set.frame_set_id)
+            and self._is_adopting_forgotten_frames(frame_set)
+            and self._state.clock.service < self._forgotten_frames_deadline
+        )
+
+    def has_forgotten_frames(self, frame_set: FrameSet) -> bool:
+        """Whether receivers may hold acknowledged frames that a recovery has forgotten, and no operator has given up.
 
         Two absent failure domains can have both copies of a frame, and the only record of the archive that has it.
         """
-        predates_recovery = frame_set.frame_set_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch
-        absent_domains = {receiver.info.failure_domain for receiver in self._state.locations.list_absent_receivers()}
+        state = self._state
+        if not self._predates_recovery(frame_set.frame_set_id):
+            return False
+        if frame_set.record.abandoned_epoch == state.head.recovery_epoch:
+            return not state.locations.has_all_inventories()
         return (
-            (predates_recovery and len(absent_domains) > 1)
-            or self.awaits_forgotten_frames(frame_set)
-            or self._has_quarantined_forgotten_frames(frame_set)
-            or self._state.awaits_adoption(frame_set)
+            self.has_two_absent_domains()
+            or self._is_adopting_forgotten_frames(frame_set)
+            or bool(self.find_quarantined_forgotten_frames(frame_set))
         )
 
-    def _has_quarantined_forgotten_frames(self, frame_set: FrameSet) -> bool:
-        """Whether a receiver is retrying the read of an unsaved frame of a session from before the recovery."""
-        return any(
-            not numbers <= frame_set.saved
-            for receiver in self._state.locations.receivers.values()
-            if receiver.is_retrying_reads
-            for series, numbers in receiver.quarantined.items()
-            if series.collection_id == frame_set.frame_set_id
-            and series.holds_frames
-            and series.origin >> ID_COUNTER_BITS < self._state.head.recovery_epoch
+    def has_two_absent_domains(self) -> bool:
+        return len({receiver.info.failure_domain for receiver in self._state.locations.list_absent_receivers()}) > 1
+
+    def awaits_adoption(self, frame_set: FrameSet) -> bool:
+        """A frame count or an exclusion is permanent, so this wait has no timeout. That of a new session has one."""
+        return self.has_forgotten_frames(frame_set) or self._state.awaits_adoption(frame_set)
+
+    def find_quarantined_forgotten_frames(self, frame_set: FrameSet) -> BitMap:
+        """Return the unsaved frames with an unreadable copy in a session from before the recovery."""
+        locations = self._state.locations
+        return frame_set.select_unsaved_frames(
+            bitmaps.compute_union(
+                numbers
+                for receiver in locations.receivers.values()
+                if not receiver.is_retired
+                for series, numbers in receiver.quarantined.items()
+                if series.collection_id == frame_set.frame_set_id
+                and series.holds_frames
+                and self._predates_recovery(series.origin)
+                and (receiver.is_retrying_reads or series not in locations.reported_series)
+            )
         )
 
     def add_session(self, record: SessionRecord) -> None:
@@ -122,6 +159,44 @@ class Sessions:
             self.active[record.session_id] = ActiveSession(record, frame_set, now, now, self._state.head.position)
         else:
             self._record_final_report(record)
+        self._index_sender(record)
+
+    def _index_sender(self, record: SessionRecord) -> None:
+        awaited_sessions = self._state.frame_sets[record.frame_set_id].awaited_sessions
+        if record.sender_state == SenderState.ACTIVE and record.state != SessionState.OPEN:
+            awaited_sessions[record.session_id] = record
+            self._connection_times.setdefault(record.session_id, self._state.clock.service)
+        else:
+            awaited_sessions.pop(record.session_id, None)
+            self._connection_times.pop(record.session_id, None)
+
+    def _update_sender(self, record: SessionRecord, sender_state: SenderState, frame_extent: int = 0) -> None:
+        """A finish relies on both values, so they are stored before the reply that confirms them."""
+        frame_extent = max(record.frame_extent, min(frame_extent, limits.MAX_FRAME_COUNT))
+        is_state_changed = sender_state != record.sender_state
+        if sender_state == SenderState.ACTIVE:
+            self._request_times[record.session_id] = self._state.clock.service
+        else:
+            self._request_times.pop(record.session_id, None)
+        if is_state_changed or frame_extent != record.frame_extent:
+            record.sender_state, record.frame_extent = sender_state, frame_extent
+            self._state.batches.put_record(record)
+        if is_state_changed and record.state != SessionState.OPEN:
+            self._index_sender(record)
+            self._state.notify_frame_set_waiters(self._state.frame_sets[record.frame_set_id])
+
+    @staticmethod
+    def _is_superseded(frame_set: FrameSet, session_id: int, partition: Partition) -> bool:
+        later_sessions = (record for record in frame_set.sessions.values() if record.session_id > session_id)
+        return any(record.partition.overlaps(partition) for record in later_sessions)
+
+    def _seal_for_sender(self, session_id: int, request: control.OpenSession | control.CloseSender) -> None:
+        if session := self.active.get(session_id):
+            if request.unreported_frames is not None:
+                rows = sort_unique_rows(parse_rows(request.unreported_table))
+                session.unreported_frames, session.unreported_rows = decode_bitmap(request.unreported_frames), rows
+            session.is_sender_responsive = True
+            self.start_sealing(session)
 
     def _record_final_report(self, record: SessionRecord) -> None:
         if (record.state == SessionState.ENDED or record.has_final_report) and not record.has_unconfirmed_repeats:
@@ -129,17 +204,27 @@ class Sessions:
 
     def open_session(self, call: PendingCall, request: control.OpenSession) -> control.Reply | Topic:
         state = self._state
-        run = state.get_run(request.run_id)
+        previous = self.records.get(request.previous_session_id or 0)
+        if previous and request.run_id not in state.runs and previous.frame_set_id == request.frame_set_id:
+            run = state.list_runs(state.frame_sets[previous.frame_set_id])[0]  # Its own run has been deleted.
+        else:
+            run = state.get_run(request.run_id)
         frame_set = run.frame_set
         for record in frame_set.sessions.values():
             if record.request_key == request.request_key:
                 return self._describe_session(frame_set, record)
-        if request.previous_session_id in frame_set.active_sessions:
-            previous_session = self.active[request.previous_session_id]
-            if request.unreported_frames is not None:
-                previous_session.unreported_frames = decode_bitmap(request.unreported_frames)
-            previous_session.is_sender_responsive = True
-            self.start_sealing(previous_session)
+        needs_session = not request.is_idle or not (
+            frame_set.record.frame_count is not None
+            or self._is_superseded(frame_set, request.previous_session_id or 0, request.partition)
+        )
+        if previous := frame_set.sessions.get(request.previous_session_id or 0):
+            if previous.sender_state == SenderState.CLOSED:
+                raise SessionSealedError(f"the sender of session {previous.session_id} has closed")
+            self._seal_for_sender(previous.session_id, request)
+            sender_state = SenderState.ACTIVE if needs_session else SenderState.IDLE
+            self._update_sender(previous, sender_state, request.frame_extent)
+        if not needs_session:
+            return control.Done()
         holders = [
             record for record in frame_set.active_sessions.values() if record.partition.overlaps(request.partition)
         ]
@@ -152,25 +237,72 @@ class Sessions:
                 )
         is_finishing = Topic(TopicKind.FINISH, frame_set.frame_set_id) in state.parked.by_topic
         if holders or is_finishing or self.awaits_forgotten_frames(frame_set):
+            if request.is_idle:  # A parked request would become outdated when its sender gets a frame or closes.
+                return Failure.create(UnavailableError(f"run {run.info.name} cannot open a sender session yet"))
             return Topic(TopicKind.SESSION, frame_set.frame_set_id)
         record = SessionRecord(
             frame_set.frame_set_id, state.allocate_id(), call.client_id, request.request_key, request.partition
         )
-        previous = frame_set.sessions.get(request.previous_session_id or 0)
         if previous and previous.uncertain_extent is not None:  # The sender is alive, and reports what it has lost.
             previous.uncertain_extent = None
             state.batches.put_record(previous)
         self.add_session(record)
+        if request.previous_session_id is not None:
+            self._update_sender(record, SenderState.ACTIVE, request.frame_extent)
+        for other in list(frame_set.awaited_sessions.values()):
+            if other.partition.overlaps(record.partition):
+                self._update_sender(other, SenderState.IDLE)
         state.batches.put_record(record)
         state.notify_frame_set_waiters(frame_set)
         return self._describe_session(frame_set, record)
 
+    def close_sender(self, request: control.CloseSender) -> FrameSet | None:
+        """Return the sender's frame set, or None if the registry has none of its sessions."""
+        frame_set = self._state.frame_sets.get(request.frame_set_id)
+        if frame_set is None:
+            return None
+        failures = self._normalize_failures(request.failures)
+        records = [
+            record
+            for record in frame_set.sessions.values()
+            if record.session_id == request.session_id or record.request_key == request.next_request_key
+        ]
+        for record in records:
+            if record.sender_state != SenderState.CLOSED:
+                self._seal_for_sender(record.session_id, request)
+                if failures and not self._is_superseded(frame_set, record.session_id, record.partition):
+                    self._state.save_frames(frame_set, record.session_id, parse_rows(b""), failures)
+                self._update_sender(record, SenderState.CLOSED, request.frame_extent)
+        if not records and request.frame_extent > frame_set.record.sender_extent:  # A recovery forgot its session.
+            frame_set.record.sender_extent = min(request.frame_extent, limits.MAX_FRAME_COUNT)
+            self._state.batches.put_record(frame_set.record)
+        return frame_set
+
+    def is_silent(self, record: SessionRecord) -> bool:
+        """Whether the sender of `record` has made no request for `SENDER_SILENCE_TIMEOUT`."""
+        request_time = self._request_times.get(record.session_id, self._restart_time)
+        return self._state.clock.service - request_time >= SENDER_SILENCE_TIMEOUT
+
+    def abandon_senders(self, frame_set: FrameSet) -> None:
+        """On an operator's request, stop waiting for the senders and frames that sealing cannot account for."""
+        for record in list(frame_set.awaited_sessions.values()):
+            if self.is_silent(record):
+                record.uncertain_extent = get_partition_extent(frame_set, record.partition)
+                self._update_sender(record, SenderState.UNKNOWN)
+        for session_id in frame_set.active_sessions:
+            record = self.records[session_id]
+            if record.state == SessionState.SEALING and not record.is_abandoned:
+                record.is_abandoned = True
+                self._state.batches.put_record(record)
+
     def _describe_session(self, frame_set: FrameSet, record: SessionRecord) -> control.SessionOpened:
+        failed_frames = frame_set.find_failed_frames() - frame_set.saved
         return control.SessionOpened(
             record.session_id,
             frame_set.record.frame_count,
             bitmaps.serialize_bitmap(frame_set.saved),
             frame_set.record.stripe_size,
+            bitmaps.serialize_bitmap(failed_frames) if failed_frames else None,
         )
 
     def report_frames(self, call: PendingCall, request: control.ReportFrames) -> control.Reply | Topic:
@@ -178,13 +310,16 @@ class Sessions:
         if record and record.state == SessionState.ENDED and request.is_final:
             return control.ReportReceipt(self._state.batches.position)
         if record is None or record.state != SessionState.OPEN:
-            raise SessionSealedError(f"sender session {request.session_id} has ended; open a new one")
+            if record:
+                self._record_late_report(record, request)
+            return Failure.create(SessionSealedError(f"sender session {request.session_id} has ended; open a new one"))
         session = self.active[request.session_id]
         reported_rows = self._omit_dropped_rows(call, session, parse_rows(request.table))
         if reported_rows is None:
             return INVENTORY_TOPIC
         rows = self._select_new_rows(session, reported_rows)
         failures = self._normalize_failures(request.failures)
+        retried_frames = decode_bitmap(request.retried_frames) if request.retried_frames else BitMap()
         self._fix_stripe_size(session.frame_set, request.stripe_size)
         if len(rows) < len(reported_rows):
             repeats = bitmaps.convert_to_bitmap(np.setdiff1d(reported_rows["number"], rows["number"]))
@@ -193,8 +328,12 @@ class Sessions:
         if len(rows) or failures:
             self._state.save_frames(session.frame_set, record.session_id, rows, failures)
         session.contact_time = self._state.clock.service
-        session.is_disconnected = False
-        session.report_count += len(rows) < MAX_REPORT_ROW_COUNT
+        session.is_disconnected, session.restart_count = False, 0
+        self._update_sender(record, SenderState.IDLE if request.is_final else SenderState.ACTIVE, request.frame_extent)
+        # A repeated report has the position of the original, and shows nothing about the time since.
+        if is_new := request.receipt_position > session.receipt_position and is_whole_report(request):
+            session.report_count += 1
+            session.receipt_position = request.receipt_position
         if request.is_final and request.needs_adoption:
             record.has_final_report = True
             self.start_sealing(session)
@@ -202,12 +341,21 @@ class Sessions:
             self.end_session(session, SessionState.ENDED)
         elif (
             record.disk_loss_domains
+            and is_new
             and session.report_count >= CATCH_UP_REPORT_COUNT
             and session.contact_time - session.disk_loss_time >= SENDER_SILENCE_TIMEOUT
         ):
             record.disk_loss_domains = []
             self._state.batches.put_record(record)
-        return record_report(self._state, session.frame_set, request)
+        return record_report(self._state, session.frame_set, request, retried_frames)
+
+    def _record_late_report(self, record: SessionRecord, request: control.ReportFrames) -> None:
+        """The sender of a sealed session was presumed dead, but has returned, and requests its next session."""
+        frame_set, sender_state = self._state.frame_sets[record.frame_set_id], record.sender_state
+        is_latest = not self._is_superseded(frame_set, record.session_id, record.partition)
+        if sender_state == SenderState.UNKNOWN and is_latest and not is_sender_closed(record):
+            sender_state = SenderState.IDLE if request.is_final else SenderState.ACTIVE
+        self._update_sender(record, sender_state, request.frame_extent)
 
     def _omit_dropped_rows(self, call: PendingCall, session: ActiveSession, rows: Rows) -> Rows | None:
         """Omit the released frames that the inventories do not confirm as repeats. Return None until they are current.
@@ -274,14 +422,16 @@ class Sessions:
             session.record.state = SessionState.SEALING
             session.contact_time = self._state.clock.service
             session.seal_position = self._state.batches.position
+            self._index_sender(session.record)
             self._state.batches.put_record(session.record)
             self._state.batches.end_group()
 
-    def end_session(self, session: ActiveSession, final_state: SessionState) -> None:
+    def end_session(self, session: ActiveSession, final_state: SessionState, has_absent_domains: bool = False) -> None:
+        """`has_absent_domains`: receivers that have not answered may hold every copy of an acknowledged frame."""
         record, frame_set = session.record, session.frame_set
         record.state = final_state
         has_reported_all = final_state == SessionState.ENDED or record.has_final_report or session.is_sender_responsive
-        if len(record.disk_loss_domains) >= 2 and not has_reported_all:
+        if has_absent_domains or (len(record.disk_loss_domains) >= 2 and not has_reported_all):
             record.uncertain_extent = get_partition_extent(frame_set, record.partition)
         del self.active[record.session_id], frame_set.active_sessions[record.session_id]
         self._record_final_report(record)
@@ -299,6 +449,7 @@ class Sessions:
         for session in self.active.values():
             session.disk_loss_time = self._state.clock.service
             session.report_count = 0
+            session.receipt_position = self._state.batches.position
             # Repair may have copied a lost frame to a receiver after its last inventory, so each must answer again.
             session.seal_position = self._state.batches.position
             if failure_domain not in session.record.disk_loss_domains:
@@ -334,8 +485,16 @@ class Sessions:
                 )
             else:
                 deadline = max(session.contact_time, session.receiver_contact_time) + SENDER_SILENCE_TIMEOUT
-            if now >= deadline:
+            if now >= deadline and session.record.state == SessionState.OPEN:
+                if not is_connected:
+                    self._update_sender(session.record, SenderState.UNKNOWN)
                 self.start_sealing(session)
+        for session_id, connection_time in list(self._connection_times.items()):
+            if self._state.connection_counts[self.records[session_id].client_id]:
+                self._connection_times[session_id] = now
+            elif now - connection_time >= SENDER_SILENCE_TIMEOUT:
+                self._update_sender(self.records[session_id], SenderState.UNKNOWN)
+                self._state.batches.end_group()
 
     def record_disconnect(self, client_id: str) -> None:
         """Have `seal_silent_sessions` seal the sessions of a disconnected client once no receiver hears from them."""
@@ -345,7 +504,8 @@ class Sessions:
 
     def restart_timers(self) -> None:
         for session in self.active.values():
-            if session.record.state == SessionState.OPEN:
+            if session.record.state == SessionState.OPEN and session.restart_count < MAX_RESTART_COUNT:
+                session.restart_count += 1
                 session.contact_time = self._state.clock.service
                 session.is_disconnected = False
 
@@ -353,4 +513,6 @@ class Sessions:
         for session_id in frame_set.sessions:
             del self.records[session_id]
             self.active.pop(session_id, None)
+            self._connection_times.pop(session_id, None)
+            self._request_times.pop(session_id, None)
             self._state.locations.reported_series.discard(Series(frame_set.frame_set_id, session_id))

@@ -154,7 +154,7 @@ class ReportProgress:
     """What the reports of one session have shown in this epoch."""
 
     position: Position = field(default_factory=Position)  # Frames acknowledged before its confirmation are saved.
-    frame_extent: int = 0  # One more than the highest frame number that the sender has accepted.
+    retried_frames: BitMap = field(default_factory=BitMap)  # Failed frames that are in the sender's buffer again.
     report_time: float | None = None  # Service time.
 
 
@@ -167,6 +167,7 @@ class FrameSet:
         self.run_ids: list[int] = []
         self.sessions: dict[int, SessionRecord] = {}
         self.active_sessions: dict[int, SessionRecord] = {}  # Open or sealing. Their partitions are disjoint.
+        self.awaited_sessions: dict[int, SessionRecord] = {}  # Not open, but their senders may have buffered frames.
         self.report_progress: dict[int, ReportProgress] = {}  # By session id.
         self.awaited_report_position = Position()
         self.saved = BitMap()
@@ -185,7 +186,20 @@ class FrameSet:
 
     @property
     def is_closed(self) -> bool:
-        return self.record.frame_count is not None and not self.active_sessions
+        """Whether it is finished, and no sender is expected to save a further frame."""
+        if self.record.frame_count is None or self.active_sessions:
+            return False
+        return not self.awaited_sessions or len(self.saved) == self.record.frame_count
+
+    def select_unsaved_frames(self, numbers: BitMap) -> BitMap:
+        """Return the `numbers` that are not saved, and are below the frame count if that is fixed."""
+        frame_count = self.record.frame_count
+        return (numbers if frame_count is None else numbers & bitmaps.create_range(0, frame_count)) - self.saved
+
+    def select_pending_frames(self, numbers: BitMap) -> BitMap:
+        """Return the `numbers` in the partitions of the active sessions and of the awaited senders."""
+        records = (self.active_sessions | self.awaited_sessions).values()
+        return bitmaps.compute_union(bitmaps.select_partition(numbers, record.partition) for record in records)
 
     @property
     def extent(self) -> int:
@@ -260,6 +274,20 @@ class FrameSet:
             frames = (frames - bitmaps.create_range(stop, frames.max() + 1)) | bitmaps.create_range(frame_count, stop)
         return bitmaps.find_full_blocks(frames, wedge_size)
 
+    def find_failed_frames(self) -> BitMap:
+        return bitmaps.compute_union(self.failures.values())
+
+    def find_retried_frames(self) -> BitMap:
+        """Return the failed frames that a live sender holds again. An awaited one that has not said so may hold any."""
+        failed_frames, retried_frames = self.find_failed_frames(), BitMap()
+        for session_id, record in (self.active_sessions | self.awaited_sessions).items():
+            progress = self.report_progress.get(session_id)
+            if progress and progress.report_time is not None:
+                retried_frames |= failed_frames & progress.retried_frames
+            elif session_id in self.awaited_sessions:
+                retried_frames |= bitmaps.select_partition(failed_frames, record.partition)
+        return retried_frames
+
     def find_conflicting_frames(self) -> BitMap:
         return bitmaps.compute_union(rows.numbers for rows in self.conflicts.values())
 
@@ -271,10 +299,8 @@ class FrameSet:
         if self._gap_classes[0] != self.version:
             missing = bitmaps.create_range(0, self.extent) - self.saved
             groups = [(reason, False, missing & self.failures[reason]) for reason in sorted(self.failures)]
-            missing -= bitmaps.compute_union(self.failures.values())
-            pending = bitmaps.compute_union(
-                bitmaps.select_partition(missing, session.partition) for session in self.active_sessions.values()
-            )
+            missing -= self.find_failed_frames()
+            pending = self.select_pending_frames(missing)
             groups += [(PENDING_REASON, True, pending), (UNREPORTED_REASON, False, missing - pending)]
             self._gap_classes = (self.version, [GapClass.create(*group) for group in groups if group[2]])
         return self._gap_classes[1]

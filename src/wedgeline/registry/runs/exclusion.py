@@ -35,7 +35,7 @@ from wedgeline.registry.state import State
 OTHER_REASON = "excluded"  # Replaces a new reason once a run has `MAX_REASON_COUNT` of them.
 BLOCK_SIZE = 1 << 18  # Frame numbers in one record. It bounds the bytes that one further gap writes.
 BLOCK_COUNT = limits.MAX_FRAME_COUNT // BLOCK_SIZE
-REOPEN_TIMEOUT = 3.0  # Seconds after its last report within which a sealed sender with buffered frames has reopened.
+REOPEN_TIMEOUT = 3.0  # Seconds after its last report within which a running sender has responded to a seal.
 
 
 def split_into_blocks(frames: BitMap) -> dict[int, BitMap]:
@@ -56,6 +56,7 @@ class Excluder:
             frames = self._find_excludable_gaps(frame_set)
             if self._awaits_frames(call, frame_set, frames - run.excluded):
                 return Topic(TopicKind.REPORT, frame_set.frame_set_id)
+            frames -= frame_set.find_retried_frames()
             self._exclude_gaps(run, frames, request.reason)
         else:
             frames = decode_bitmap(request.frames)
@@ -71,24 +72,23 @@ class Excluder:
         gaps, record = frame_set.find_final_gaps(), frame_set.record
         if not partitions.is_partitioned(frame_set) or not (record.frame_count is None or record.expects_partitions):
             return gaps
-        client_ids = record.pending_finish.client_ids if record.pending_finish else ()
-        reported_gaps = gaps & bitmaps.compute_union(frame_set.failures.values())
-        return reported_gaps | partitions.select_closed_partitions(frame_set, gaps, client_ids)
+        return (gaps & frame_set.find_failed_frames()) | partitions.select_closed_partitions(frame_set, gaps)
 
     def _awaits_frames(self, call: PendingCall, frame_set: FrameSet, gaps: BitMap) -> bool:
-        """Whether one of `gaps` may be about to be reported, adopted, or sent from the buffer of a sealed sender."""
+        """Whether one of `gaps` may be about to be reported or adopted, or a pending frame about to become a gap."""
+        if not frame_set.is_closed and self._may_reopen_session(frame_set):
+            return True
         if not gaps:
             return False
-        is_adopting = self._sessions.awaits_adoption(frame_set)
-        return bool(request_frame_reports(call, frame_set, gaps)) or is_adopting or self._may_reopen_session(frame_set)
+        return bool(request_frame_reports(call, frame_set, gaps)) or self._sessions.awaits_adoption(frame_set)
 
     def _may_reopen_session(self, frame_set: FrameSet) -> bool:
+        """Whether a sender that has just been sealed has yet to say if it has frames. They are pending either way."""
         return any(
-            self._state.connection_counts[record.client_id]
-            and (progress := frame_set.report_progress.get(record.session_id))
+            (progress := frame_set.report_progress.get(session_id))
             and progress.report_time is not None
             and self._state.clock.service - progress.report_time < REOPEN_TIMEOUT
-            for record in partitions.list_unclosed_sessions(frame_set)
+            for session_id in frame_set.awaited_sessions
         )
 
     def inherit_exclusions(self, run: Run, source: Run) -> None:
@@ -103,14 +103,16 @@ class Excluder:
             for reason, frames in frame_set.failures.items():
                 self._exclude_gaps(run, frames, reason)
 
-    def exclude_unsent_frames(self, frame_set: FrameSet, frame_count: int, finish: PendingFinish) -> None:
-        """Call before `frame_count` is stored, so that a finished run never lacks these exclusions."""
+    def exclude_unsent_frames(self, frame_set: FrameSet, numbers: BitMap, finish: PendingFinish) -> None:
+        """Call before the frame count is stored, so that a finished run never lacks these exclusions.
+
+        `numbers` are those below the frame count, without the frames of which a receiver has a copy.
+        """
         for run in self._list_excluding_runs(frame_set):
-            frames = bitmaps.create_range(0, frame_count)
-            frames -= self._state.locations.find_quarantined_frames(frame_set.frame_set_id)
-            if not finish.stopped_early or self._may_reopen_session(frame_set):
+            frames = numbers - frame_set.select_pending_frames(numbers)
+            if not finish.stopped_early:
                 first_session_id = self._state.head.recovery_epoch << ID_COUNTER_BITS
-                frames = partitions.select_closed_partitions(frame_set, frames, finish.client_ids, first_session_id)
+                frames = partitions.select_closed_partitions(frame_set, frames, first_session_id)
             self._exclude_gaps(run, frames, UNREPORTED_REASON)
 
     def _list_excluding_runs(self, frame_set: FrameSet) -> list[Run]:

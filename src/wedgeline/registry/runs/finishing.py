@@ -2,13 +2,16 @@
 
 Rules:
 - Only the oldest run over a frame set may finish it: the run that created it, or its successor after a deletion.
-- The frame count is fixed only while no session is active, so it excludes no acknowledged frame.
-- It covers each quarantined frame that may have been acknowledged. That frame is a gap until it can be read.
+- The frame count is fixed only while no session is open, and each frame that may have been acknowledged is saved or
+  listed by a receiver. It covers those frames. One that lacks two readable copies stays pending.
 - An open session is sealed only after a report that was built after the request, which names the highest frame in
   its sender's buffer. The frame count covers that frame, and the sender saves it in a new session.
+- A derived frame count needs such a report from each awaited sender, however long that sender is paused.
+- No timeout ends a wait for frames that may exist. `force` does, and the count then covers those that are known.
 - A finish never interrupts the sender of a partition, because each sender may request it when its own share is done.
   The request is stored, and takes effect when the last of them has closed. If the frame count has to be derived, it
-  also waits for partitions whose sender has not started, or has stopped without closing.
+  also waits for partitions whose sender has not started, or has stopped without closing. A stored frame count grows
+  to cover the frames that senders have accepted since.
 - A recovery that knows no archive forgets a stored request, as it forgets later ones: one may hold higher frames.
 - A derived frame count covers the expected frames, unless the caller states that the acquisition stopped early.
 - A derived frame count is *uncertain* if a sender died while two failure domains may have lost its unreported frames,
@@ -22,8 +25,10 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control, limits
+from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets import partitions
 from wedgeline.registry.frame_sets.report_barrier import request_reports
+from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.run import Run
@@ -40,21 +45,20 @@ def list_open_sessions(frame_set: FrameSet) -> list[SessionRecord]:
 def awaits_partitions(frame_set: FrameSet, finish: PendingFinish) -> bool:
     if finish.frame_count is not None and len(frame_set.saved) == finish.frame_count:
         return False
-    if any(record.partition.count > 1 for record in list_open_sessions(frame_set)):
+    live_sessions = [*list_open_sessions(frame_set), *frame_set.awaited_sessions.values()]
+    if any(record.partition.count > 1 for record in live_sessions):
         return True
     is_derived = finish.frame_count is None and not finish.stopped_early
-    return is_derived and partitions.has_unclosed_partition(frame_set, finish.client_ids)
+    return is_derived and partitions.has_unclosed_partition(frame_set)
 
 
-def get_sender_extent(frame_set: FrameSet, sessions: Iterable[SessionRecord]) -> int:
-    progress = frame_set.report_progress
-    return max(
-        (progress[record.session_id].frame_extent for record in sessions if record.session_id in progress), default=0
-    )
+def get_sender_extent(sessions: Iterable[SessionRecord]) -> int:
+    return max((record.frame_extent for record in sessions), default=0)
 
 
 class Finisher:
-    def __init__(self, state: State, sessions: Sessions, excluder: Excluder) -> None:
+    def __init__(self, state: State, sessions: Sessions, sealer: Sealer, excluder: Excluder) -> None:
+        self._sealer = sealer
         self._excluder = excluder
         self._state = state
         self._sessions = sessions
@@ -69,29 +73,52 @@ class Finisher:
                 record.expects_partitions &= not self._abandons_partitions(call, frame_set, request)
                 record.is_frame_count_uncertain &= request.frame_count is None
                 self._state.batches.put_record(record)
-            return control.Done()
+            if request.force:
+                self._abandon_frames(frame_set)
+            return self._await_abandonment(frame_set, request)
         owner = self._state.runs[min(frame_set.run_ids)]
         if run is not owner:
             raise PreconditionError(
                 f"run {run.info.name} reprocesses the frames of run {owner.info.name}, which is still open, and is "
                 f"finished together with it; to end the acquisition, finish run {owner.info.name}"
             )
-        finish = self._merge_requests(run, call.client_id, request)
+        finish = self._merge_requests(run, request)
         reason = request.reason or record.finish_reason
+        if request.force:
+            self._abandon_frames(frame_set)
         if awaits_partitions(frame_set, finish):
             record.pending_finish = finish
             record.finish_reason = reason
             self._state.batches.put_record(record)
             self._examined_versions[frame_set.frame_set_id] = -1
-        elif frame_set.active_sessions:
-            return self._seal_sessions(call, run, finish)
+        elif finish.frame_count is None and request_reports(call, frame_set, frame_set.awaited_sessions.values()):
+            return Topic(TopicKind.REPORT, frame_set.frame_set_id)
         elif self._sessions.awaits_adoption(frame_set):
             return Topic(TopicKind.SESSION, frame_set.frame_set_id)
+        elif self._sealer.has_unlisted_frames(frame_set):
+            topic = self._seal_sessions(call, frame_set)
+            if request.force:
+                self._sessions.abandon_senders(frame_set)
+            return topic
         else:
             is_repeated = record.pending_finish is not None and record.pending_finish.frame_count is None
             is_abandoning = is_repeated or self._abandons_partitions(call, frame_set, request)
             self._fix_frame_count(frame_set, finish, reason, is_abandoning)
-        return control.Done()
+        return self._await_abandonment(frame_set, request)
+
+    @staticmethod
+    def _await_abandonment(frame_set: FrameSet, request: control.FinishRun) -> control.Reply | Topic:
+        """A forced finish returns when the frames that it has given up are gaps."""
+        is_sealing = request.force and any(record.is_abandoned for record in frame_set.active_sessions.values())
+        return Topic(TopicKind.SESSION, frame_set.frame_set_id) if is_sealing else control.Done()
+
+    def _abandon_frames(self, frame_set: FrameSet) -> None:
+        """Frames that a recovery has forgotten are given up only once those with two copies have been adopted."""
+        sessions, record = self._sessions, frame_set.record
+        sessions.abandon_senders(frame_set)
+        if sessions.has_forgotten_frames(frame_set) and self._sealer.is_adoption_blocked(frame_set):
+            record.abandoned_epoch = self._state.head.recovery_epoch
+            self._state.batches.put_record(record)
 
     @staticmethod
     def _abandons_partitions(call: PendingCall, frame_set: FrameSet, request: control.FinishRun) -> bool:
@@ -107,48 +134,49 @@ class Finisher:
             )
 
     def _find_stored_frames(self, frame_set: FrameSet) -> BitMap:
-        return frame_set.saved | self._state.locations.find_quarantined_frames(frame_set.frame_set_id)
+        """Return the frames that are saved, and those with a copy on a receiver that may have been acknowledged."""
+        unadopted_frames = self._sealer.find_unadopted_frames(frame_set) - frame_set.find_failed_frames()
+        return frame_set.saved | unadopted_frames | self._find_quarantined_frames(frame_set)
 
-    def _merge_requests(self, run: Run, client_id: str, request: control.FinishRun) -> PendingFinish:
+    def _find_quarantined_frames(self, frame_set: FrameSet) -> BitMap:
+        return self._state.locations.find_quarantined_frames(frame_set.frame_set_id)
+
+    def _validate_frame_count(self, run: Run, frame_count: int) -> None:
+        frame_set = run.frame_set
+        limits.validate_range("frame_count", frame_count, 0, limits.MAX_FRAME_COUNT)
+        stored_frames = self._find_stored_frames(frame_set)
+        if stored_frames and (number := stored_frames.max()) >= frame_count:
+            condition = "quarantined" if number in self._find_quarantined_frames(frame_set) else "on a receiver"
+            raise InvalidRequestError(
+                f"frame_count is {frame_count}, but frame {number} of run {run.info.name} "
+                f"is {'saved' if number in frame_set.saved else condition}; pass at least {number + 1}"
+            )
+        buffered_frames = partitions.find_buffered_frames(frame_set, frame_count)
+        if buffered_frames:
+            number = buffered_frames.max()
+            raise InvalidRequestError(
+                f"frame_count is {frame_count}, but a sender of run {run.info.name} has reported frame "
+                f"{number} in its buffer; pass at least {number + 1}"
+            )
+
+    def _merge_requests(self, run: Run, request: control.FinishRun) -> PendingFinish:
         frame_set = run.frame_set
         earlier = frame_set.record.pending_finish or PendingFinish()
         if request.frame_count is not None:
-            limits.validate_range("frame_count", request.frame_count, 0, limits.MAX_FRAME_COUNT)
-            stored_frames = self._find_stored_frames(frame_set)
-            if stored_frames and (number := stored_frames.max()) >= request.frame_count:
-                raise InvalidRequestError(
-                    f"frame_count is {request.frame_count}, but frame {number} of run {run.info.name} "
-                    f"is {'saved' if number in frame_set.saved else 'quarantined'}; pass at least {number + 1}"
-                )
+            self._validate_frame_count(run, request.frame_count)
             if earlier.frame_count is not None:
                 self._validate_same_count(run, request, earlier.frame_count)
-        is_sealed = any(
-            record.client_id == client_id and record.state in (SessionState.SEALING, SessionState.SEALED)
-            for record in frame_set.sessions.values()
-        )
         return PendingFinish(
             earlier.frame_count if request.frame_count is None else request.frame_count,
             earlier.stopped_early or request.stopped_early,
-            tuple(sorted({*earlier.client_ids, client_id})) if is_sealed else earlier.client_ids,
-            self._state.head.recovery_epoch,
-            earlier.may_lack_last_frames or request.may_lack_last_frames,
+            recovery_epoch=self._state.head.recovery_epoch,
+            may_lack_last_frames=earlier.may_lack_last_frames or request.may_lack_last_frames,
         )
 
-    def _seal_sessions(self, call: PendingCall, run: Run, finish: PendingFinish) -> Topic:
-        frame_set = run.frame_set
+    def _seal_sessions(self, call: PendingCall, frame_set: FrameSet) -> Topic:
         open_sessions = list_open_sessions(frame_set)
         if request_reports(call, frame_set, open_sessions):
             return Topic(TopicKind.REPORT, frame_set.frame_set_id)
-        sender_extent = get_sender_extent(frame_set, open_sessions)
-        is_cut_off = finish.frame_count is not None and finish.frame_count < sender_extent
-        if is_cut_off and not any(sender_extent - 1 in frames for frames in frame_set.failures.values()):
-            raise InvalidRequestError(
-                f"frame_count is {finish.frame_count}, but a sender of run {run.info.name} has frame "
-                f"{sender_extent - 1} in its buffer; pass at least {sender_extent}"
-            )
-        if sender_extent > frame_set.record.sender_extent:
-            frame_set.record.sender_extent = sender_extent
-            self._state.batches.put_record(frame_set.record)
         for record in open_sessions:
             self._sessions.active[record.session_id].is_sender_responsive = True
             self._sessions.start_sealing(self._sessions.active[record.session_id])
@@ -160,23 +188,24 @@ class Finisher:
         record = frame_set.record
         stored_frames = self._find_stored_frames(frame_set)
         stored_extent = stored_frames.max() + 1 if stored_frames else 0
+        accepted_extent = max(
+            frame_set.extent, stored_extent, record.sender_extent, get_sender_extent(frame_set.sessions.values())
+        )
         if finish.frame_count is not None:
-            # A sender may have stored higher frames since the request was validated.
-            frame_count = max(finish.frame_count, stored_extent)
+            # Senders may have accepted higher frames since a stored request was validated.
+            frame_count = max(finish.frame_count, accepted_extent if record.pending_finish else stored_extent)
         else:
             expected_count = self._state.runs[min(frame_set.run_ids)].info.expected_frame_count
-            frame_count = max(
-                frame_set.extent,
-                stored_extent,
-                record.sender_extent,
-                get_sender_extent(frame_set, frame_set.sessions.values()),
-                0 if finish.stopped_early else expected_count or 0,
-            )
+            frame_count = max(accepted_extent, 0 if finish.stopped_early else expected_count or 0)
             has_expected_count = expected_count is not None and frame_count >= expected_count
-            may_lack_last_frames = finish.may_lack_last_frames or partitions.may_have_lost_last_frames(frame_set)
+            may_lack_last_frames = (
+                finish.may_lack_last_frames
+                or partitions.may_have_lost_last_frames(frame_set)
+                or (record.abandoned_epoch > 0 and self._sessions.has_two_absent_domains())
+            )
             record.is_frame_count_uncertain = may_lack_last_frames and not has_expected_count
-        self._excluder.exclude_unsent_frames(frame_set, frame_count, finish)
-        has_unclosed_partition = partitions.has_unclosed_partition(frame_set, finish.client_ids)
+        self._excluder.exclude_unsent_frames(frame_set, bitmaps.create_range(0, frame_count) - stored_frames, finish)
+        has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
         record.expects_partitions = has_unclosed_partition and not abandons_partitions
         record.frame_count = frame_count
         record.finish_reason = reason
@@ -201,7 +230,11 @@ class Finisher:
                 frame_set.record.pending_finish = None
                 self._state.batches.put_record(frame_set.record)
                 self._state.batches.end_group()
-            elif frame_set.active_sessions or self._sessions.awaits_adoption(frame_set):
+            elif (
+                self._sealer.has_unlisted_frames(frame_set)
+                or self._sessions.awaits_adoption(frame_set)
+                or (frame_set.awaited_sessions and finish.frame_count is None)
+            ):
                 continue
             elif frame_set.version != version:
                 self._examined_versions[frame_set_id] = frame_set.version

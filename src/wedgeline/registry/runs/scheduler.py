@@ -28,6 +28,7 @@ from wedgeline.protocol.fingerprints import describe_mismatch, matches_pin
 from wedgeline.protocol.permits import compute_write_permit
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.registry import bitmaps
+from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.run import COUNTER_LIMIT, Run
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
@@ -61,6 +62,7 @@ class Lease:
     terms: StoredLease
     start_time: float
     deadline: float
+    restart_count: int = 0  # Terms that outages have started since the holder's last request.
     unreadable_run_ids: tuple[int, ...] = ()  # From the claim. Not persisted.
 
 
@@ -444,14 +446,16 @@ class Scheduler:
     def restart_timers(self) -> None:
         start_time = self._state.clock.service + self.reconnect_seconds
         for lease in self.leases.values():
-            self._start_term(lease, start_time)
+            if lease.restart_count < MAX_RESTART_COUNT:
+                self._start_term(lease, start_time, lease.restart_count + 1)
 
     @property
     def reconnect_seconds(self) -> float:
         """How long it may take for the holders of all leases to connect again."""
         return len(self.leases) / MIN_RECONNECTS_PER_SECOND
 
-    def _start_term(self, lease: Lease, start_time: float) -> None:
+    def _start_term(self, lease: Lease, start_time: float, restart_count: int = 0) -> None:
+        lease.restart_count = restart_count
         lease.deadline = start_time + lease.terms.duration
         self._earliest_deadline = min(self._earliest_deadline, lease.deadline)
 

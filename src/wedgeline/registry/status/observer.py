@@ -15,10 +15,11 @@ from wedgeline.health.history import RECENT_SECONDS, SAMPLE_INTERVAL, RunHistory
 from wedgeline.health.space import SpaceHistory
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverState
+from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.protocol.status import Finding, LeaseStatus, RunStatus
 from wedgeline.registry import bitmaps
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
-from wedgeline.registry.frame_sets.partitions import list_unclosed_sessions
+from wedgeline.registry.frame_sets.partitions import is_partitioned, list_lost_sessions
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet, GapClass, list_gaps
@@ -31,6 +32,8 @@ from wedgeline.registry.state import State, StoreStatus
 RECOVERY_SECONDS = 5.0
 REMEASUREMENT_SECONDS = 2.0  # The end of a recovery, in which rates are measured again.
 SLOW_SEALING_SECONDS = 5.0
+UNADOPTED_REASON = "it may have been acknowledged, but lacks two readable copies"
+COPY_COUNT_SECONDS = 3.5  # From a takeover, how long status waits for the inventories. A receiver times out after 3.
 
 
 def list_busy_worker_ids(state: State, runs: Iterable[Run]) -> set[str]:
@@ -79,6 +82,9 @@ class Observer:
         self._next_sample_time = 0.0
         self._recovery_deadline = 0.0
         self._recovery_position = Position()
+        self._takeover_time = 0.0
+        self._takeover_position: Position | None = None
+        self._has_counted_copies = False
         self._busy_worker_counts: dict[str | None, int] = {}  # By processor, at the last sample.
         self._open_lease_seconds: dict[int, float] = {}  # By run id, at the last sample.
         self._first_new_run_id = 0  # Runs from this id on were created after the last outage.
@@ -93,12 +99,30 @@ class Observer:
         self._recovery_deadline = self._state.clock.service + RECOVERY_SECONDS
         self._recovery_position = self._state.batches.position
         self._first_new_run_id = self._state.next_id
+        if self._takeover_position is None:
+            self._takeover_time, self._takeover_position = self._state.clock.service, self._recovery_position
+
+    @property
+    def is_counting_copies(self) -> bool:
+        return self._state.clock.service < self._takeover_time + COPY_COUNT_SECONDS
+
+    def are_copies_counted(self, run: Run) -> bool:
+        """Whether the records that the takeover has loaded are assessed. Later ones were just acknowledged."""
+        self._check_inventories()
+        return self._has_counted_copies or run.info.frame_set_id >> ID_COUNTER_BITS == self._state.head.position.epoch
+
+    def _check_inventories(self) -> None:
+        locations, position = self._state.locations, self._takeover_position
+        if not self._has_counted_copies and position is not None and locations.has_inventories_since(position):
+            locations.settle_records()
+            self._has_counted_copies = True
 
     def sample_state(self) -> None:
         state, now = self._state, self._state.clock.service
         if now < self._next_sample_time:
             return
         self._next_sample_time = now + SAMPLE_INTERVAL
+        self._check_inventories()
         if not self.is_recovering:
             self._confirmed_down_nodes = self._list_silent_nodes()
             self._confirmed_members = dict(self._store_status.members)
@@ -136,7 +160,7 @@ class Observer:
         return Sample(
             sample_time=self._state.clock.service,
             frame_extent=run.frame_set.extent,
-            sender_extent=get_sender_extent(run.frame_set, list_open_sessions(run.frame_set)),
+            sender_extent=get_sender_extent(list_open_sessions(run.frame_set)),
             saved_frame_count=len(run.frame_set.saved),
             failed_frame_count=sum(map(len, run.frame_set.failures.values())),
             ready_wedge_count=len(run.ready),
@@ -244,6 +268,7 @@ class Observer:
         now = self._state.clock.service
         final_classes, overdue_classes = self.classify_missing_frames(run)
         status.blocking_frames = list_gaps(final_classes, 0, LIST_LIMIT)
+        self._describe_adoption(run.frame_set, status)
         if run.is_drained:
             return
         history = self._get_history(run)
@@ -265,8 +290,13 @@ class Observer:
             status.newly_failing_wedge_count = max(len(run.failing) - history.last_result_sample.failing_wedge_count, 0)
         status.idle_seconds = 0.0 if run.leased else now - run.idle_start_time
         status.oldest_lease = self._find_oldest_lease(run)
-        status.lost_sender_count = len(list_unclosed_sessions(run.frame_set))
-        status.sealing_receivers = self._list_sealing_receivers(run.frame_set)
+        status.lost_sender_count = len(list_lost_sessions(run.frame_set))
+        status.silent_sender_count = sum(
+            self._sessions.is_silent(record) and bool(self._state.connection_counts[record.client_id])
+            for record in run.frame_set.awaited_sessions.values()
+            if not run.frame_set.is_closed
+        )
+        status.has_partitions = is_partitioned(run.frame_set)
         status.is_recovering = self.is_recovering and run.run_id < self._first_new_run_id
         if status.is_recovering:
             status.eta_seconds = None
@@ -286,10 +316,25 @@ class Observer:
         age_seconds = self._state.clock.service - oldest.start_time
         return LeaseStatus(oldest.wedge.wedge_index, oldest.terms.worker_id, age_seconds)
 
-    def _list_sealing_receivers(self, frame_set: FrameSet) -> list[str] | None:
-        for session_id, record in frame_set.active_sessions.items():
-            session = self._sessions.active[session_id]
-            elapsed = self._state.clock.service - session.contact_time
-            if record.state == SessionState.SEALING and elapsed >= SLOW_SEALING_SECONDS:
-                return [receiver.info.name for receiver in self._sealer.list_unanswered_receivers(session)]
-        return None
+    def _describe_adoption(self, frame_set: FrameSet, status: RunStatus) -> None:
+        """Name the receivers and frames for which a seal, a finish or an exclusion of gaps has waited too long."""
+        sessions, now = self._sessions, self._state.clock.service
+        overdue_sessions = [
+            session
+            for session in map(sessions.active.__getitem__, frame_set.active_sessions)
+            if session.record.state == SessionState.SEALING and now - session.contact_time >= SLOW_SEALING_SECONDS
+        ]
+        if overdue_sessions:
+            receivers = self._sealer.list_unanswered_receivers(overdue_sessions[0])
+            frames = bitmaps.compute_union(map(self._sealer.find_blocking_frames, overdue_sessions))
+        elif status.saved_frame_count != status.frame_count and sessions.has_forgotten_frames(frame_set):
+            receivers = self._state.locations.list_absent_receivers()
+            if self.is_recovering or (not receivers and sessions.awaits_forgotten_frames(frame_set)):
+                return
+            frames = self._sealer.find_unadopted_frames(frame_set) - frame_set.saved
+            frames |= sessions.find_quarantined_forgotten_frames(frame_set)
+        else:
+            return
+        status.sealing_receivers = [receiver.info.name for receiver in receivers]
+        status.unadopted_frame_count = len(frames)
+        status.unadopted_frames = list_gaps([GapClass.create(UNADOPTED_REASON, True, frames)], 0, LIST_LIMIT)

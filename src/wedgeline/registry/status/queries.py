@@ -94,6 +94,8 @@ class RunQueries:
         run = self._state.get_run(request.run_id)
         if not run.is_drained and self._state.clock.monotonic < call.deadline:
             return Topic(TopicKind.DRAINED, run.run_id)
+        if self._reporter.awaits_copy_count(run):
+            return INVENTORY_TOPIC
         unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
         if request.gap_limit and self._state.lost_results.is_awaited(run):
             return Topic(TopicKind.PACKED_PART)

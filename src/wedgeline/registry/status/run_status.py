@@ -2,7 +2,7 @@
 
 import itertools
 
-from wedgeline.health.run_rules import assess_run
+from wedgeline.health.run_rules import assess_run, has_unreadable_data
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import sort_groups
 from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, FailingWedge, RunStatus
@@ -42,6 +42,11 @@ class RunReporter:
         }
         return [GapClass.create(reason, False, frames) for reason, frames in frames_by_reason.items() if frames]
 
+    def awaits_copy_count(self, run: Run) -> bool:
+        """Whether a status call should wait, because it would soon know if the finished `run` has lost records."""
+        is_finished = run.frame_set.record.frame_count is not None
+        return is_finished and self._observer.is_counting_copies and not self._observer.are_copies_counted(run)
+
     def count_workers(self, processor: str | None) -> int:
         """Count worker ids, because a slot claims its next wedge while it commits the last. None: of all processors."""
         runs = self._state.runs.values() if processor is None else self._state.list_undrained_runs(processor)
@@ -72,6 +77,7 @@ class RunReporter:
     def describe_run(self, run: Run, gap_limit: int) -> RunStatus:
         frame_set, info, locations = run.frame_set, run.info, self._state.locations
         now = self._state.clock.monotonic
+        are_copies_counted = self._observer.are_copies_counted(run)
         series_list = locations.list_series(info.frame_set_id) + locations.list_series(run.run_id)
         for series in series_list:
             locations.assess_series(series)
@@ -84,6 +90,7 @@ class RunReporter:
         wedge_count = run.wedge_count
         blocking_frames = frame_set.find_final_gaps() - run.find_optional_frames()
         lost_result_count, lost_result_wedges = self._state.lost_results.find_wedges(run)
+        lost_frames = locations.find_lost_frames(info.frame_set_id) | copies.find_lost_frames()
         exclusions = run.classify_exclusions()
         frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
         status = RunStatus(
@@ -95,7 +102,9 @@ class RunReporter:
             creation_time=run.record.creation_time,
             is_finished=frame_set.record.frame_count is not None,
             is_drained=run.is_drained,
-            is_complete=run.is_drained and not blocking_frames and not lost_result_count,
+            is_complete=False,
+            are_copies_counted=are_copies_counted,
+            required_lost_frame_count=len(lost_frames - run.excluded),
             is_packed=run.is_packed,
             finish_reason=frame_set.record.finish_reason,
             frame_count=frame_set.record.frame_count,
@@ -160,6 +169,7 @@ class RunReporter:
             lacks_archived_objects=copies.lacks_objects(run.run_id),
             uncounted_record_count=sum(len(locations.unsettled.get(series, ())) for series in series_list),
         )
+        status.is_complete = run.is_drained and not blocking_frames and not has_unreadable_data(status)
         self._observer.add_observations(run, status)
         status.findings += self._observer.defects
         assess_run(status, self._observer.describe_storage(status.findings))

@@ -1,0 +1,77 @@
+"""`finish` and completeness with real senders and receivers."""
+
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import wedgeline
+from tests.support import wait_until
+
+SENDER_SOURCE = """
+import os, signal, sys, wedgeline
+
+with wedgeline.connect(sys.argv[1]) as client, client.get_run("run").open_sender() as sender:
+    sender.send_frames(0, [b"frame"] * 100)
+    sender.flush()
+    print("saved", flush=True)
+    input()
+    sender.send_frames(100, [b"frame"] * 150)
+    os.kill(os.getpid(), signal.SIGSTOP)
+"""
+
+
+def commit_results(client, processor, wedge_count):
+    frame_count = 0
+    for _ in range(wedge_count):
+        lease = client.claim_wedge(processor, timeout=60, lease_duration=60)
+        frame_count += sum(1 for _ in lease.iter_frames())
+        lease.commit(b"result")
+    return frame_count
+
+
+def test_finish_inside_the_block_of_a_sender_excludes_no_buffered_frame(client):
+    run = client.create_run("finish-inside-block", "finish-inside-block", on_gap="exclude")
+    with run.open_sender() as sender:
+        sender.send_frames(0, [bytes(200_000)] * 500)
+        run.finish()
+    assert run.get_status().excluded_frame_count == 0
+    assert commit_results(client, run.processor, 5) == 500
+    assert run.wait_until_complete(60).is_complete
+
+
+def test_finish_waits_for_the_buffer_of_a_paused_sender(cluster):
+    with wedgeline.connect(cluster.config_path) as client, ThreadPoolExecutor() as executor:
+        run = client.create_run("run", "processor")
+        command = [sys.executable, "-c", SENDER_SOURCE, cluster.config_path]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as sender:
+            try:
+                assert sender.stdout.readline() == "saved\n"
+                print(file=sender.stdin, flush=True)
+                wait_until(lambda: run.get_status().silent_sender_count, 60)
+                finish = executor.submit(run.finish, timeout=120)
+                with pytest.raises(wedgeline.UnavailableError, match="is not finished after"):
+                    run.finish(timeout=2)
+                sender.send_signal(signal.SIGCONT)
+                finish.result()
+                assert sender.wait(60) == 0
+            finally:
+                sender.kill()
+        assert commit_results(client, "processor", 3) == 250
+        assert run.wait_until_complete(60).frame_count == 250
+
+
+def test_wait_until_complete_raises_for_lost_frames(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        with run.open_sender() as sender:
+            sender.send_frames(0, [b"frame"] * 10)
+        run.finish()
+        for index in range(3):
+            cluster.signal_node(f"receiver-{index}", signal.SIGKILL)
+        wait_until(lambda: run.get_status().lost_frame_count == 10)
+        with pytest.raises(wedgeline.IncompleteRunError, match="no reachable copy of frames 0-9"):
+            run.wait_until_complete(0)
+        assert not run.wait_until_complete(60, allow_gaps=True).is_complete

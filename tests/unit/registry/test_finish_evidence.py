@@ -1,0 +1,399 @@
+"""A run is finished, drained and complete only on evidence, or on an operator's explicit decision."""
+
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from tests.unit.registry.harness import create_rows
+from tests.unit.registry.test_forgotten_frames import recover_from
+from wedgeline.cli.status import get_exit_status
+from wedgeline.errors import InvalidRequestError, SessionSealedError, UnavailableError
+from wedgeline.protocol import control
+from wedgeline.protocol.placement import Partition
+from wedgeline.protocol.records import Series, decode_bitmap, pack_rows
+
+LONG_WAIT = 100  # Seconds. It exceeds every timeout of sealing and of the adoption after a recovery.
+
+
+def list_gaps(status):
+    return [(gap.first_frame, gap.last_frame, gap.is_pending) for gap in status.gaps]
+
+
+def list_problems(status):
+    return [finding.summary for finding in status.findings if finding.is_problem]
+
+
+def create_failures(numbers):
+    return [control.FailedFrames(BitMap(numbers).serialize(), "refused")]
+
+
+def start_sender(harness, run, saved_frames, frame_extent, partition=None):
+    sender = harness.create_client()
+    session_id = sender.open_session(run, partition)
+    harness.store_frames(run, session_id, saved_frames)
+    sender.report_frames(session_id, saved_frames, frame_extent=frame_extent)
+    return sender, session_id
+
+
+def format_reopen(sender, run, session_id, partition=None, **fields):
+    fields = {"unreported_frames": BitMap().serialize(), "frame_set_id": run.frame_set_id} | fields
+    return replace(sender.format_open(run, partition, session_id), **fields)
+
+
+def finish_during_send(harness, client, run, sender, session_id, **fields):
+    finish = client.send(control.FinishRun(run.run_id, None, **fields))
+    sender.confirm_reports(session_id)
+    harness.wait_until(lambda: finish.reply)
+    assert finish.get_reply() == control.Done()
+
+
+# The frame count
+
+
+def test_buffered_frames_of_a_crashed_sender_are_gaps_after_a_takeover(harness, admin, run):
+    sender, _ = start_sender(harness, run, range(10), 20)
+    sender.disconnect()
+    harness.advance_time(5)
+    harness.restart_coordinator()
+    with pytest.raises(InvalidRequestError, match="frame 19 in its buffer"):
+        admin.finish_run(run, 10)
+    admin.finish_run(run)
+    assert list_gaps(admin.get_status(run)) == [(10, 19, False)]
+
+
+def test_failure_of_the_highest_frame_does_not_hide_the_buffered_ones(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 21)
+    sender.report_frames(session_id, failures=create_failures([20]))
+    with pytest.raises(InvalidRequestError, match="frame 19 in its buffer"):
+        admin.finish_run(run, 10)
+
+
+def test_frames_that_an_aborted_sender_has_failed_are_gaps(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", 20, create_failures(range(10, 20))))
+    admin.finish_run(run)
+    assert [(gap.first_frame, gap.last_frame, gap.reason) for gap in admin.get_status(run).gaps] == [
+        (10, 19, "refused")
+    ]
+
+
+def test_close_covers_the_session_of_an_unanswered_request(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 20)
+    request = format_reopen(sender, run, session_id)
+    sender.wait_for_reply(request)
+    sender.call(control.CloseSender(run.frame_set_id, session_id, request.request_key, 20))
+    with pytest.raises(SessionSealedError, match="has closed"):
+        sender.call(format_reopen(sender, run, session_id))
+    admin.finish_run(run)
+    assert list_gaps(admin.get_status(run)) == [(10, 19, False)]
+
+
+@pytest.mark.parametrize("ending", ["resumes", "dies", "force"])
+def test_derived_frame_count_waits_for_a_paused_sender(harness, admin, run, ending):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    finish = admin.send(control.FinishRun(run.run_id, None))
+    harness.advance_time(LONG_WAIT)
+    assert finish.reply is None
+    assert "`wedgeline run finish run --force`" in " ".join(list_problems(admin.get_status(run)))
+    if ending == "resumes":
+        sender.report_frames(sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=25)).session_id)
+    elif ending == "dies":
+        sender.disconnect()
+    else:
+        admin.finish_run(run, force=True)
+    harness.wait_until(lambda: finish.reply)
+    status = admin.get_status(run)
+    assert (status.frame_count, status.is_frame_count_uncertain) == (
+        25 if ending == "resumes" else 10,
+        ending == "force",
+    )
+
+
+def test_sender_that_was_presumed_dead_is_awaited_after_its_next_report(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    sender.disconnect()
+    harness.advance_time(5)
+    with pytest.raises(SessionSealedError):
+        sender.report_frames(session_id, frame_extent=20)
+    admin.finish_run(run, 20)
+    assert list_gaps(admin.get_status(run)) == [(10, 19, True)]
+
+
+@pytest.mark.parametrize("fields", [{}, {"stopped_early": True}, {"frame_count": 6}])
+def test_finish_waits_for_a_paused_partition_of_the_same_client(harness, admin, run, fields):
+    partition = Partition(1, 2)
+    sender, session_id = start_sender(harness, run, [1], 2, partition)
+    sender.report_frames(sender.open_session(run, Partition(0, 2)), [0, 2, 4], is_final=True)
+    harness.advance_time(15)
+    sender.finish_run(run, **fields)
+    assert admin.get_status(run).is_finish_pending
+    session_id = sender.wait_for_reply(format_reopen(sender, run, session_id, partition, is_idle=True)).session_id
+    harness.advance_time(1)
+    sender.report_frames(session_id, [3, 5], is_final=True)
+    harness.advance_time(1)
+    status = admin.get_status(run)
+    assert (status.frame_count, status.saved_frame_count) == (6, 6)
+
+
+def test_stored_frame_count_grows_to_cover_frames_that_fail_later(harness, admin, run):
+    sender, session_id = start_sender(harness, run, [1], 2, Partition(1, 2))
+    admin.finish_run(run, 2)
+    sender.report_frames(session_id, failures=create_failures([3]), frame_extent=4, is_final=True)
+    harness.advance_time(1)
+    assert admin.get_status(run).frame_count == 4
+
+
+def test_sender_of_a_deleted_run_continues_for_its_reprocessed_run(harness, admin, run):
+    successor = admin.create_run("second", source=run)
+    sender, session_id = start_sender(harness, run, range(5), 10)
+    admin.call(control.DeleteRun(run.run_id, force=True))
+    sender.report_frames(sender.wait_for_reply(format_reopen(sender, run, session_id)).session_id, range(5, 10))
+    assert admin.get_status(successor).saved_frame_count == 10
+
+
+# Frames that may have been acknowledged
+
+
+def quarantine_frame(harness, run, session_id, number):
+    for receiver in harness.receivers[:2]:
+        receiver.quarantined[Series(run.frame_set_id, session_id)] = BitMap([number])
+    harness.advance_time(1)
+
+
+@pytest.mark.parametrize("is_receiver_down", [False, True])
+def test_unreadable_frame_stays_pending_until_force_makes_it_a_gap(harness, admin, run, is_receiver_down):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    quarantine_frame(harness, run, session_id, 10)
+    sender.disconnect()
+    if is_receiver_down:
+        harness.receivers[0].stop()
+    harness.advance_time(LONG_WAIT)
+    harness.restart_coordinator()
+    admin.send(control.FinishRun(run.run_id, None))
+    harness.advance_time(LONG_WAIT)
+    status = admin.get_status(run)
+    assert (list_gaps(status), status.is_drained) == ([] if is_receiver_down else [(10, 10, True)], False)
+    assert "1 frame (10) and any later ones, use `wedgeline run finish run --force`" in admin.get_status(run).summary
+    admin.finish_run(run, force=True)
+    assert list_gaps(admin.get_status(run)) == [(10, 10, False)]
+    harness.store_frames(run, session_id, [10], holders=[1])
+    harness.wait_until(lambda: admin.get_status(run).saved_frame_count == 11)
+
+
+def test_finish_waits_while_the_only_copy_is_quarantined_on_a_receiver_that_is_down(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    quarantine_frame(harness, run, session_id, 10)
+    harness.receivers[1].quarantined = {}
+    harness.receivers[1].start(is_wiped=True)
+    sender.disconnect()
+    harness.advance_time(LONG_WAIT)
+    harness.receivers[0].stop()
+    harness.restart_coordinator()
+    finish = admin.send(control.FinishRun(run.run_id, None))
+    harness.advance_time(LONG_WAIT)
+    assert finish.reply is None
+    harness.receivers[0].start()
+    harness.wait_until(lambda: finish.reply)
+    assert admin.get_status(run).frame_count == 11
+
+
+def test_unreadable_frame_that_its_sender_lists_is_saved_and_counted_as_lost(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 11)
+    quarantine_frame(harness, run, session_id, 10)
+    fields = {"unreported_frames": BitMap([10]).serialize(), "unreported_table": pack_rows(create_rows([10]))}
+    opened = sender.wait_for_reply(format_reopen(sender, run, session_id, **fields))
+    assert 10 in decode_bitmap(opened.saved_frames)
+    harness.wait_until(lambda: admin.get_status(run).lost_frame_count == 1)
+
+
+@pytest.mark.parametrize(("restarted_index", "is_pending"), [(0, False), (1, True)])
+def test_single_copy_on_full_disks_blocks_only_if_another_domain_may_have_lost_it(
+    harness, admin, run, restarted_index, is_pending
+):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    for receiver in harness.receivers:
+        receiver.accepts_repair = False
+    harness.store_frames(run, session_id, [10], holders=[0])
+    harness.receivers[restarted_index].stop()
+    harness.receivers[restarted_index].start()
+    sender.disconnect()
+    admin.finish_run(run)
+    harness.advance_time(LONG_WAIT)
+    assert list_gaps(admin.get_status(run)) == [(10, 10, is_pending)]
+    admin.finish_run(run, force=True)
+    assert list_gaps(admin.get_status(run)) == [(10, 10, False)]
+
+
+def test_repeats_of_one_report_do_not_clear_a_suspected_disk_loss(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    position = sender.seen_position
+    harness.receivers[1].stop()
+    harness.receivers[1].start()
+    for _ in range(30):
+        harness.advance_time(0.5)
+        sender.report_frames(session_id, receipt_position=position)
+    harness.receivers[2].stop()
+    sender.disconnect()
+    finish = admin.send(control.FinishRun(run.run_id, None))
+    harness.advance_time(LONG_WAIT)
+    assert finish.reply is None
+    admin.finish_run(run, force=True)
+    status = admin.get_status(run)
+    assert (status.frame_count, status.is_frame_count_uncertain, get_exit_status(status)) == (10, True, 3)
+
+
+@pytest.mark.parametrize("force", [False, True])
+def test_finish_waits_for_the_second_copy_of_forgotten_frames(harness, admin, run, force):
+    admin.save_frames(run, range(10))
+    snapshot = dict(harness.store.values)
+    admin.save_frames(run, range(10, 25))
+    harness.receivers[1].stop()
+    harness.receivers[2].accepts_repair = False
+    recover_from(harness, snapshot)
+    finish = admin.send(control.FinishRun(run.run_id, None))
+    harness.advance_time(LONG_WAIT)
+    assert finish.reply is None
+    assert "receiver-1" in (summary := admin.get_status(run).summary)
+    assert "15 frames (10-24)" in summary
+    if force:
+        admin.finish_run(run, force=True)
+        assert list_gaps(admin.get_status(run)) == [(10, 24, False)]
+    harness.receivers[1].start()
+    harness.wait_until(lambda: finish.reply and admin.get_status(run).saved_frame_count == 25)
+    assert admin.get_status(run).frame_count == 25
+
+
+# Draining
+
+
+@pytest.mark.parametrize("on_gap", ["wait", "exclude"])
+@pytest.mark.parametrize("stopped_early", [False, True])
+def test_buffered_frames_stay_pending_after_a_finish(harness, admin, on_gap, stopped_early):
+    run = admin.create_run(on_gap=on_gap)
+    sender, session_id = start_sender(harness, run, [], 20)
+    finish_during_send(harness, sender, run, sender, session_id, stopped_early=stopped_early)
+    harness.restart_coordinator()
+    sender.connect()
+    harness.advance_time(LONG_WAIT)
+    assert not decode_bitmap(admin.wait_for_reply(control.ExcludeFrames(run.run_id, None, "missing")).frames)
+    status = admin.get_status(run)
+    assert (list_gaps(status), status.is_drained, status.excluded_frame_count) == ([(0, 19, True)], False, 0)
+    assert not admin.call(control.ListResults(run.run_id, 0)).is_drained
+    session_id = sender.wait_for_reply(format_reopen(sender, run, session_id)).session_id
+    harness.store_frames(run, session_id, range(20))
+    sender.report_frames(session_id, range(20), is_final=True)
+    admin.complete_wedges()
+    status = admin.get_status(run)
+    assert (status.is_complete, status.completed_wedge_count) == (True, 2)
+
+
+@pytest.mark.parametrize("ending", ["idle", "closes", "dies", "replaced", "force"])
+def test_run_drains_once_its_sender_has_no_frames_to_deliver(harness, admin, run, ending):
+    sender, session_id = start_sender(harness, run, [], 5)
+    finish_during_send(harness, admin, run, sender, session_id)
+    harness.advance_time(15)
+    assert not admin.get_status(run).is_drained
+    if ending == "idle":
+        assert sender.call(format_reopen(sender, run, session_id, is_idle=True)) == control.Done()
+    elif ending == "closes":
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
+    elif ending == "dies":
+        sender.disconnect()
+    elif ending == "replaced":
+        admin.save_frames(run, [])
+    else:
+        admin.finish_run(run, force=True)
+    harness.wait_until(lambda: admin.get_status(run).is_drained)
+    assert list_gaps(admin.get_status(run)) == [(0, 4, False)]
+
+
+def test_failed_frames_that_are_buffered_again_are_pending_and_not_excluded(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(5), 10)
+    sender.report_frames(session_id, failures=create_failures([5, 6, 8, 9]))
+    requests = control.ExcludeFrames(run.run_id, None, "missing"), control.GetRunStatus(run.run_id, 10)
+    exclusion, status = map(admin.send, requests)
+    sender.confirm_reports(session_id, retried_frames=BitMap([8, 9]).serialize())
+    assert list(decode_bitmap(exclusion.get_reply().frames)) == [5, 6]
+    assert list_gaps(status.get_reply().status) == [(5, 6, False), (7, 7, True), (8, 9, True)]
+    with pytest.raises(InvalidRequestError, match="frame 9 in its buffer"):
+        admin.finish_run(run, 8)
+
+
+def test_request_of_an_idle_sender_is_never_parked(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(5), 5)
+    with pytest.raises(UnavailableError, match="cannot open a sender session yet"):
+        sender.call(format_reopen(sender, run, session_id, is_idle=True))
+
+
+def test_finish_takes_effect_after_a_sealed_partition_has_closed(harness, admin, run):
+    senders = [start_sender(harness, run, [index], index + 1, Partition(index, 2)) for index in range(2)]
+    harness.advance_time(15)
+    for sender, session_id in senders:
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
+    harness.restart_coordinator()
+    admin.finish_run(run)
+    assert admin.get_status(run).frame_count == 2
+
+
+# Completeness and health
+
+
+def complete_run(admin, run):
+    admin.save_frames(run, range(10), holders=(1, 2))
+    admin.finish_run(run)
+    admin.complete_wedges()
+    assert admin.get_status(run).is_complete
+
+
+def test_run_with_lost_frames_is_not_complete(harness, admin, run):
+    complete_run(admin, run)
+    for receiver in harness.receivers[1:]:
+        receiver.stop()
+    harness.wait_until(lambda: admin.get_status(run).lost_frame_count)
+    status = admin.get_status(run)
+    assert (status.lost_result_count, status.is_drained, status.is_complete, get_exit_status(status)) == (
+        0,
+        True,
+        False,
+        3,
+    )
+
+
+def test_run_is_not_complete_until_a_new_coordinator_has_counted_its_copies(harness, admin, run):
+    complete_run(admin, run)
+    for receiver in harness.receivers:
+        receiver.stop()
+    harness.restart_coordinator()
+    cluster = admin.get_cluster_status()
+    assert (cluster.runs[0].is_complete, cluster.runs[0].findings[0].title) == (False, "Recovering")
+    for _ in range(100):
+        assert not any(status.is_complete for status in admin.get_cluster_status().runs)
+        harness.advance_time(0.1)
+    assert admin.get_status(run).lost_result_count == 1
+
+
+def test_status_of_an_intact_run_is_complete_directly_after_a_takeover(harness, admin, run):
+    complete_run(admin, run)
+    harness.restart_coordinator()
+    assert admin.get_status(run).is_complete
+
+
+@pytest.mark.parametrize("expected_frame_count", [None, 6])
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_status_names_the_command_that_ends_the_wait_for_a_partition(harness, admin, has_crashed, expected_frame_count):
+    run = admin.create_run(expected_frame_count=expected_frame_count)
+    if has_crashed:
+        start_sender(harness, run, [1], 2, Partition(1, 2))[0].disconnect()
+    admin.report_frames(start_sender(harness, run, [0, 2], 3, Partition(0, 2))[1], is_final=True)
+    admin.finish_run(run)
+    harness.advance_time(15)
+    option = "--frame-count 6" if expected_frame_count else "--stopped-early"
+    assert f"`wedgeline run finish run {option}`" in list_problems(admin.get_status(run))[0]
+    admin.finish_run(run, expected_frame_count, stopped_early=not expected_frame_count)
+    assert admin.get_status(run).frame_count == (expected_frame_count or 3)
+
+
+def test_crashed_sender_needs_a_person(harness, admin, run):
+    start_sender(harness, run, range(5), 5)[0].disconnect()
+    harness.advance_time(10)
+    assert "`wedgeline run finish run`" in admin.get_cluster_status().problems[0]
