@@ -129,6 +129,15 @@ def test_add_receiver_keeps_comments_and_picks_unused_ports(directory):
     assert path.read_text() == text
 
 
+def test_add_receiver_never_reuses_the_name_of_a_removed_one(directory):
+    path = directory / "cluster.toml"
+    run_cli("cluster", "add-receiver", "daq3:/c", cluster=path)
+    path.write_text(path.read_text().rpartition("[[receiver]]")[0])
+    result = run_cli("cluster", "add-receiver", "daq4:/c", "--name", "receiver-2", cluster=path, expected_status=2)
+    assert "has been removed" in result.stderr
+    assert "Added receiver-3." in run_cli("cluster", "add-receiver", "daq4:/c", cluster=path).stdout
+
+
 def test_issue_certificate_names_a_new_registry_host(directory):
     path = directory / "cluster.toml"
     path.write_text(path.read_text().replace("ctl2", "ctl9"))

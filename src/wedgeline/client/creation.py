@@ -103,7 +103,8 @@ def register_run(
     """
 
     def reserve_run(name: str, payloads: Mapping[str, Payload], has_stages: bool = False) -> control.RunReservation:
-        return registry.call(control.ReserveRun(name, len(payloads), has_stages), control.RunReservation, timeout)
+        reservation = control.ReserveRun(name, len(payloads), has_stages, reserves_frame_set_id=bool(payloads))
+        return registry.call(reservation, control.RunReservation, timeout)
 
     def store_attachments(ids: control.RunReservation, payloads: Mapping[str, Payload]) -> dict[str, ObjectPointer]:
         return {

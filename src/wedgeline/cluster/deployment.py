@@ -126,10 +126,15 @@ def add_receiver(config_path: Path, location_text: str, name: str | None, listen
         raise InvalidRequestError(f"{config_path} is a worker's file; pass cluster.toml")
     nodes = [*config.registry_nodes, *config.receivers]
     names = {node.name for node in nodes}
+    removed_names = layout.record_receiver_names(config_path) - names
+    if name in removed_names:
+        raise InvalidRequestError(f"{name} was the name of a receiver that has been removed; choose another --name")
+    names |= removed_names
     name = name or next(
         name for index in itertools.count(len(config.receivers)) if (name := f"receiver-{index}") not in names
     )
     planner = _NodePlanner(min(node.port for node in nodes), listen_host)
     planner.reserve_existing(config)
     layout.append_receiver(config_path, planner.plan_receiver(name, parse_location(location_text)))
+    layout.record_receiver_names(config_path)
     return name

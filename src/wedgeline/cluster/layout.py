@@ -16,6 +16,7 @@ ADMIN_CREDENTIAL_FILE = "admin.key"
 WORKER_CREDENTIAL_FILE = "worker.key"
 TLS_DIRECTORY = "tls"
 BOOTSTRAP_MARKER = "bootstrap"
+RECEIVER_NAMES_FILE = "receiver-names"
 
 REGISTRY_PORT_KEYS = ("port", "etcd_client_port", "etcd_peer_port", "guard_port", "metrics_port")
 RECEIVER_PORT_KEYS = ("port", "metrics_port")
@@ -57,6 +58,15 @@ def append_receiver(config_path: Path, receiver: Table) -> None:
     text = config_path.read_text(encoding="utf-8-sig") + format_config({"receiver": [receiver]})
     validate_config_text(config_path.parent, text)
     write_file(config_path, text, config_path.stat().st_mode & 0o777)
+
+
+def record_receiver_names(config_path: Path) -> set[str]:
+    """Return every name that the cluster file has had at a call. A retired name stays unusable after its removal."""
+    path = config_path.with_name(RECEIVER_NAMES_FILE)
+    names = set(path.read_text().split()) if path.exists() else set()
+    names |= {receiver.name for receiver in load_config(config_path).receivers}
+    write_file(path, "".join(f"{name}\n" for name in sorted(names)))
+    return names
 
 
 def format_config(document: Table) -> str:

@@ -150,7 +150,10 @@ def _check_receivers(config: ClusterConfig, credential: Credential) -> Iterator[
 
 def _check_receiver(node: NodeConfig, credential: Credential, state: ReceiverState | None) -> Iterator[Finding]:
     if state == ReceiverState.RETIRED:
-        yield Finding(node.name, "ok", "retired")
+        # A new receiver that has been given this name does not start serving.
+        reports = probes.probe_nodes(probes.get_receiver_report, [node], credential).values()
+        problem = next((report.health.problem for report in reports if not report.is_serving), None)
+        yield Finding(node.name, "error" if problem else "ok", problem or "retired")
         return
     try:
         report = probes.get_receiver_report(node, credential, timeout=probes.COMMAND_TIMEOUT)

@@ -30,6 +30,7 @@ def is_cluster_directory(directory: Path) -> bool:
 
 def write_role_directories(directory: Path) -> None:
     """Create or update them from the files in the cluster directory `directory`."""
+    layout.record_receiver_names(directory / layout.CONFIG_FILE)
     for role, names in _ROLE_FILES.items():
         role_directory = get_role_directory(directory, role)
         for name in names:

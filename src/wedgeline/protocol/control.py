@@ -140,13 +140,16 @@ class ReserveRun(Message, frozen=True):
     name: str
     attachment_count: Count
     has_stages: bool = False
+    reserves_frame_set_id: bool = (
+        False  # Its id then follows the attachments', which shows a restored registry their run.
+    )
 
 
 class RunReservation(Message, frozen=True):
     run_id: int
     object_ids: list[int]
     primaries: list[str]
-    frame_set_id: int | None = None  # With `has_stages`, because the id of a stage must be above that of its frame set.
+    frame_set_id: int | None = None  # Also with `has_stages`: the id of a stage must be above that of its frame set.
 
 
 def format_stage_run_name(parent_name: str, stage_name: str) -> str:
@@ -181,7 +184,7 @@ class CreateRun(RunRequest, frozen=True):
     non_hit_frames: bytes | None = None  # Roaring bitmap of frames of the source run, which the new run excludes.
     group_by: str | None = None
     stages: list[NewStage] = []  # Created in the same transaction. Not with `source_run_id`.
-    reserved_frame_set_id: Identifier | None = None  # From the reservation of a run with `stages`.
+    reserved_frame_set_id: Identifier | None = None  # From the reservation of a run with `stages` or `attachments`.
 
 
 class GetRun(Message, frozen=True):
@@ -928,6 +931,7 @@ class SyncReceiver(Message, frozen=True):
     boot_id: str = ""  # Of its kernel. Cloned hosts share /etc/machine-id, and containers have names of their own.
     has_configured_domain: bool = False
     archive: ArchiveRegistration | None = None  # The last one in a directive.
+    retired_names: list[str] = []  # Of all its directives. A restored registry retires them again.
     has_hung_disk: bool = False
 
 
@@ -969,6 +973,7 @@ class ReceiverDirective(Message, frozen=True):
     tasks: list[ReplicaTask] = []  # New tasks. One that the next message does not list has ended.
     disk_refusal: str | None = None  # Why the receiver must take no writes.
     archive: ArchiveRegistration | None = None  # To be stored before `tasks` start.
+    recovery_epoch: int = 0  # When it changes, earlier tombstones may have been undone.
 
 
 WorkerRequest = (

@@ -134,10 +134,12 @@ def test_final_report_in_the_snapshot_shows_that_a_version_was_not_acknowledged(
 def test_forgotten_runs_return_with_their_frames_and_attachments_and_can_be_deleted(harness, admin):
     snapshot = dict(harness.store.values)
     admin.save_frames(admin.create_run("plain"), range(3))
-    reservation = admin.call(control.ReserveRun("run", 1))
+    reservation = admin.call(control.ReserveRun("run", 1, reserves_frame_set_id=True))
     pointer = ObjectPointer.create(reservation.run_id, reservation.object_ids[0], b"geometry")
     harness.store_object(pointer)
-    run = admin.call(control.CreateRun(reservation.run_id, "run", "processor", 10, b"{}", {"geometry": pointer}))
+    admin.create_run("concurrent")  # Takes the next ids.
+    fields = {"attachments": {"geometry": pointer}, "reserved_frame_set_id": reservation.frame_set_id}
+    run = admin.call(control.CreateRun(reservation.run_id, "run", "processor", 10, b"{}", **fields))
     admin.save_frames(run, range(10))
     admin.complete_wedges()
     recover_from(harness, snapshot)
@@ -156,6 +158,24 @@ def test_forgotten_runs_return_with_their_frames_and_attachments_and_can_be_dele
     assert admin.call(control.ListRuns()).runs == []
     # The attachment is stored under a guessed id, so it may be that of another run.
     assert {series for receiver in harness.receivers for series in receiver.rows} == {pointer.series}
+
+
+@pytest.mark.parametrize("is_interleaved", [False, True])
+def test_forgotten_run_does_not_get_the_attachment_of_another(harness, admin, run, is_interleaved):
+    snapshot = dict(harness.store.values)
+    run_id = is_interleaved and admin.call(control.ReserveRun("dark", 0)).run_id
+    ids = admin.call(control.ReserveRun("corrected", 1, reserves_frame_set_id=True))
+    pointer = ObjectPointer.create(ids.run_id, ids.object_ids[0], b"geometry")
+    harness.store_object(pointer)
+    fields = {"source_run_id": run.run_id, "reserved_frame_set_id": ids.frame_set_id}
+    admin.call(control.CreateRun(ids.run_id, "corrected", "processor", 10, b"{}", {"geometry": pointer}, **fields))
+    run_id = run_id or admin.call(control.ReserveRun("dark", 0)).run_id
+    dark_run = admin.call(control.CreateRun(run_id, "dark", None, 10, b"{}", {}))
+    admin.save_frames(dark_run, range(3))
+    recover_from(harness, snapshot)
+    harness.advance_time(70)
+    runs = admin.call(control.ListRuns()).runs
+    assert [info.attachments for info in runs if info.frame_set_id == dark_run.frame_set_id] == [{}]
 
 
 def test_forgotten_result_is_not_an_orphan(harness, admin, run):

@@ -3,9 +3,10 @@
 The run is open and has no processor. Sealing adopts its frames, like those of any forgotten session. Its name, metadata
 and results are lost, but a user can read, export, reprocess and delete it.
 
-A run's id is issued directly before those of its attachments, and the id of its frame set follows when they are
-stored. The nearest forgotten collection below the frame set is therefore taken to be the run, and its first objects
-are kept as attachments.
+The nearest forgotten collection below the frame set is taken to be the run, which is a guess. Attachments are not
+guessed. One reservation issues the id of a run, those of its attachments, and then one for its frame set, even if it
+will need none. So if each id between a collection and the frame set is an object of that collection, all are from one
+reservation. Otherwise the run gets no attachments.
 """
 
 from typing import Any
@@ -141,17 +142,20 @@ class ForgottenRuns:
             run_id = state.allocate_id()
         origin, run_number = split_object_id(run_id)
         series = Series(run_id, origin)
-        numbers = bitmaps.create_range(run_number, run_number + min(frame_set_id - run_id, MAX_ATTACHMENT_COUNT + 1))
-        numbers &= bitmaps.compute_union(
+        is_adjacent = 0 < frame_set_id - run_id <= MAX_ATTACHMENT_COUNT + 1
+        numbers = BitMap(range(run_number + 1, run_number + frame_set_id - run_id) if is_adjacent else ())
+        held_numbers = bitmaps.compute_union(
             receiver.inventory.get(series, BitMap())
             for receiver in state.locations.receivers.values()
             if receiver.is_up
         )
+        if not numbers <= held_numbers:
+            numbers = BitMap()
         if undescribed := numbers - BitMap(self._attachments.get(series, ())):
             self.undescribed_attachments[series] = undescribed
             return
         pointers = self._attachments.pop(series, {})
-        attachments = {f"attachment-{number - run_number}": pointers[number] for number in sorted(pointers)}
+        attachments = {f"attachment-{number - run_number}": pointers[number] for number in numbers}
         name = format_recovered_name(frame_set_id)
         while name in state.runs_by_name:
             name += "+"

@@ -32,7 +32,7 @@ class RunRequests:
         self._validate_new_name(request.name)
         limits.validate_range("attachment count", request.attachment_count, 0, limits.MAX_ATTACHMENT_COUNT)
         run_id, *object_ids = [self._state.allocate_id() for _ in range(1 + request.attachment_count)]
-        frame_set_id = self._state.allocate_id() if request.has_stages else None
+        frame_set_id = self._state.allocate_id() if request.has_stages or request.reserves_frame_set_id else None
         return control.RunReservation(run_id, object_ids, self._state.list_active_receivers(), frame_set_id)
 
     def create_run(self, _: PendingCall, request: control.CreateRun) -> control.Reply:
@@ -128,11 +128,11 @@ class RunRequests:
         if not request.stages and frame_set_id is None:
             return
         limits.validate_stage_names([stage.name for stage in request.stages], request.processor)
-        if request.source_run_id is not None:
+        if request.stages and request.source_run_id is not None:
             raise InvalidRequestError(f"run {request.name} has a source_run_id, so it cannot have stages")
         ids = [request.run_id, frame_set_id or 0, *(stage.run_id for stage in request.stages)]
         is_used = frame_set_id in state.runs or frame_set_id in state.frame_sets or frame_set_id in state.tombstones
-        if is_used or not request.stages or ids != sorted(set(ids)):
+        if is_used or not (request.stages or request.attachments) or ids[1] >= state.next_id or ids != sorted(set(ids)):
             raise InvalidRequestError(f"the ids {ids} were not reserved for run {request.name}, its frames and stages")
         for stage in request.stages:
             name = control.format_stage_run_name(request.name, stage.name)
