@@ -340,12 +340,13 @@ class RunReader:
         return self._call(control.GetWedgeMap(self.info.run_id), control.WedgeMap, timeout).states
 
     def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[control.ResultList]:
-        after = convert_to_integer("after", after)
+        after, previous_token = convert_to_integer("after", after), None
         while True:
-            request = control.ListResults(self.info.run_id, after, MAX_WAIT_SECONDS if follow else 0)
+            request = control.ListResults(self.info.run_id, after, MAX_WAIT_SECONDS if follow else 0, previous_token)
             page = self._call(request, control.ResultList, timeout)
             if page.results or page.lost_count:
                 yield page
                 after += len(page.results) + page.lost_count
+                previous_token = page.results[-1].pointer.object_id if page.results else None
             elif page.is_drained or not follow:
                 return

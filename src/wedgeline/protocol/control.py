@@ -834,6 +834,7 @@ class ListResults(RunRequest, frozen=True):
     run_id: Identifier
     after: Count
     wait_seconds: WaitSeconds = 0
+    previous_token: Identifier | None = None  # Of the result at `after`. If a restore forgot it: `PreconditionError`.
 
 
 class ResultList(Message, frozen=True):

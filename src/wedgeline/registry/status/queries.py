@@ -3,7 +3,9 @@
 import numpy as np
 from pyroaring import BitMap
 
+from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control, limits
+from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.protocol.status import WedgeEvent, WedgeState
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.report_barrier import (
@@ -131,6 +133,7 @@ class RunQueries:
     def list_results(self, call: PendingCall, request: control.ListResults) -> control.Reply | Topic:
         """`is_drained` is set only on the page that holds the last result, or after it."""
         run = self._state.get_run(request.run_id)
+        self._validate_cursor(run, request)
         part_index, locations = run.find_cursor_part(request.after), self._state.locations
         if (
             part_index is not None
@@ -143,6 +146,21 @@ class RunQueries:
             return Topic(TopicKind.RESULT, run.run_id)
         is_last_page = request.after + len(wedges) >= len(run.completed)
         return control.ResultList(describe_results(self._state, run, wedges), run.is_drained and is_last_page)
+
+    def _validate_cursor(self, run: Run, request: control.ListResults) -> None:
+        """A restored registry gives the cursors of forgotten results to new ones. No token is accepted again."""
+        token, state = request.previous_token, self._state
+        if token is None or not request.after or token >> ID_COUNTER_BITS >= state.head.recovery_epoch:
+            return
+        part_index = run.find_cursor_part(request.after - 1)
+        if part_index is not None and state.locations.is_object_lost(run.parts.entries[part_index].part.pointer):
+            return
+        results = [wedge.result for wedge in run.list_committed(request.after - 1)[:1]]
+        if not any(result and result.pointer.object_id == token for result in results):
+            raise PreconditionError(
+                f"a registry restore has forgotten the result at cursor {request.after} of run {run.info.name}, and "
+                "wedges are computed again; discard the results that were read, and read them again from the start"
+            )
 
     def get_archived_objects(self, _: PendingCall, request: control.GetArchivedObjects) -> control.Reply:
         run = self._state.get_run(request.run_id)
