@@ -137,6 +137,13 @@ def test_script_that_is_edited_during_an_attempt_has_no_result_under_the_old_dig
     assert status.fingerprint != worker.list_events("started")[0]["fingerprint"]
 
 
+def test_slots_exceed_the_soft_descriptor_limit_and_their_programs_keep_it(pool):
+    run = pool.create_run(1)
+    start_script(pool, "ulimit -S -n", "--slots", 12, launcher=["sh", "-c", 'ulimit -S -n 40; exec "$@"', "sh"])
+    run.wait_until_complete(120)
+    assert bytes(run.get_result(0).payload) == b"40\n"
+
+
 def test_removed_scratch_directory_is_created_again(pool):
     worker = start_script(pool, "echo whole")
     worker.wait_for_events("no_work")

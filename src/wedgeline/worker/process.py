@@ -54,6 +54,7 @@ def _fork_child(socket_descriptor: int, output_descriptor: int) -> int:
         for descriptor in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, socket_descriptor}:
             with contextlib.suppress(OSError):  # One was that of the directory listing.
                 os.close(descriptor)
+        resource.setrlimit(resource.RLIMIT_NOFILE, _INHERITED_DESCRIPTOR_LIMITS)
         run_child(socket_descriptor)
     finally:
         os._exit(1)
@@ -68,7 +69,9 @@ def _spawn_child(socket_descriptor: int, output_descriptor: int) -> int:
         (os.POSIX_SPAWN_DUP2, socket_descriptor, new_descriptor),
     ]
     arguments = [sys.executable, "-P", "-m", run_child.__module__, str(new_descriptor)]
-    return os.posix_spawn(sys.executable, arguments, os.environ, file_actions=file_actions, setsid=True)
+    pid = os.posix_spawn(sys.executable, arguments, os.environ, file_actions=file_actions, setsid=True)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, _INHERITED_DESCRIPTOR_LIMITS)
+    return pid
 
 
 def _can_hide_signals(processor: messages.ProcessorSettings) -> bool:
@@ -120,7 +123,6 @@ class ChildProcess:
         finally:
             os.close(write_end)
         resources.callback(self._reap_process)
-        resource.prlimit(self._pid, resource.RLIMIT_NOFILE, _INHERITED_DESCRIPTOR_LIMITS)
         for descriptor in kill_descriptors:
             fcntl.fcntl(descriptor, fcntl.F_SETOWN, -self._pid)
             fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
