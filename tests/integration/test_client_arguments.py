@@ -141,3 +141,15 @@ def test_claim_with_a_request_key_waits_for_its_timeout_or_its_cancellation(clie
             time.sleep(0.05)
         assert claim.result() is None
     assert time.monotonic() - start_time < 120
+
+
+def test_each_reason_of_a_gap_is_shown_or_refused(client):
+    run = client.create_run("gap-reasons", None)
+    with run.open_sender() as sender:
+        for number in range(200):
+            sender.report_gaps([number], f"veto {number}")
+        with pytest.raises(wedgeline.InvalidRequestError, match="200 distinct reasons"):
+            sender.report_gaps([200], "veto 200")
+        sender.report_gaps([201], "veto 0")
+    reasons = {gap.first_frame: gap.reason for gap in run.get_status().gaps if gap.first_frame != 200}
+    assert reasons == {number: f"veto {number}" for number in range(200)} | {201: "veto 0"}

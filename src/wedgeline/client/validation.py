@@ -8,7 +8,6 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol.frame_numbers import convert_frame_numbers
 from wedgeline.protocol.limits import (
     MAX_COUNTER_COUNT,
-    convert_to_integer,
     validate_name,
     validate_range,
     validate_type,
@@ -21,7 +20,9 @@ def validate_counters(counters: Mapping[str, int]) -> dict[str, int]:
     validate_range("the number of counters", len(counters), 0, MAX_COUNTER_COUNT)
     for name, value in counters.items():
         validate_name("counter name", name)
-        validate_range(f"counter {name}", convert_to_integer(f"counter {name}", value), -(2**62), 2**62)
+        if not hasattr(value, "__index__"):
+            raise InvalidRequestError(f"counter {name} is {type(value).__name__}, expected an integer")
+        validate_range(f"counter {name}", value, -(2**62), 2**62)
     return {name: int(value) for name, value in counters.items()}
 
 

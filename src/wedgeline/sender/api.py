@@ -44,6 +44,7 @@ logger = logging.getLogger(__name__)
 # At 9.9 GB/s, every frame waits out a 0.25 s failover (2.5 GB) on top of 0.1 s of acknowledgment latency.
 DEFAULT_BUFFER_BYTES = 4 << 30
 DEFAULT_FRAME_TIMEOUT = 600.0  # A frame may be irreplaceable, so by default it outlasts the reboot of a host.
+MAX_GAP_REASON_COUNT = 200
 SHED_TIMEOUT = 2.0  # The thread of a closed sender may have ended.
 INTERRUPTS = (KeyboardInterrupt, SystemExit)  # What the handlers of SIGINT and SIGTERM raise.
 
@@ -92,6 +93,7 @@ class Sender:
         self._driver = SenderDriver(registry, run, partition, opened, buffer_bytes, is_blocking, frame_timeout)
         self._intake = self._driver.intake
         self._get_image_format = get_image_format
+        self._gap_reasons: set[str] = set()
         self._thread_state = threading.local()
         self._image_lock = threading.Lock()
         self._image_pipeline: ImagePipeline | None = None
@@ -181,6 +183,11 @@ class Sender:
         validate_type("reason", reason, str)
         encode_value(reason)
         numbers = convert_frame_numbers("frame_numbers", frame_numbers)
+        if reason not in self._gap_reasons and len(self._gap_reasons) >= MAX_GAP_REASON_COUNT:
+            raise InvalidRequestError(
+                f"this sender has reported {MAX_GAP_REASON_COUNT} distinct reasons, which is the limit; repeat one"
+            )
+        self._gap_reasons.add(reason)
         self._intake.post_event(events.GapsReported(numbers, reason))
 
     def shed_frames(self, byte_count: int) -> bool:

@@ -457,14 +457,14 @@ class SenderCore:
             self._expire_batches()
 
     def _expire_batches(self) -> None:
-        """Fail a batch that was sent `frame_timeout` ago, or that has waited that long in a queue that did not move."""
+        """Fail a batch that has waited for `frame_timeout`, if nothing was acknowledged in that time."""
         timeout = self._settings.frame_timeout
         limit = self._now - timeout
         error = errors.UnavailableError(f"not acknowledged in {timeout:g} s: {self.describe_delay()}")
-        for batch_id in [batch_id for batch_id, sent in self._in_flight.items() if sent.send_time < limit]:
-            self._fail_sent_batch(batch_id, error)
         expired = []
         if self._acknowledgment_time < limit:
+            for batch_id in [batch_id for batch_id, sent in self._in_flight.items() if sent.send_time < limit]:
+                self._fail_sent_batch(batch_id, error)
             expired += self.queue.remove_batches(lambda batch: batch.arrival_time < limit)
         if self._registry_progress_time < limit:
             for batches in (self._suspended, *self._unchecked.values()):

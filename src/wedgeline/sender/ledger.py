@@ -1,5 +1,6 @@
 """What a sender knows of its frames: which are saved or have failed, their checksums, and what is left to report."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -11,7 +12,8 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT, MAX
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import ROW, Row, decode_bitmap, pack_rows, unpack_rows
 
-MAX_FAILURE_REASON_COUNT = 16
+MAX_FAILURE_REASON_COUNT = 16  # In one report.
+MAX_ERROR_REASON_COUNT = 40  # Of the sender's own errors, whose texts vary.
 MAX_GAP_BITMAP_SIZE = 96 << 10  # For one reason in one report.
 PAGE_FRAME_COUNT = 4096
 MAX_PAGE_COUNT = 256  # 16 MiB of rows.
@@ -28,6 +30,7 @@ class FrameLedger:
         self._receipt_position = Position()
         self.first_error: WedgelineError | None = None
         self._failed_frames = BitMap()
+        self._error_reasons: set[str] = set()
         self._conflicting_frames = BitMap()
         self._failed_repeats = BitMap()  # Saved before they failed, but perhaps lost since, or with other bytes.
         self._gap_frames = BitMap()  # Reported as gaps at any time, by any sender.
@@ -111,15 +114,16 @@ class FrameLedger:
         gap_numbers = BitMap(numbers)
         if self.frame_count is not None:
             gap_numbers.remove_range(self.frame_count, MAX_FRAME_COUNT)
-        self.record_gaps(gap_numbers, str(error))
+        if len(self._error_reasons) < MAX_ERROR_REASON_COUNT:
+            self._error_reasons.add(str(error))
+        self.record_gaps(
+            gap_numbers, str(error) if str(error) in self._error_reasons else "the sender could not save it"
+        )
 
     def record_gaps(self, numbers: AbstractBitMap, reason: str) -> None:
         if not numbers:
             return
-        reason = reason[:MAX_TEXT_LENGTH]
-        if reason not in self._unreported_gaps and len(self._unreported_gaps) >= MAX_FAILURE_REASON_COUNT:
-            reason = "the sender could not save it"
-        self._unreported_gaps[reason] |= numbers
+        self._unreported_gaps[reason[:MAX_TEXT_LENGTH]] |= numbers
         self._gap_frames |= numbers
         self.change_count += 1
 
@@ -133,7 +137,9 @@ class FrameLedger:
 
     def _encode_gaps(self) -> list[control.FailedFrames]:
         gaps = []
-        for reason, numbers in self._unreported_gaps.items():
+        if len(self._unreported_gaps) > MAX_FAILURE_REASON_COUNT:
+            self._in_flight_change_count = None
+        for reason, numbers in itertools.islice(self._unreported_gaps.items(), MAX_FAILURE_REASON_COUNT):
             numbers.run_optimize()
             count = len(numbers)
             encoded = numbers.serialize()

@@ -324,3 +324,18 @@ def test_lost_holder_leaves_no_receiver_waiting_for_its_answer():
     harness.advance_time(0.01)
     harness.send_frame(6)  # It has the same preference list.
     assert [(other.receiver, other.forward_to) for other in harness.sends] == [(send.receiver, send.forward_to)]
+
+
+def test_sent_frame_does_not_time_out_while_others_are_acknowledged():
+    harness = Harness()
+    slow_future = harness.send_frame(0)
+    harness.advance_time(500)
+    harness.sends.clear()
+    future = harness.send_frame(1)
+    harness.sends = [send for send in harness.sends if send.batch.numbers == [1]]
+    harness.confirm_batch()
+    assert future.result(0) is None
+    harness.advance_time(599)
+    assert not slow_future.done()
+    harness.advance_time(2)
+    assert isinstance(slow_future.exception(0), errors.UnavailableError)

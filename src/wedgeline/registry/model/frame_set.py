@@ -31,11 +31,12 @@ Rows = NDArray[Any]
 
 ROW_TYPE = np.dtype(ROW_FIELDS)
 CHUNK_SIZE = 2048  # Rows in one array.
-MAX_REASON_COUNT = 64
+MAX_REASON_COUNT = 64  # Of exclusions.
+MAX_RUN_FAILURE_REASON_COUNT = 256  # Above what one sender can report.
 RECOVERY_READAHEAD_COUNT = 32_768  # Rows that are recovered together with those that a call needs.
 MAX_GAP_TEXT_SIZE = 12 << 20  # Bytes of the reasons in one list of gaps. Reasons are truncated to fit.
 
-OTHER_REASON = "the sender reported a failure"
+OTHER_REASON = f"its reason is not kept, because the run has {MAX_RUN_FAILURE_REASON_COUNT} others"
 PENDING_REASON = "not reported yet; a sender is open"
 UNREPORTED_REASON = "no sender saved it"
 
@@ -222,7 +223,7 @@ class FrameSet:
             frames = decode_bitmap(failure.frames)
             for reason in list(self.failures):
                 bitmaps.remove_numbers(self.failures, reason, frames)
-            has_entry = failure.reason in self.failures or len(self.failures) < MAX_REASON_COUNT
+            has_entry = failure.reason in self.failures or len(self.failures) < MAX_RUN_FAILURE_REASON_COUNT
             bitmaps.add_numbers(self.failures, failure.reason if has_entry else OTHER_REASON, frames)
             self.version += 1
 
