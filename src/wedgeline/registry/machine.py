@@ -25,7 +25,7 @@ from wedgeline.registry import migration, schema
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
 from wedgeline.registry.frame_sets.conflicts import resolve_conflicts
-from wedgeline.registry.frame_sets.forgotten import validate_run_id
+from wedgeline.registry.frame_sets.forgotten import redirect_sender_request, validate_run_id
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.replica_policy import group_objects
@@ -446,6 +446,7 @@ class StateMachine:
         """
         request, handler = call.request, self._handlers[type(call.request)]
         if isinstance(request, control.RunRequest):
+            request = redirect_sender_request(self.state, request)
             validate_run_id(self.state, request)
         if self._quota.is_full:
             return handle_call_when_full(handler, call, self.state.clock.monotonic)

@@ -11,10 +11,11 @@ reservation. Otherwise the run gets no attachments.
 
 from typing import Any
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
-from wedgeline.errors import PreconditionError
-from wedgeline.protocol.control import CreateRun, RunInfo
+from wedgeline.errors import PreconditionError, UnavailableError
+from wedgeline.protocol.control import CreateRun, GetFrameTable, OpenSession, RunInfo
 from wedgeline.protocol.limits import MAX_ATTACHMENT_COUNT
 from wedgeline.protocol.records import (
     ID_COUNTER_BITS,
@@ -48,6 +49,24 @@ def is_placeholder(run: RunInfo) -> bool:
 def has_guessed_id(run: RunInfo) -> bool:
     """A placeholder without a guess gets a new id, which is higher than that of its frame set."""
     return is_placeholder(run) and run.run_id < run.frame_set_id
+
+
+def redirect_sender_request(state: State, request: Any) -> Any:
+    """Address the request of a sender that was open at a restore to the run that now has its frame set.
+
+    Its frames belong to the frame set, whose id is never guessed. Its detector cannot wait for a new handle.
+    """
+    is_reopening = isinstance(request, OpenSession) and request.previous_session_id is not None
+    if not (is_reopening or (isinstance(request, GetFrameTable) and request.is_for_repeats)):
+        return request
+    run, frame_set_id = state.runs.get(request.run_id), request.frame_set_id
+    if frame_set_id is None or (run and run.info.frame_set_id == frame_set_id):
+        return request
+    if successor := _find_successor(state, request.run_id, frame_set_id):
+        return replace(request, run_id=successor.run_id)
+    if _may_be_recovered(state, request.run_id, frame_set_id):
+        raise UnavailableError(f"since a registry restore, run_id {request.run_id} has not returned yet")
+    return request
 
 
 def validate_run_id(state: State, request: Any) -> None:
