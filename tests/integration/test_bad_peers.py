@@ -1,6 +1,7 @@
 """Wrong credentials, invalid bytes and stalled peers, against the sockets of a local cluster."""
 
 import contextlib
+import itertools
 import os
 import random
 import secrets
@@ -14,7 +15,7 @@ import wedgeline
 from tests.support import wait_until
 from wedgeline.config import Credential, Role
 from wedgeline.errors import AuthenticationError, WedgelineError
-from wedgeline.protocol import data
+from wedgeline.protocol import control, data
 from wedgeline.protocol.codec import PREFIX_SIZE, add_prefix, encode_message
 from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, compute_checksum, pack_rows
 from wedgeline.rpc.connection_pool import receive_reply
@@ -148,12 +149,30 @@ def wait_for_close(connection):
         receive_reply(connection, data.Credit)
 
 
-def test_stored_object_cannot_be_replaced(shared_cluster, client):
+def test_worker_credential_writes_only_the_result_of_its_lease(shared_cluster, client):
+    run = client.create_run("permits", processor="permits", wedge_size=1, attachments={"mask": b"mask"})
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"first", b"second"])
+    with wedgeline.connect(shared_cluster.worker_config_path) as worker:
+        lease = worker.claim_wedge("permits", timeout=60, lease_duration=3600)
+        lease.commit(b"result")
+        request = control.PermitResult(0, ObjectPointer.create(run.info.run_id, lease.token, b"result"))
+        permit = worker.registry.call(request, control.WritePermit).permit
+        object_ids = [lease.token, run.info.attachments["mask"].object_id, *range(lease.token + 1, lease.token + 4)]
+        for object_id, offered_permit in itertools.product(object_ids, (b"", permit)):
+            with pytest.raises(AuthenticationError, match="only the result of a lease"):
+                worker.records.write_object(
+                    run.info.run_id, object_id, b"other", run.info.primaries, 30, offered_permit
+                )
+        worker.claim_wedge("permits", timeout=60, lease_duration=3600).commit(b"later result")
+    assert [run.get_result(index).payload for index in range(2)] == [b"result", b"later result"]
+
+
+def test_stored_object_cannot_be_replaced(client):
     run = client.create_run("replaced-object", processor="replaced-object", attachments={"mask": b"mask"})
     pointer = run.info.attachments["mask"]
-    with wedgeline.connect(shared_cluster.worker_config_path) as worker:
-        address = pointer.collection_id, pointer.object_id
-        worker.records.write_object(*address, b"mask", run.info.primaries)
-        with pytest.raises(wedgeline.InvalidRequestError, match="different bytes"):
-            worker.records.write_object(*address, b"other bytes", run.info.primaries)
+    address = pointer.collection_id, pointer.object_id
+    client.records.write_object(*address, b"mask", run.info.primaries)
+    with pytest.raises(wedgeline.InvalidRequestError, match="different bytes"):
+        client.records.write_object(*address, b"other bytes", run.info.primaries)
     assert run.attachments["mask"] == b"mask"

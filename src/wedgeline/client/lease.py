@@ -12,6 +12,7 @@ import msgspec
 from wedgeline.client.archive_reader import iter_archived_frames, report_losses
 from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.validation import encode_hit_frames, validate_counters
+from wedgeline.config import Role
 from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundError, StaleTokenError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import FrameGroup
@@ -211,7 +212,7 @@ class Lease:
             self._pointer = pointer
             if not self.is_stored:
                 try:
-                    self._records.write_object(self.grant.run_id, self.token, view, self.run_info.primaries, timeout)
+                    self._store_result(pointer, view, timeout)
                 except RunNotFoundError as error:
                     raise StaleTokenError(f"token {self.token} is stale: {error}") from None
                 self.is_stored = True
@@ -225,6 +226,14 @@ class Lease:
             groups,
         )
         self._call_with_token(request, round(max(deadline - time.monotonic(), RETRY_DELAY), 2))
+
+    def _store_result(self, pointer: ObjectPointer, payload: Payload, timeout: float) -> None:
+        permit, deadline = b"", time.monotonic() + convert_timeout(timeout)
+        if self._registry.credential.role != Role.ADMIN:
+            request = control.PermitResult(self.wedge_index, pointer)
+            permit = self._registry.call(request, control.WritePermit, timeout).permit
+            timeout = round(max(deadline - time.monotonic(), RETRY_DELAY), 2)
+        self._records.write_object(self.grant.run_id, self.token, payload, self.run_info.primaries, timeout, permit)
 
     def _collect_groups(
         self, crystal_counts: Mapping[int, int], indexed_frames: Iterable[int], timeout: float

@@ -69,9 +69,10 @@ class CopyOutcome(Message, frozen=True):
 
 
 class WriteObject(Message, frozen=True):
-    """One object, with a payload. Reply: `CopyOutcome`."""
+    """One object, with a payload. Reply: `CopyOutcome`. The worker credential needs a `permit`: see `permits.py`."""
 
     pointer: ObjectPointer
+    permit: bytes = b""
 
 
 class ReadRecords(Message, frozen=True):

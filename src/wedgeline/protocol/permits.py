@@ -12,3 +12,7 @@ from wedgeline.protocol.records import ObjectPointer
 def compute_write_permit(admin_key: bytes, pointer: ObjectPointer) -> bytes:
     message = f"write {pointer.collection_id} {pointer.object_id} {pointer.size} {pointer.checksum.hex()}"
     return hmac.digest(admin_key, message.encode(), "sha256")
+
+
+def is_write_permitted(admin_key: bytes, pointer: ObjectPointer, permit: bytes) -> bool:
+    return hmac.compare_digest(permit, compute_write_permit(admin_key, pointer))

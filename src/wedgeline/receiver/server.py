@@ -23,6 +23,7 @@ from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE
 from wedgeline.protocol.messages import Failure
+from wedgeline.protocol.permits import is_write_permitted
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver import reads
 from wedgeline.receiver.context import ReceiverContext
@@ -130,6 +131,12 @@ class Receiver:
             case data.ReadRecords():  # Results and attachments come before every frame read.
                 return self._object_reads, partial(reads.serve_records, context, connection, request)
             case data.WriteObject():
+                if role != Role.ADMIN and not is_write_permitted(
+                    context.credential.key, request.pointer, request.permit
+                ):
+                    raise AuthenticationError(
+                        "the worker credential can write only the result of a lease that it holds"
+                    )
                 return self._short_requests, partial(self._ingest.write_object, connection, request)
             case data.OpenWriteStream():
                 if role != Role.ADMIN:

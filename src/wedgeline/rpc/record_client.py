@@ -110,6 +110,7 @@ class RecordClient:
         payload: Payload,
         primaries: Sequence[str],
         timeout: float = DEFAULT_TIMEOUT,
+        permit: bytes = b"",
     ) -> ObjectPointer:
         """Return once `payload` is synced in two failure domains. One `object_id` must never get two payloads."""
         validate_range("the size of a result or attachment", len(payload), 0, MAX_OBJECT_SIZE)
@@ -118,7 +119,8 @@ class RecordClient:
         problems: dict[str, str] = {}
         confirmed_domains: set[str] = set()
         failure_count = 0
-        while not self._write_two_copies(pointer, payload, primaries, deadline, problems, confirmed_domains):
+        request = data.WriteObject(pointer, permit)
+        while not self._write_two_copies(request, payload, primaries, deadline, problems, confirmed_domains):
             if time.monotonic() + RETRY_DELAY > deadline or self.connections.is_closed:
                 raise UnavailableError(
                     f"could not store {pointer.size} bytes in two failure domains within {timeout:g} s "
@@ -223,7 +225,7 @@ class RecordClient:
 
     def _write_two_copies(
         self,
-        pointer: ObjectPointer,
+        request: data.WriteObject,
         payload: Payload,
         primaries: Sequence[str],
         deadline: float,
@@ -235,10 +237,11 @@ class RecordClient:
         `confirmed_domains` is the domain that stored the object in the last pass that reached one. It gets the payload
         again only once another domain has it: its copy may have been lost in the meantime, so it must confirm anew.
         """
+        pointer = request.pointer
         placement = Placement(pointer.collection_id, primaries, self._get_membership())
         preferred = placement.get_preference_list(pointer.row[0] // OBJECT_STRIPE_SIZE)
         candidates = self._sort_by_health(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
-        exchange = partial(_write_object, pointer, payload)
+        exchange = partial(_write_object, request, payload)
         hedge_delay = OBJECT_HEDGE_DELAY + pointer.size / 100e6
         running: dict[Future[None], ReceiverInfo] = {}
         late: set[Future[None]] = set()
@@ -294,7 +297,7 @@ def _read_records(request: data.ReadRecords, queue_timeout: float, connection: C
     return dict(itertools.compress(zip(list_numbers(table), payloads, strict=True), is_valid))
 
 
-def _write_object(pointer: ObjectPointer, payload: Payload, connection: Connection) -> None:
-    connection.send_message(data.WriteObject(pointer), [payload])
+def _write_object(request: data.WriteObject, payload: Payload, connection: Connection) -> None:
+    connection.send_message(request, [payload])
     if failure := receive_reply(connection, data.CopyOutcome).failure:
         raise failure.to_error()
