@@ -60,7 +60,7 @@ class Ingest:
     @property
     def is_full(self) -> bool:
         store = self._context.store
-        return bool(store.disk_ids) and store.get_largest_free_size() < self._space_requirement.required_bytes
+        return store.accepts_writes and store.get_largest_free_size() < self._space_requirement.required_bytes
 
     def get_refusal(self) -> str | None:
         """Return why the frames that were offered last would be refused."""
@@ -70,7 +70,7 @@ class Ingest:
         admission, store = self._context.admission, self._context.store
         if admission.refusal or (free_bytes := store.get_largest_free_size()) >= required_bytes:
             return admission.refusal
-        if not store.disk_ids:
+        if not store.accepts_writes:
             return store.get_space().problem
         return (
             f"the disk is full: {format_size(free_bytes)} is free apart from result_reserve, and frames need "

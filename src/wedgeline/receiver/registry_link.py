@@ -95,6 +95,7 @@ class RegistryLink:
                 boot_id=self._boot_id,
                 has_configured_domain=context.config.failure_domain is not None,
                 archive=context.store.archive,
+                has_hung_disk=context.store.has_hung_disk,
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving

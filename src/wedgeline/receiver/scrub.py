@@ -52,7 +52,7 @@ def run_retries(context: ReceiverContext) -> None:
     known_failures = None
     while True:
         time.sleep(MINIMUM_RETRY_INTERVAL)
-        failures = store.corrupt_record_count, store.disk_ids
+        failures = store.corrupt_record_count, store.disk_ids, store.has_hung_disk
         if failures == known_failures and time.monotonic() < retry_time:
             continue
         try:

@@ -5,6 +5,7 @@ write of its number, so concurrent repeats store one copy too. New records pay f
 """
 
 import itertools
+import threading
 from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
@@ -56,10 +57,17 @@ class Appender:
             self._append_entry(collection, write, complete)
             return
         deletion_count = self._catalog.deletion_counts[write.series.collection_id]
+        completion_lock = threading.Lock()  # An executor that fails to start a thread keeps the task in its queue.
+
+        def repeat_write() -> None:
+            if completion_lock.acquire(blocking=False):
+                self._repeat_write(write, numbers, deletion_count, on_done)
+
         try:
-            self._repeat_executor.submit(self._repeat_write, write, numbers, deletion_count, on_done)
-        except RuntimeError:
-            on_done(StorageError("the store is closed"))
+            self._repeat_executor.submit(repeat_write)
+        except RuntimeError as error:
+            if completion_lock.acquire(blocking=False):
+                on_done(StorageError(f"the store is closed or lacks a thread: {error}"))
 
     def close(self) -> None:
         """Complete the pending appends and finalize every segment."""
@@ -118,14 +126,14 @@ class Appender:
         buffer = write.buffer if len(write.buffer) == entry_size else write.buffer[:entry_size]
         entry = Entry(write.series, next(self._sequences), write.table, payload_size, buffer)
         may_use_reserve = not write.is_repair and not write.series.holds_frames
-        writers = [writer for writer in self._writers if writer.directory.problem is None]
+        writers = [writer for writer in self._writers if writer.directory.accepts_writes]
         writers.sort(key=lambda writer: (writer.directory.pending_bytes, writer.directory.used_bytes))
         for writer in writers:
             if writer.directory.reserve_space(entry.used_bytes, may_use_reserve):
                 writer.submit_append(collection, Append(entry, on_done), write.is_repair)
                 return
         if not writers:
-            on_done(StorageError(describe_problems(self._directories)))
+            on_done(StorageError(describe_problems(self._directories) or "the disk did not respond"))
             return
         on_done(
             DiskFullError(

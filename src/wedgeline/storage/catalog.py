@@ -165,8 +165,8 @@ class Catalog:
             del segment.unsaved_drops[:size]
 
     def load_segments(self, recovered: Iterable[tuple[Segment, list[RecoveredPage]]]) -> None:
-        """Fill an empty catalog. Of several copies of a record, all but the newest are dropped."""
-        page_parts: dict[tuple[SeriesIndex, int], list[tuple[RecordArray, IndexArray]]] = defaultdict(list)
+        """Fill an empty catalog. Of several copies of a record, all but the newest become duplicates."""
+        page_parts: dict[tuple[SeriesIndex, tuple[int, int]], list[tuple[RecordArray, IndexArray]]] = defaultdict(list)
         for segment, pages in recovered:
             collection = self._get_or_create_collection(segment.collection_id)
             self._segments[segment.segment_id] = collection.segments[segment.segment_id] = segment
@@ -176,16 +176,18 @@ class Catalog:
                 segment.page_keys.add((origin, page_number))
                 if segment.may_have_quarantined:
                     self._suspect_series.add(Series(segment.collection_id, origin))
-                page_parts[collection.get_or_create_index(origin), page_number].append((locations, sequences))
+                page_parts[collection.get_or_create_index(origin), (origin, page_number)].append((locations, sequences))
         while page_parts:
-            (index, _), parts = page_parts.popitem()
+            (index, page_key), parts = page_parts.popitem()
             location_parts, sequence_parts = zip(*parts, strict=True)
-            self._note_drops(index.load_page(join_locations(location_parts), np.concatenate(sequence_parts)))
+            older = index.load_page(join_locations(location_parts), np.concatenate(sequence_parts))
+            for segment_id in np.unique(older["segment_id"]).tolist():
+                self._segments[segment_id].duplicates[page_key] = older.compress(older["segment_id"] == segment_id)
 
     def add_recovered_page(self, segment: Segment, page: RecoveredPage) -> bool:
         """Quarantine the records that an earlier recovery could not read, so that a read verifies and restores them.
 
-        A copy of a record that has been stored since is dropped. Returns False if a write in progress delays that.
+        A copy of a record that has been stored since is a duplicate. Returns False if a write in progress delays that.
         """
         with self._lock:
             if segment.segment_id not in self._segments:
@@ -204,8 +206,42 @@ class Catalog:
             index.quarantined |= missing
             self._suspect_series.add(Series(segment.collection_id, page.origin))
             segment.may_have_quarantined = True
-            self._note_drops(locations.compress(~_is_current(index, locations)))
+            if len(duplicates := locations.compress(~_is_current(index, locations))):
+                segment.duplicates[page.origin, next(get_page_numbers(numbers))] = duplicates
             return True
+
+    def get_duplicates(self, segment: Segment) -> list[RecordArray]:
+        with self._lock:
+            return list(segment.duplicates.values())
+
+    def drop_duplicates(self, segment: Segment, page_key: tuple[int, int], verified: RecordArray) -> None:
+        """Drop the duplicates that have the row of an indexed copy among the `verified` locations."""
+        with self._lock:
+            if segment.segment_id in self._segments and page_key in segment.duplicates:
+                index = self._get_index(Series(segment.collection_id, page_key[0]))
+                kept_rows = _view_rows(verified.compress(_is_current(index, verified)))
+                is_dropped = np.isin(_view_rows(segment.duplicates[page_key]), kept_rows)
+                self._note_drops(_take_duplicates(segment, page_key, is_dropped))
+
+    def promote_duplicates(self, segment: Segment, page_key: tuple[int, int], verified: RecordArray) -> None:
+        """Index the `verified` duplicates in place of the quarantined copies with their rows, and drop those."""
+        series = Series(segment.collection_id, page_key[0])
+        with self._change_lock:
+            with self._lock:
+                if segment.segment_id not in self._segments or page_key not in segment.duplicates:
+                    return
+                index, duplicates = self._get_index(series), segment.duplicates[page_key]
+                replaceable = index.get_locations((get_numbers(verified) & index.quarantined) - index.claimed)
+                verified = verified.compress(np.isin(_view_rows(verified), _view_rows(replaceable)))
+                verified = verified.take(np.unique(verified["number"], return_index=True)[1])
+                is_promoted = np.isin(get_copy_keys(duplicates), get_copy_keys(verified))
+                promoted = _take_duplicates(segment, page_key, is_promoted)
+                if numbers := get_numbers(promoted):
+                    self._note_drops(index.remove_records(numbers))
+                    index.add_records(numbers, promoted)
+                    _add_page_keys(segment, series.origin, numbers)
+                    segment.is_dirty = True  # Its list of quarantined records may name them.
+            self._report_change(series, numbers, True)
 
     def claim_records(self, series: Series, numbers: BitMap, is_repeat: bool) -> Collection | None:
         """Claim `numbers` for a write. Unless `is_repeat`, return None if any of them is stored or claimed."""
@@ -299,6 +335,11 @@ class Catalog:
                 segment_ids = [segment.segment_id for segment in segments]
                 numbers = get_numbers(locations.compress(np.isin(locations["segment_id"], segment_ids)))
                 self._note_drops(index.remove_records(numbers))
+                for segment in self._collections[series.collection_id].segments.values():
+                    for page_key in [key for key in segment.duplicates if key[0] == series.origin]:
+                        is_dropped = np.isin(segment.duplicates[page_key]["number"], numbers.to_array())
+                        self._note_drops(_take_duplicates(segment, page_key, is_dropped))
+                        segments.append(segment)
                 self._prune_collection(self._collections[series.collection_id], series.origin)
             self._report_change(series, numbers.copy(), False)
         return numbers, segments
@@ -386,6 +427,19 @@ class Catalog:
 
 def _add_page_keys(segment: Segment, origin: int, numbers: BitMap) -> None:
     segment.page_keys.update([(origin, page_number) for page_number in get_page_numbers(numbers)])
+
+
+def _view_rows(locations: RecordArray) -> RecordArray:
+    return view_table(pack_table(locations))
+
+
+def _take_duplicates(segment: Segment, page_key: tuple[int, int], is_taken: Mask) -> RecordArray:
+    duplicates = segment.duplicates[page_key]
+    if is_taken.all():
+        del segment.duplicates[page_key]
+    else:
+        segment.duplicates[page_key] = duplicates.compress(~is_taken)
+    return duplicates.compress(is_taken)
 
 
 def _is_current(index: SeriesIndex, locations: RecordArray) -> Mask:

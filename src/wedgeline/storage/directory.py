@@ -19,6 +19,7 @@ from wedgeline.protocol.control import ArchiveRegistration
 from wedgeline.protocol.messages import Position
 from wedgeline.storage import files, layout
 from wedgeline.storage.mounts import describe_missing_mount, find_mount_point
+from wedgeline.storage.watchdog import DISK_TIMEOUT, DiskExecutor, Watchdog
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +46,7 @@ class DataDirectory:
     """The constructor takes the lock, and never creates the directory.
 
     `problem` says why the directory takes no writes. It is set once, and never cleared. Reads go on.
+    A directory that `is_hung` gets no further writes either, but only until its disk responds.
     """
 
     def __init__(self, path: Path, result_reserve: int, capacity: int | None) -> None:
@@ -52,6 +54,10 @@ class DataDirectory:
         self.metadata = Metadata(secrets.token_hex(8))
         self.used_bytes = 0
         self.pending_bytes = 0  # Of appends that were admitted and have not completed.
+        self.read_watchdog = Watchdog()
+        self.write_watchdog = Watchdog()
+        self.metadata_executor = DiskExecutor(self.write_watchdog)
+        self.segment_executor = DiskExecutor(self.write_watchdog)  # Recovers and deletes segments, and writes lists.
         self._result_reserve = result_reserve
         self._capacity = capacity
         self._space_lock = threading.Lock()
@@ -79,6 +85,22 @@ class DataDirectory:
         self.mount_point = os.fsencode(self._opened_mount_point).decode(errors="replace")
         self.device = os.fstat(self._descriptor).st_dev
         self.total_bytes = capacity or shutil.disk_usage(path).total
+
+    @property
+    def is_hung(self) -> bool:
+        return self.write_watchdog.is_expired or self.read_watchdog.is_expired
+
+    @property
+    def accepts_writes(self) -> bool:
+        return self.problem is None and not self.is_hung
+
+    def describe_problem(self) -> str | None:
+        if not self.is_hung:
+            return self.problem
+        return (
+            f"the disk of data directory {self.path} has not responded for over {DISK_TIMEOUT:g} s: "
+            "check the disk, and whether its file system is frozen"
+        )
 
     def close(self) -> None:
         if not self.is_missing:
@@ -169,7 +191,8 @@ class DataDirectory:
         return max(0, byte_count - self.pending_bytes - (0 if may_use_reserve else self._result_reserve))
 
     def can_preallocate(self, size: int) -> bool:
-        return size * _PREALLOCATION_HEADROOM <= self.get_file_system_free_bytes()
+        """`capacity` counts only what is written, so the preallocation of open segments could exceed it."""
+        return self._capacity is None and size * _PREALLOCATION_HEADROOM <= self.get_file_system_free_bytes()
 
     def reserve_space(self, size: int, may_use_reserve: bool) -> bool:
         with self._space_lock:
@@ -189,7 +212,7 @@ class DataDirectory:
 
 
 def describe_problems(directories: Iterable[DataDirectory]) -> str | None:
-    return "; ".join(directory.problem for directory in directories if directory.problem) or None
+    return "; ".join(filter(None, map(DataDirectory.describe_problem, directories))) or None
 
 
 def describe_missing_disk(path: Path) -> str | None:

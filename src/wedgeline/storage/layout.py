@@ -41,7 +41,7 @@ FOOTER_SIZE = BLOCK_PREFIX_SIZE + _FOOTER_FIELDS.size
 
 class EntryHeader(NamedTuple):
     series: Series
-    sequence: int  # Rises with each append to a store. Of two copies of a record, the higher sequence wins.
+    sequence: int  # Rises with each append to a store. Of two copies of a record, the higher one is indexed.
     synced_offset: int  # The segment was durable up to here before this entry was written.
     table: bytes
 

@@ -70,7 +70,7 @@ class ReadPlan:
 
 
 class RecordReader:
-    """Methods raise StorageError if the process is short of a resource, which says nothing about a record."""
+    """Methods raise StorageError if the disk hangs or a resource is short, which says nothing about a record."""
 
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
@@ -80,7 +80,7 @@ class RecordReader:
         buffer_offset = 0
         for segment_id, start, end, indexes in plan.ranges:
             offsets[indexes] += buffer_offset - start
-            if segment := self._catalog.get_segment(segment_id):
+            if (segment := self._catalog.get_segment(segment_id)) and not segment.directory.read_watchdog.is_expired:
                 locations = plan.locations.take(indexes)
                 is_valid[indexes] = _read_range(segment, start, locations, buffer[buffer_offset:][: end - start])
                 self._update_quarantine(segment, locations, is_valid[indexes])
@@ -93,6 +93,10 @@ class RecordReader:
                 yield from self.scan_records(series, locations)
 
     def scan_records(self, series: Series, locations: RecordArray) -> Iterator[ScanResult]:
+        return (result for _, result in self.scan_locations(series, locations))
+
+    def scan_locations(self, series: Series, locations: RecordArray) -> Iterator[tuple[RecordArray, ScanResult]]:
+        """Yield each step with its valid locations."""
         buffer = files.allocate_buffer(files.get_read_buffer_size(2 * SCAN_STEP_SIZE))
         for segment_id, start, end, indexes in ReadPlan(locations, SCAN_STEP_SIZE).ranges:
             if segment := self._catalog.get_segment(segment_id):
@@ -102,7 +106,12 @@ class RecordReader:
                 else:
                     is_valid = np.array([any(_verify_large_record(segment, step, buffer) for _ in range(2))])
                 corrupt = self._update_quarantine(segment, step, is_valid)
-                yield ScanResult(series, get_numbers(step.compress(is_valid)), corrupt, int(step["size"].sum()))
+                valid = step.compress(is_valid)
+                yield valid, ScanResult(series, get_numbers(valid), corrupt, int(step["size"].sum()))
+
+    def read_span(self, segment_id: int, offset: int, size: int, buffer: memoryview) -> memoryview:
+        segment = self._catalog.get_segment(segment_id)
+        return _read_bytes(segment, offset, size, buffer) if segment else buffer[:0]
 
     def _update_quarantine(self, segment: Segment, locations: RecordArray, is_valid: Mask) -> BitMap:
         """Return the numbers that entered quarantine."""
@@ -145,9 +154,12 @@ def _verify_large_record(segment: Segment, location: RecordArray, buffer: memory
 
 def _read_bytes(segment: Segment, offset: int, size: int, buffer: memoryview) -> memoryview:
     """Return the range, or less of it if the file is truncated or unreadable."""
+    watchdog = segment.directory.read_watchdog
+    if watchdog.is_expired:  # This read would hold its thread and its buffer too.
+        raise StorageError(f"cannot read {segment.path}: the disk does not respond")
     try:
         path = segment.directory.get_read_path(segment.path.name)
-        with files.open_descriptor(path, os.O_RDONLY | os.O_DIRECT) as descriptor:
+        with watchdog.watch_operation(), files.open_descriptor(path, os.O_RDONLY | os.O_DIRECT) as descriptor:
             return files.read_range(descriptor, offset, size, buffer)
     except OSError as error:
         if error.errno in files.RESOURCE_ERRNOS:

@@ -6,9 +6,9 @@ Neither step copies a record or needs free space, so both work on a full disk an
 
 import errno
 import os
-import threading
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import partial
 
 import numpy as np
 
@@ -21,47 +21,61 @@ from wedgeline.storage.layout import ALIGNMENT
 from wedgeline.storage.segment import Segment, delete_segment_files, get_copy_keys
 from wedgeline.storage.writer import handle_write_error
 
+DELETION_STEP_COUNT = 16  # Segments in one task, which must end well within the disk's timeout.
+
 
 class Reclaimer:
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
-        self.lock = threading.Lock()  # Held while a segment's lists are written or its files are deleted.
 
     def flush_segments(self, segments: Iterable[Segment]) -> StorageError | None:
         """Bring the files of `segments` up to date with the catalog. A segment that fails stays dirty."""
         failure = None
         for segment in segments:
-            with self.lock:
-                if segment.is_dirty and not segment.directory.problem and self._catalog.get_segment(segment.segment_id):
-                    segment.is_dirty = False
-                    try:
-                        segment.directory.check_attached()
-                        self._flush_segment(segment)
-                    except OSError as error:
-                        segment.is_dirty = True
-                        failure = handle_write_error(self._catalog, segment.directory, error)
+            directory = segment.directory
+            if not directory.is_hung:
+                failure = directory.segment_executor.run_task(partial(self._flush_dirty_segment, segment)) or failure
+            if directory.is_hung:
+                failure = StorageError(directory.describe_problem())
         return failure
 
     def delete_segments(self, segments: Iterable[Segment]) -> None:
-        """Delete the files of `segments`, which have left the catalog."""
+        """Delete the files of `segments`, which have left the catalog. A hung disk does so when it responds."""
         by_directory = defaultdict(list)
         for segment in segments:
-            if not segment.directory.problem:
-                by_directory[segment.directory].append(segment)
-        with self.lock:
-            for directory, directory_segments in by_directory.items():
-                try:
-                    delete_segment_files(directory_segments)
-                except OSError as error:
-                    handle_write_error(self._catalog, directory, error)
+            by_directory[segment.directory].append(segment)
+        for directory, directory_segments in by_directory.items():
+            for start in range(0, len(directory_segments), DELETION_STEP_COUNT):
+                step = directory_segments[start : start + DELETION_STEP_COUNT]
+                directory.segment_executor.run_task(partial(self._delete_files, step))
+
+    def _delete_files(self, segments: list[Segment]) -> None:
+        try:
+            if not segments[0].directory.problem:
+                delete_segment_files(segments)
+        except OSError as error:
+            handle_write_error(self._catalog, segments[0].directory, error)
+
+    def _flush_dirty_segment(self, segment: Segment) -> StorageError | None:
+        if segment.is_dirty and not segment.directory.problem and self._catalog.get_segment(segment.segment_id):
+            segment.is_dirty = False
+            try:
+                segment.directory.check_attached()
+                self._flush_segment(segment)
+            except OSError as error:
+                segment.is_dirty = True
+                return handle_write_error(self._catalog, segment.directory, error)
+        return None
 
     def _flush_segment(self, segment: Segment) -> None:
         # The order matters. Every entry below `end_offset` was indexed before `records` is taken, and every copy that
-        # `records` lacks was in `unsaved_drops`, or already saved, before `drops` is taken.
+        # `records` lacks was in `unsaved_drops`, or already saved, before `drops` is taken. A duplicate can only move
+        # to `records` or to `drops`.
         is_open, end_offset = segment.is_open, segment.end_offset
+        duplicates = self._catalog.get_duplicates(segment)
         records = self._catalog.get_segment_locations(segment)
         drops = self._catalog.get_unsaved_drops(segment)
-        if not records and not is_open and segment.is_recovered:
+        if not records and not duplicates and not is_open and segment.is_recovered:
             delete_segment_files([segment])
             self._catalog.remove_empty_segment(segment)
             return
@@ -69,7 +83,8 @@ class Reclaimer:
             self._save_drops(segment, drops)
         if segment.is_recovered and segment.has_drops:
             header_ranges = self._catalog.get_header_ranges(segment)
-            self._punch_holes(segment, find_holes(header_ranges, join_locations(records.values()), end_offset))
+            kept = join_locations([*records.values(), *duplicates])
+            self._punch_holes(segment, find_holes(header_ranges, kept, end_offset))
         if segment.may_have_quarantined:
             quarantined = join_locations(self._catalog.select_quarantined(*entry) for entry in records.items())
             segment.save_quarantined_records(get_copy_keys(quarantined).tobytes())

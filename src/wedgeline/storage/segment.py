@@ -46,6 +46,8 @@ class Segment:
     header_ranges: "array[int]" = field(default_factory=lambda: array("I"))  # Start and end of each entry's header.
     holes: set[tuple[int, int]] = field(default_factory=set)  # (start, end)
     page_keys: set[tuple[int, int]] = field(default_factory=set)  # The index pages that may refer to this segment.
+    # Locations that the index does not refer to, by page key (see duplicates.py). Changed under the catalog's lock.
+    duplicates: dict[tuple[int, int], RecordArray] = field(default_factory=dict)
     unsaved_drops: bytearray = field(default_factory=bytearray)  # Copy keys. Guarded by the lock of the catalog.
     is_open: bool = False
     is_recovered: bool = True  # False while read errors may hide records of the file from the index.

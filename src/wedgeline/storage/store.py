@@ -2,16 +2,16 @@
 
 import itertools
 import os
-import threading
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from wedgeline.errors import ConfigurationError
+from wedgeline.errors import ConfigurationError, StorageError
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series
 from wedgeline.protocol.tables import IndexArray, Mask, RecordArray
@@ -19,6 +19,7 @@ from wedgeline.storage import files
 from wedgeline.storage.appender import Appender, Write
 from wedgeline.storage.catalog import Catalog, ChangeCallback
 from wedgeline.storage.directory import DataDirectory, Metadata, describe_problems
+from wedgeline.storage.duplicates import resolve_duplicates
 from wedgeline.storage.reader import ReadPlan, RecordReader, ScanResult
 from wedgeline.storage.reclaimer import Reclaimer
 from wedgeline.storage.recovery import RecoveredPage, SegmentRecovery
@@ -26,6 +27,8 @@ from wedgeline.storage.segment import DROPPED_SUFFIX, QUARANTINED_SUFFIX, SEGMEN
 from wedgeline.storage.writer import DoneCallback, EntryLocation, handle_write_error
 
 __all__ = ["EntryLocation", "ReadPlan", "ScanResult", "Space", "Store"]
+
+STARTUP_READ_SIZE = 64 << 20  # For resolving duplicates. `retry_unreadable_records` resolves the others.
 
 
 class Space(NamedTuple):
@@ -46,7 +49,6 @@ class Store:
         self, directories: Sequence[Path], *, result_reserve: int, capacity: int | None, on_change: ChangeCallback
     ) -> None:
         self._catalog = Catalog(on_change)
-        self._metadata_lock = threading.Lock()
         self._reader = RecordReader(self._catalog)
         self._reclaimer = Reclaimer(self._catalog)
         self._directories: list[DataDirectory] = []
@@ -59,6 +61,10 @@ class Store:
             self._load_metadata()
             recovery = SegmentRecovery()
             self._catalog.load_segments(self._recover_segments(recovery))
+            byte_counts = (step.byte_count for step in resolve_duplicates(self._catalog, self._reader))
+            for total_bytes in itertools.accumulate(byte_counts):
+                if total_bytes > STARTUP_READ_SIZE:
+                    break
             self.flush_changes()
             registry_ids = {directory.metadata.registry_id for directory in self._get_writable_directories()}
             if self.registry_id is not None and None in registry_ids:  # A directory was added.
@@ -69,6 +75,9 @@ class Store:
 
     def _get_writable_directories(self) -> list[DataDirectory]:
         return [directory for directory in self._directories if directory.problem is None]
+
+    def _get_responsive_directories(self) -> list[DataDirectory]:
+        return [directory for directory in self._directories if directory.accepts_writes]
 
     def _load_metadata(self) -> None:
         for directory in self._get_writable_directories():
@@ -125,22 +134,34 @@ class Store:
         return {entry.metadata.disk_id: entry.mount_point for entry in self._get_writable_directories()}
 
     @property
+    def accepts_writes(self) -> bool:
+        """Whether some directory has neither failed nor hangs."""
+        return bool(self._get_responsive_directories())
+
+    @property
+    def has_hung_disk(self) -> bool:
+        return any(directory.is_hung for directory in self._directories)
+
+    @property
     def corrupt_record_count(self) -> int:
         """Records that failed a read since the store was opened."""
         return self._catalog.corrupt_record_count
 
     def save_registry_state(self, registry_id: str, position: Position) -> None:
         """Raises StorageError unless the state is durable in every directory that is still healthy."""
-        with self._metadata_lock:
-            for directory in self._get_writable_directories():
-                try:
-                    directory.save_metadata(Metadata(directory.metadata.disk_id, registry_id, position, self.archive))
-                except OSError as error:
-                    storage_error = handle_write_error(self._catalog, directory, error)
-                    if directory.problem is None:
-                        raise storage_error from error
-            self.registry_id = registry_id
-            self.seen_position = position
+        for directory in self._get_responsive_directories():
+            save = partial(self._save_metadata, directory, registry_id, position)
+            if (error := directory.metadata_executor.run_task(save)) and directory.problem is None:
+                raise error
+        self.registry_id = registry_id
+        self.seen_position = position
+
+    def _save_metadata(self, directory: DataDirectory, registry_id: str, position: Position) -> StorageError | None:
+        try:
+            directory.save_metadata(Metadata(directory.metadata.disk_id, registry_id, position, self.archive))
+        except OSError as error:
+            return handle_write_error(self._catalog, directory, error)
+        return None
 
     def append(
         self, series: Series, table: bytes, buffer: memoryview, on_done: DoneCallback, *, is_repair: bool = False
@@ -168,6 +189,10 @@ class Store:
         """Read into the page-aligned `buffer`. Returns each record's offset in it, and whether the record is valid."""
         return self._reader.read_records(plan, buffer)
 
+    def read_span(self, segment_id: int, offset: int, size: int, buffer: memoryview) -> memoryview:
+        """Return bytes of a segment unverified, in the page-aligned `buffer`. They are fewer after a failure."""
+        return self._reader.read_span(segment_id, offset, size, buffer)
+
     def scan(self, collection_id: int) -> Iterator[ScanResult]:
         """Verify the collection's records on disk, a few megabytes a step."""
         return self._reader.scan_collection(collection_id)
@@ -178,20 +203,20 @@ class Store:
         return BitMap.union(BitMap(), *(step.valid for step in steps))
 
     def retry_unreadable_records(self) -> Iterator[ScanResult]:
-        """Recover the segments that had read errors, and read each quarantined record, a few megabytes a step."""
+        """Recover the segments that had read errors, and read quarantined and duplicate records, a few MB a step."""
         for segment in self._catalog.get_segments():
-            if not segment.is_recovered:
-                self._repeat_recovery(segment)
+            if not segment.is_recovered and not segment.directory.is_hung:
+                segment.directory.segment_executor.run_task(partial(self._repeat_recovery, segment))
         for series, numbers in self.get_quarantined().items():
             yield from self._reader.scan_records(series, self._catalog.locate_numbers(series, numbers))
+        yield from resolve_duplicates(self._catalog, self._reader)
 
     def _repeat_recovery(self, segment: Segment) -> None:
-        with self._reclaimer.lock:
-            names = [path.name for path in (segment.dropped_path, segment.quarantined_path) if os.path.lexists(path)]
-            pages, file_size, is_complete = SegmentRecovery().recover_segment(segment, names)
-            self._catalog.resize_segment(segment, file_size)
-            added_page_count = sum(self._catalog.add_recovered_page(segment, page) for page in pages)
-            segment.is_recovered = is_complete and added_page_count == len(pages)
+        names = [path.name for path in (segment.dropped_path, segment.quarantined_path) if os.path.lexists(path)]
+        pages, file_size, is_complete = SegmentRecovery().recover_segment(segment, names)
+        self._catalog.resize_segment(segment, file_size)
+        added_page_count = sum(self._catalog.add_recovered_page(segment, page) for page in pages)
+        segment.is_recovered = is_complete and added_page_count == len(pages)
 
     def drop_records(self, series: Series, numbers: BitMap, disk_ids: Collection[str]) -> BitMap:
         """Durably remove the copies of `numbers` that are on `disk_ids`, free their space, and return their numbers.
@@ -209,13 +234,15 @@ class Store:
     def flush_changes(self) -> None:
         """Save the quarantine lists, free the space of replaced copies and notice mounts. Call about once a second."""
         self._reclaimer.flush_segments([segment for segment in self._catalog.get_segments() if segment.is_dirty])
-        for directory in self._get_writable_directories():
-            try:
-                directory.check_attached()
-                with self._reclaimer.lock:
-                    directory.allocate_filler_file()
-            except OSError as error:
-                handle_write_error(self._catalog, directory, error)
+        for directory in self._get_responsive_directories():
+            directory.segment_executor.run_task(partial(self._check_directory, directory))
+
+    def _check_directory(self, directory: DataDirectory) -> None:
+        try:
+            directory.check_attached()
+            directory.allocate_filler_file()
+        except OSError as error:
+            handle_write_error(self._catalog, directory, error)
 
     def get_inventory(self) -> dict[Series, BitMap]:
         return self._catalog.get_inventory()
@@ -232,7 +259,7 @@ class Store:
         self._reclaimer.delete_segments(self._catalog.remove_collection(collection_id))
 
     def get_space(self) -> Space:
-        directories = self._get_writable_directories()
+        directories = self._get_responsive_directories()
         by_device = defaultdict(list)
         for directory in directories:
             by_device[directory.device].append(directory)
@@ -244,11 +271,11 @@ class Store:
         return Space(used_bytes, free_bytes, describe_problems(self._directories))
 
     def get_pending_write_bytes(self) -> int:
-        return sum(directory.pending_bytes for directory in self._directories)
+        return sum(directory.pending_bytes for directory in self._directories if not directory.is_hung)
 
     def get_largest_free_size(self) -> int:
         """Return the free bytes for frames in the writable directory that has the most."""
-        return max((directory.get_free_bytes() for directory in self._get_writable_directories()), default=0)
+        return max((directory.get_free_bytes() for directory in self._get_responsive_directories()), default=0)
 
     def finish_appends(self) -> None:
         """Complete the pending appends, refuse later ones and finalize every segment. Other methods still work."""

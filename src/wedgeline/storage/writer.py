@@ -113,7 +113,8 @@ class _WriterThread:
         size = sum(entry.used_bytes for entry in entries)
         outcomes: list[EntryLocation | StorageError]
         try:
-            outcomes = [*self._write_entries(collection, entries, size)]
+            with self._directory.write_watchdog.watch_operation():
+                outcomes = [*self._write_entries(collection, entries, size)]
         except Exception as error:
             failure = self._handle_error(error)
             outcomes = [failure for _ in group]
@@ -165,11 +166,12 @@ class _WriterThread:
         if writer is None:
             return
         try:
-            if writer.is_empty:
-                self._catalog.remove_empty_segment(writer.segment)
-                writer.segment.path.unlink(missing_ok=True)
-            elif not collection.is_deleted and self._directory.problem is None:
-                self._catalog.resize_segment(writer.segment, writer.finalize())
+            with self._directory.write_watchdog.watch_operation():
+                if writer.is_empty:
+                    self._catalog.remove_empty_segment(writer.segment)
+                    writer.segment.path.unlink(missing_ok=True)
+                elif not collection.is_deleted and self._directory.problem is None:
+                    self._catalog.resize_segment(writer.segment, writer.finalize())
         except OSError as error:
             handle_write_error(self._catalog, self._directory, error)
         with suppress(OSError):  # Everything that was acknowledged has been synced.

@@ -1,0 +1,57 @@
+"""Detects a disk that neither completes an operation nor fails it, and keeps it from blocking the other disks."""
+
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, wait
+from contextlib import contextmanager
+from typing import TypeVar
+
+from wedgeline.observability import LoggingExecutor
+
+DISK_TIMEOUT = 20.0
+POLL_INTERVAL = 0.1
+
+_Value = TypeVar("_Value")
+
+
+class Watchdog:
+    """Thread-safe. A thread watches one operation at a time."""
+
+    def __init__(self) -> None:
+        self._start_times: dict[int, float] = {}  # By thread.
+
+    @property
+    def is_expired(self) -> bool:
+        """Whether an operation has been running for `DISK_TIMEOUT`. This ends when the operation does."""
+        now = time.monotonic()
+        return now - min(self._start_times.copy().values(), default=now) > DISK_TIMEOUT
+
+    @contextmanager
+    def watch_operation(self) -> Iterator[None]:
+        self._start_times[threading.get_ident()] = time.monotonic()
+        try:
+            yield
+        finally:
+            del self._start_times[threading.get_ident()]
+
+
+class DiskExecutor:
+    """Runs the operations on some files of one disk in order, on a thread that only that disk can block."""
+
+    def __init__(self, watchdog: Watchdog) -> None:
+        self._watchdog = watchdog
+        self._executor = LoggingExecutor(1, "storage-maintenance")
+
+    def run_task(self, task: Callable[[], _Value]) -> _Value | None:
+        """Return the result of `task`, or None once the disk hangs. The task then runs when the disk responds."""
+        future: Future[_Value] = self._executor.submit(self._watch_task, task)
+        while not future.done():
+            if self._watchdog.is_expired:
+                return None
+            wait([future], POLL_INTERVAL)
+        return future.result()
+
+    def _watch_task(self, task: Callable[[], _Value]) -> _Value:
+        with self._watchdog.watch_operation():
+            return task()
