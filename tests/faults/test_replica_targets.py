@@ -1,4 +1,4 @@
-"""Real receivers return to their target, and repair and drains leave space for new frames."""
+"""Real receivers return to their target, and drains leave space for new frames."""
 
 import signal
 
@@ -39,7 +39,7 @@ def test_surplus_copies_superseded_frames_and_orphans_return_their_space(create_
         check_complete_run(client)
 
 
-def test_neither_a_drain_nor_repair_takes_the_last_space(create_cluster):
+def test_second_copies_take_the_last_space_and_a_drain_does_not(create_cluster):
     cluster = create_cluster(receiver_settings={"capacity": "30MB", "result_reserve": "2MB"})
     with connect(cluster.config_path) as client:
         with pin_placement():
@@ -47,10 +47,11 @@ def test_neither_a_drain_nor_repair_takes_the_last_space(create_cluster):
         drain = run_cli("drain", "receiver-0", expected_status=1, cluster=cluster)
         assert "for the copies on receiver-0" in drain.stderr
         assert client.get_status().receivers[0].state == "active"
+        send_frames(client.create_run("next", None), range(2), timeout=30)
         drain = run_cli("drain", "receiver-0", "--dead", expected_status=1, cluster=cluster)
         assert "receiver-0 is retired, but the other receivers lack" in drain.stderr
         assert any("repair lacks" in problem for problem in client.get_status().problems)
-        send_frames(client.create_run("next", None), range(2), timeout=30)
+        wait_until(lambda: all(entry.health.free_bytes < 2 * FRAME_SIZE for entry in client.get_status().receivers[1:]))
 
 
 def test_cancelled_drain_returns_the_receiver_to_service(cluster):

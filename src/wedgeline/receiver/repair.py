@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 THREAD_COUNT = 4
 BATCH_BYTES = 2 << 20
 SOURCE_SILENCE_TIMEOUT = 5.0
+SOURCE_QUEUE_TIMEOUT = 20.0  # Below the coordinator's timeout for progress, which blames this receiver.
 
 
 class Repairer:
@@ -101,13 +102,13 @@ class Repairer:
 
     def _fetch_entry(self, series: Series, rows: list[Row], connection: Connection) -> IncomingEntry | None:
         connection.send_message(data.ReadRecords(series.collection_id, series.origin, pack_rows(rows), is_repair=True))
-        table = receive_reply(connection, data.Records).table
+        table = receive_reply(connection, data.Records, SOURCE_QUEUE_TIMEOUT).table
         return IncomingEntry(connection, self._context.copy_pool, series, table) if table else None
 
 
 def _describe_records(records: RecordSet, connection: Connection) -> list[Row]:
     connection.send_message(data.DescribeRecords(records))
-    return unpack_rows(receive_reply(connection, data.Records).table)
+    return unpack_rows(receive_reply(connection, data.Records, SOURCE_QUEUE_TIMEOUT).table)
 
 
 def _split_rows(rows: list[Row]) -> Iterator[list[Row]]:

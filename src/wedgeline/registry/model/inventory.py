@@ -56,11 +56,13 @@ class Receiver:
     staged_inventory: Inventory | None = None  # A stream that is not complete yet.
     applied_position: Position = field(default_factory=Position)  # Of its last complete message.
     connection_id: int | None = None
+    client_id: str = ""  # Of the process that sent the last message.
     liveness: Liveness = Liveness.DOWN
     deadline: float = 0.0  # The service time at which `liveness` expires, unless it is DOWN.
     up_time: float = 0.0  # The service time at which `liveness` last became UP.
     drain_position: Position = field(default_factory=Position)
     health: ReceiverHealth | None = None
+    has_hung_disk: bool = False  # Its copies may never be readable again, so they are sources and not replicas.
     write_rate: RateMeter = field(default_factory=RateMeter)
 
     def select_stored(self, series: Series, numbers: BitMap) -> BitMap:
@@ -101,11 +103,12 @@ class Receiver:
 
     @property
     def is_writable(self) -> bool:
-        return self.is_up and self.info.state == ReceiverState.ACTIVE and self.disk_refusal is None
+        return self.is_up and self.counts_as_replica and self.disk_refusal is None
 
     @property
     def counts_as_replica(self) -> bool:
-        return self.info.state == ReceiverState.ACTIVE and self.liveness in (Liveness.UP, Liveness.SUSPECTED)
+        is_present = self.liveness in (Liveness.UP, Liveness.SUSPECTED)
+        return self.info.state == ReceiverState.ACTIVE and is_present and not self.has_hung_disk
 
 
 def group_by_domain(series: Series, numbers: BitMap, receivers: Iterable[Receiver]) -> dict[str, BitMap]:
@@ -121,6 +124,12 @@ def group_by_domain(series: Series, numbers: BitMap, receivers: Iterable[Receive
 def find_copies(series: Series, numbers: BitMap, receivers: Iterable[Receiver], limit: int = 2) -> list[BitMap]:
     """Return the `numbers` that `receivers` hold in at least 1, 2, ... `limit` failure domains."""
     return count_overlaps(group_by_domain(series, numbers, receivers).values(), limit)
+
+
+def find_second_copies(series: Series, numbers: BitMap, receivers: Iterable[Receiver]) -> BitMap:
+    """Return the `numbers` that can be relied on to be readable in two failure domains now."""
+    responsive = (receiver for receiver in receivers if receiver.is_readable and not receiver.has_hung_disk)
+    return find_copies(series, numbers, responsive)[1]
 
 
 class Locations(ReplicaPolicy):
@@ -144,6 +153,7 @@ class Locations(ReplicaPolicy):
         self.droppable: Inventory = {}  # The target is none.
         self.unclaimed: Inventory = {}
         self.unreported_single_copies: Inventory = {}  # Set by `unreported`. They count as under-replicated.
+        self.may_have_lost_copies = False  # Since `unreported` last looked.
         self.assessments = (self.under_replicated, self.lost, self.repairable, self.metadata_below_target, self.surplus)
 
     def record_rewrite(self, series: Series, numbers: BitMap, position: Position) -> None:
@@ -268,6 +278,7 @@ class Locations(ReplicaPolicy):
 
     def mark_receiver_dirty(self, receiver: Receiver) -> None:
         """Call after a change to the state, liveness or failure domain of `receiver`, and around a new inventory."""
+        self.may_have_lost_copies = True
         self._needs_full_assessment.update(dict.fromkeys([*receiver.inventory, *receiver.quarantined]))
         domains = {other.info.failure_domain for other in self.receivers.values() if other.counts_as_replica}
         copy_count = min(max(len(domains), COPY_COUNT), METADATA_COPY_COUNT)
@@ -353,6 +364,8 @@ class Locations(ReplicaPolicy):
         writable = [receiver for receiver in holders if receiver.is_writable]
         once, twice = find_copies(series, numbers, readable)
         replicated = twice if replicas == readable else find_copies(series, numbers, replicas)[1]
+        if any(receiver.has_hung_disk for receiver in readable):
+            twice = find_second_copies(series, numbers, readable)
         if repairable := numbers - replicated:
             repairable = find_copies(series, repairable, [receiver for receiver in holders if receiver.is_up], 1)[0]
         surplus = self._find_surplus(series, replicated, writable, COPY_COUNT)

@@ -2,6 +2,7 @@
 
 A target is given tasks when it syncs and has fewer than `MAX_TASK_COUNT`, so faster receivers take more. Each task goes
 to the least busy source. After a failed task, that pair of source and target backs off, and others take the records.
+A target that neither stores a byte nor ends a task for `PROGRESS_TIMEOUT` loses its tasks, and gets no more until then.
 """
 
 from collections import Counter
@@ -16,7 +17,7 @@ from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
 from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.model.inventory import Liveness, Receiver
+from wedgeline.registry.model.inventory import Liveness, Receiver, find_second_copies
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.replicas.space import SpaceBudget
 from wedgeline.registry.state import State
@@ -28,6 +29,7 @@ UNKNOWN_RECORD_SIZE = 4_000_000
 SERIES_SCAN_BUDGET = 384  # Series that one sync of every receiver examines, together.
 INITIAL_BACKOFF = 0.5
 MAX_BACKOFF = 15.0
+PROGRESS_TIMEOUT = 30.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,6 +39,13 @@ class Task:
     numbers: BitMap
     byte_count: int
     repeats: BitMap  # The `numbers` that were already released when the task was planned.
+
+
+@dataclass(slots=True)
+class Progress:
+    repaired_bytes: int
+    task_ids: set[int]  # Those that were running at `time`.
+    time: float
 
 
 class CopyPlanner:
@@ -49,10 +58,14 @@ class CopyPlanner:
         self._source_loads: Counter[str] = Counter()
         self._backoffs: dict[tuple[str, str], tuple[float, int]] = {}  # End time and failures, by source and target.
         self._scan_offsets: Counter[str] = Counter()
+        self._progress: dict[str, Progress] = {}  # The latest, by the name of each target that runs a copy.
         self.byte_rate = RateMeter()
 
     def collect_ended_tasks(self, target: Receiver, running_task_ids: list[int]) -> None:
         clock = self._state.clock
+        self._record_progress(target, set(running_task_ids))
+        if self._is_stalled(target):
+            running_task_ids = []
         for task_id in sorted(self.tasks.get(target.info.name, {}).keys() - running_task_ids):
             task = self._remove_task(target.info.name, task_id)
             if task.series.holds_frames:  # A release during the task also applies to the copies that the task made.
@@ -68,6 +81,20 @@ class CopyPlanner:
                 backoff = compute_backoff(failure_count + 1, INITIAL_BACKOFF, MAX_BACKOFF)
                 self._backoffs[pair] = (clock.service + backoff, failure_count + 1)
 
+    def _record_progress(self, target: Receiver, running_task_ids: set[int]) -> None:
+        name, repaired_bytes = target.info.name, target.health.repaired_bytes if target.health else 0
+        progress = self._progress.get(name)
+        if progress and progress.repaired_bytes == repaired_bytes and progress.task_ids <= running_task_ids:
+            return
+        if task_ids := running_task_ids & {*self.tasks.get(name, ()), *(progress.task_ids if progress else ())}:
+            self._progress[name] = Progress(repaired_bytes, task_ids, self._state.clock.service)
+        else:
+            self._progress.pop(name, None)
+
+    def _is_stalled(self, target: Receiver) -> bool:
+        progress = self._progress.get(target.info.name)
+        return progress is not None and self._state.clock.service > progress.time + PROGRESS_TIMEOUT
+
     def cancel_copies(self, receiver: Receiver) -> None:
         for target_name, tasks in self.tasks.items():
             for task_id, task in list(tasks.items()):
@@ -82,7 +109,7 @@ class CopyPlanner:
 
     def plan_copies(self, target: Receiver, unclaimed_records: list[Inventory]) -> list[Copy]:
         """`unclaimed_records` are not required yet, but need another copy. They go first."""
-        if not target.is_writable:
+        if not target.is_writable or self._is_stalled(target):
             return []
         self.tasks.setdefault(target.info.name, {})
         planned: list[Copy] = []
@@ -134,14 +161,17 @@ class CopyPlanner:
             and self._backoffs.get((holder.info.name, target.info.name), (0.0, 0))[0] <= state.clock.service
         ]
         record_size = max(state.locations.get_mean_size(series), 1) if series in state.locations.required else None
-        usable_bytes = self._compute_usable_bytes(target, series, numbers)
+        usable_bytes = self._compute_usable_bytes(target, series, numbers, keeps_headroom=True)
+        if usable_bytes - self._count_planned_bytes(target) < (record_size or 1):
+            numbers -= find_second_copies(series, numbers, holders)
+            usable_bytes = self._compute_usable_bytes(target, series, numbers, keeps_headroom=False) if numbers else 0
         planned = []
         while numbers and sources and self._accepts_task(target, byte_limit):
             free_bytes = usable_bytes - self._count_planned_bytes(target)
             if free_bytes < (record_size or 1):
                 break
             record_count = min(TASK_SIZE, free_bytes) // (record_size or UNKNOWN_RECORD_SIZE)
-            source = min(sources, key=lambda source: self._source_loads[source.info.name])
+            source = min(sources, key=lambda source: (source.has_hung_disk, self._source_loads[source.info.name]))
             selected = bitmaps.take_lowest(
                 numbers & source.inventory[series], max(1, min(record_count, MAX_BATCH_RECORD_COUNT))
             )
@@ -157,16 +187,16 @@ class CopyPlanner:
             planned.append(Copy(task_id, source.info.name, RecordSet.create(series, selected)))
         return planned
 
-    def _compute_usable_bytes(self, target: Receiver, series: Series, numbers: BitMap) -> int:
+    def _compute_usable_bytes(self, target: Receiver, series: Series, numbers: BitMap, keeps_headroom: bool) -> int:
         """Objects, and the frames that a seal or a drain waits for, are few, so they do not yield to open senders."""
         locations = self._state.locations
         is_required = numbers.intersect(locations.required.get(series, BitMap()))
-        is_unreported = series in locations.unreported_single_copies or self._has_archived_frames(series, numbers)
-        if not (is_required or is_unreported):
+        is_unreported = series in locations.unreported_single_copies and self._space.has_open_sender(series)
+        if not (is_required or is_unreported or self._has_archived_frames(series, numbers)):
             return target.health.free_bytes if target.health else 0
         receiver_count = len(locations.list_writable_receivers())
         ingest_bytes = self._space.estimate_ingest_bytes(receiver_count) if series.holds_frames else 0
-        return self._space.compute_spare_bytes(target, ingest_bytes)
+        return self._space.compute_spare_bytes(target, ingest_bytes, keeps_headroom)
 
     def _has_archived_frames(self, series: Series, numbers: BitMap) -> bool:
         """Return whether one of `numbers` is a released frame that was not discarded."""

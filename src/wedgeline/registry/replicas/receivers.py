@@ -103,6 +103,7 @@ class Receivers:
         quarantined = {records.series: records.decode_numbers() for records in request.quarantined}
         for description in request.descriptions:
             parse_rows(description.table)
+        self._refuse_second_process(call, request)
         self._sessions.record_receiver_contact(request.heard_session_ids)
         self._suspect_unreported_loss(request)
         receiver = self._register_receiver(request)
@@ -110,7 +111,11 @@ class Receivers:
             written_bytes = max(request.health.written_bytes - receiver.health.written_bytes, 0)
             receiver.write_rate.add_amount(self._state.clock.monotonic, written_bytes)
         receiver.health = request.health
-        receiver.connection_id = call.connection_id
+        if receiver.has_hung_disk != request.has_hung_disk:
+            receiver.has_hung_disk = request.has_hung_disk
+            self._locations.mark_receiver_dirty(receiver)
+            self._reconciler.cancel_tasks(receiver)
+        receiver.connection_id, receiver.client_id = call.connection_id, call.client_id
         if receiver.is_awaited:
             receiver.deadline = max(receiver.deadline, self._state.clock.service + RECEIVER_SILENCE_TIMEOUT)
         if request.sequence == 0 and request.stream_key != receiver.stream_key:
@@ -131,6 +136,17 @@ class Receivers:
                 self._restore_undropped_copies(receiver)
                 self._mark_up(receiver)
         return is_in_stream, is_next
+
+    def _refuse_second_process(self, call: PendingCall, request: control.SyncReceiver) -> None:
+        """Each would replace the other's inventory and disks. On the same disks, a lock lets only one run."""
+        receiver = self._locations.receivers.get(name := request.receiver.name)
+        if receiver is None or not receiver.is_up or receiver.client_id == call.client_id:
+            return
+        if request.boot_id != receiver.boot_id or set(request.health.disk_ids).isdisjoint(receiver.disk_ids or []):
+            raise UnavailableError(
+                f"another process serves as {name} at {receiver.info.host}:{receiver.info.port}; "
+                "stop one of them, or give each receiver its own name"
+            )
 
     def _apply_descriptions(self, receiver: Receiver, request: control.SyncReceiver) -> list[RecordSet]:
         """Return the frames to describe next."""
@@ -248,6 +264,7 @@ class Receivers:
             series = session.series
             lost = previously_held.get(series, BitMap()) - receiver.inventory.get(series, BitMap())
             if lost - session.frame_set.saved:
+                self._locations.may_have_lost_copies = True
                 self._sessions.record_disk_loss(receiver.info.failure_domain)
                 return
 

@@ -66,6 +66,8 @@ class Reconciler:
 
     def plan_tasks(self, receiver: Receiver, request: SyncReceiver) -> list[ReplicaTask]:
         """`request` is a complete message that has just been applied, and is not a repeat."""
+        if self._locations.may_have_lost_copies:  # No status may show this message without its effect.
+            self._unreported.scan_sessions()
         self.copier.collect_ended_tasks(receiver, request.running_task_ids)
         self.trimmer.collect_confirmations(receiver, request.running_task_ids, request.confirmed_task_ids)
         unclaimed_records = [
@@ -116,4 +118,5 @@ class Reconciler:
         if not self._locations.has_all_inventories():
             return 0
         targets = [receiver for receiver in self._locations.receivers.values() if receiver.counts_as_replica]
-        return self._space.compute_shortfall(self._locations.repairable, targets)
+        is_for_drain = bool(self._locations.list_draining_receivers())
+        return self._space.compute_shortfall(self._locations.repairable, targets, is_for_drain)

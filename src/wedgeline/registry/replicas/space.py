@@ -1,14 +1,23 @@
-"""How much of the receivers' free space repair may take. A refused frame is lost for certain, so ingest comes first."""
+"""How much of the receivers' free space repair may take.
 
+A refused frame is lost for certain, so what the open senders will still write comes first, unless so few records have
+one copy that their repair makes no difference to the senders. A second copy outranks the headroom for later runs.
+Drains and further copies of metadata leave that headroom free.
+"""
+
+import itertools
 from collections import Counter
 
+from wedgeline.protocol.records import Series
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.inventory import Receiver, group_by_domain
 from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory
+from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
 HEADROOM_SHARE = 0.1  # Of a receiver's size. It stays free for the next run, also while no sender is open.
 MAX_HEADROOM = 100_000_000_000
+SMALL_REPAIR_SHARE = 0.01  # Of a receiver's size. A repair that is no larger does not yield to open senders.
 RELEASE_HEADROOM_SHARE = 0.25  # The most that ingest needs while an archive releases frames, since their space returns.
 INGEST_HORIZON = 20.0  # Seconds of ingest that are assumed to remain in a run without an expected frame count.
 
@@ -31,21 +40,37 @@ class SpaceBudget:
                 byte_count += INGEST_HORIZON * frame_set.byte_rate.get_rate(state.clock.monotonic)
         return int(COPY_COUNT * byte_count / max(receiver_count, 1))
 
-    def compute_spare_bytes(self, receiver: Receiver, ingest_bytes: int) -> int:
+    def compute_spare_bytes(self, receiver: Receiver, ingest_bytes: int, keeps_headroom: bool) -> int:
         if (health := receiver.health) is None:
             return 0
         size, archive = health.used_bytes + health.free_bytes, self._state.copies.archive
         if archive and archive.releases_frames:
             ingest_bytes = min(ingest_bytes, int(RELEASE_HEADROOM_SHARE * size))
-        headroom = min(int(HEADROOM_SHARE * size), MAX_HEADROOM)
-        return max(health.free_bytes - max(headroom, ingest_bytes), 0)
+        if keeps_headroom:
+            return max(health.free_bytes - max(min(int(HEADROOM_SHARE * size), MAX_HEADROOM), ingest_bytes), 0)
+        if ingest_bytes and self._is_repair_within(SMALL_REPAIR_SHARE * size):
+            return health.free_bytes
+        return max(health.free_bytes - ingest_bytes, 0)
 
-    def compute_shortfall(self, records: Inventory, targets: list[Receiver]) -> int:
+    def _is_repair_within(self, byte_limit: float) -> bool:
+        locations = self._state.locations
+        byte_counts = (
+            len(numbers) * locations.get_mean_size(series)
+            for inventory in (locations.under_replicated, locations.unreported_single_copies)
+            for series, numbers in inventory.items()
+        )
+        return all(total_bytes <= byte_limit for total_bytes in itertools.accumulate(byte_counts))
+
+    def has_open_sender(self, series: Series) -> bool:
+        session = self._sessions.active.get(series.origin)
+        return session is not None and session.record.state == SessionState.OPEN
+
+    def compute_shortfall(self, records: Inventory, targets: list[Receiver], keeps_headroom: bool = True) -> int:
         """Estimate the bytes that `targets` lack for two copies of `records`, which have fewer than two on them."""
         ingest_bytes = self.estimate_ingest_bytes(len(targets)) if records else 0
         spare_bytes: Counter[str] = Counter()
         for target in targets:
-            spare_bytes[target.info.failure_domain] += self.compute_spare_bytes(target, ingest_bytes)
+            spare_bytes[target.info.failure_domain] += self.compute_spare_bytes(target, ingest_bytes, keeps_headroom)
         mean_sizes = {series: self._state.locations.get_mean_size(series) for series in records}
         record_bytes = sum(len(numbers) * mean_sizes[series] for series, numbers in records.items())
         if sum(min(spare, record_bytes) for spare in spare_bytes.values()) >= (COPY_COUNT + 1) * record_bytes:

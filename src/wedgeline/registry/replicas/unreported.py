@@ -1,19 +1,23 @@
 """Finds the frames with one copy whose sender keeps its session, but cannot report them.
 
 Such a sender may have acknowledged any frame that a receiver holds, and may stay cut off for any time.
-A frame counts only once two successive scans have found it with one copy, which spares those that are still in flight.
+A frame counts once two successive scans have found it with one copy, which spares those that are still in flight.
+After a loss that is too late, because an operator who sees no single copy may erase the next disk. So whenever a copy
+may have been lost, each unreported frame with one copy is *suspect*, and counts at once, until its sender reports.
 """
 
 from pyroaring import BitMap
 
+from wedgeline.protocol.records import Series
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frame_sets.sessions import Sessions
-from wedgeline.registry.model.inventory import find_copies
+from wedgeline.registry.frame_sets.sessions import ActiveSession, Sessions
+from wedgeline.registry.model.inventory import find_copies, find_second_copies
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
 SCAN_INTERVAL = 3.0
+SUSPECT_REPAIR_DELAY = 0.5
 
 
 class UnreportedFrames:
@@ -22,32 +26,59 @@ class UnreportedFrames:
         self._sessions = sessions
         self._scan_time = 0.0
         self._previous_frames: Inventory = {}
+        self._confirmed_frames: Inventory = {}  # Found by two successive scans.
+        self._suspect_frames: Inventory = {}
+        self._loss_time = 0.0
 
     def scan_sessions(self) -> None:
         """Update `Locations.unreported_single_copies`."""
         locations, now = self._state.locations, self._state.clock.service
-        if now < self._scan_time + SCAN_INTERVAL or not locations.has_all_inventories():
+        if not locations.has_all_inventories():
             return
-        readable = [receiver for receiver in locations.receivers.values() if receiver.is_readable]
-        previous, self._previous_frames = self._previous_frames, {}
-        locations.unreported_single_copies = {}
+        if now >= self._scan_time + SCAN_INTERVAL:
+            self._confirm_single_copies()
+            self._scan_time = now
+        if locations.may_have_lost_copies:
+            locations.may_have_lost_copies, self._loss_time = False, now
+            sessions = self._sessions.active.values()
+            self._suspect_frames = {session.series: self._find_single_copies(session) for session in sessions}
+        self._suspect_frames = {
+            series: frames for series in self._suspect_frames if (frames := self._select_suspect_frames(series))
+        }
+        locations.unreported_single_copies = self._confirmed_frames | {
+            series: frames | self._confirmed_frames.get(series, BitMap())
+            for series, frames in self._suspect_frames.items()
+        }
+
+    def _confirm_single_copies(self) -> None:
+        previous, self._previous_frames, self._confirmed_frames = self._previous_frames, {}, {}
         for session in self._sessions.active.values():
-            if session.record.state == SessionState.OPEN and session.series in locations.unclaimed:
-                series = session.series
-                once, twice = find_copies(series, locations.unclaimed[series] - session.frame_set.saved, readable)
-                bitmaps.add_numbers(self._previous_frames, series, once - twice)
+            if session.record.state == SessionState.OPEN:
+                series, frames = session.series, self._find_single_copies(session)
+                bitmaps.add_numbers(self._previous_frames, series, frames)
                 if session.contact_time <= self._scan_time:
-                    frames = (once - twice) & previous.get(series, BitMap())
-                    bitmaps.add_numbers(locations.unreported_single_copies, series, frames)
-        self._scan_time = now
+                    bitmaps.add_numbers(self._confirmed_frames, series, frames & previous.get(series, BitMap()))
+
+    def _select_suspect_frames(self, series: Series) -> BitMap:
+        session = self._sessions.active.get(series.origin)
+        if session is None or (session.record.state == SessionState.OPEN and session.contact_time > self._loss_time):
+            return BitMap()
+        return self._suspect_frames[series] & self._find_single_copies(session)
+
+    def _find_single_copies(self, session: ActiveSession) -> BitMap:
+        locations, series = self._state.locations, session.series
+        locations.assess_series(series)
+        if series not in locations.unclaimed:
+            return BitMap()
+        readable = [receiver for receiver in locations.receivers.values() if receiver.is_readable]
+        once = find_copies(series, locations.unclaimed[series] - session.frame_set.saved, readable, 1)[0]
+        return once - find_second_copies(series, once, readable)
 
     def find_repairable_frames(self) -> Inventory:
         """Omit the frames that have been copied since the scan, or whose other receiver may be about to return."""
         locations = self._state.locations
-        if not locations.unreported_single_copies:
+        may_be_in_flight = self._state.clock.service < self._loss_time + SUSPECT_REPAIR_DELAY
+        if not (records := self._confirmed_frames if may_be_in_flight else locations.unreported_single_copies):
             return {}
         replicas = [receiver for receiver in locations.receivers.values() if receiver.counts_as_replica]
-        return {
-            series: frames - find_copies(series, frames, replicas)[1]
-            for series, frames in locations.unreported_single_copies.items()
-        }
+        return {series: frames - find_copies(series, frames, replicas)[1] for series, frames in records.items()}

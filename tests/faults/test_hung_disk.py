@@ -1,0 +1,35 @@
+"""A receiver stays up while its disk completes no write."""
+
+import signal
+
+import wedgeline
+from tests.support import hanging_disk_receiver, wait_until
+
+
+def test_hung_disk_is_reported_and_its_records_get_two_other_copies(cluster):
+    cluster.receiver_command = hanging_disk_receiver.COMMAND
+    cluster.signal_node("receiver-0", signal.SIGKILL)
+    cluster.start()
+    payloads = [bytes([number]) * 600_000 for number in range(12)]
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        with run.open_sender() as sender:
+            sender.send_frames(0, payloads)
+
+        def is_reported():
+            return any("receiver-0" in text and "has not responded" in text for text in client.get_status().problems)
+
+        def is_replicated():
+            status = client.get_status()
+            return not status.under_replicated_record_count + status.uncounted_record_count
+
+        flag_path = cluster.directory / "receiver-0" / hanging_disk_receiver.FLAG_NAME
+        flag_path.touch()
+        try:
+            wait_until(is_reported)
+            wait_until(is_replicated)
+            for name in ("receiver-0", "receiver-1"):
+                cluster.signal_node(name, signal.SIGKILL)
+        finally:
+            flag_path.unlink()
+        assert [frame.payload for frame in run.iter_frames(range(len(payloads)))] == payloads
