@@ -20,7 +20,7 @@ import heapq
 import itertools
 import math
 from collections import Counter, defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from wedgeline.flow.ingest_monitor import INTERVAL, IngestMonitor
@@ -79,6 +79,7 @@ class Operation:
     priority: int = 0  # Lower values start first within a class.
     is_cancelled: bool = False
     reservation: Reservation | None = None  # The one that it was charged to.
+    has_slot: bool = field(default=False, kw_only=True)
 
     @property
     def key(self) -> _QueueKey:
@@ -136,14 +137,20 @@ class Scheduler(Generic[_Operation]):
                 started.append(operation)
         return started
 
+    def release_slot(self, operation: Operation) -> None:
+        """Stop counting a running operation towards `MAX_RUNNING_COUNT`."""
+        self._running_counts[operation.key] -= operation.has_slot
+        operation.has_slot = False
+
     def finish_operation(self, operation: Operation, moved_bytes: int) -> None:
-        self._running_counts[operation.key] -= 1
+        self.release_slot(operation)
         self._served_bytes[operation.key, bool(operation.reservation)] += moved_bytes - operation.size
         if operation.reservation:
             self._balances[operation.reservation] += operation.size - moved_bytes
 
     def _charge_operation(self, operation: Operation, reservation: Reservation | None) -> None:
         self._running_counts[operation.key] += 1
+        operation.has_slot = True
         self._served_bytes[operation.key, bool(reservation)] += operation.size
         operation.reservation = reservation
         if reservation:

@@ -1,19 +1,21 @@
 """The read path: from the cache of recent entries, or from the disk with verification."""
 
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import numpy as np
 
 from wedgeline.flow.scheduler import Resource, TrafficClass
 from wedgeline.protocol import data
+from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
-from wedgeline.protocol.records import RecordSet
+from wedgeline.protocol.records import Payload, RecordSet
 from wedgeline.protocol.tables import IndexArray, RecordArray
 from wedgeline.receiver.cache import Span
 from wedgeline.receiver.context import ReceiverContext, parse_table
 from wedgeline.receiver.scheduling import ScheduledOperation
+from wedgeline.storage.files import allocate_buffer, get_read_buffer_size
 from wedgeline.storage.index import pack_table
 from wedgeline.storage.store import ReadPlan
 from wedgeline.transport.buffer_pool import Buffer
@@ -21,6 +23,10 @@ from wedgeline.transport.connection import Connection
 from wedgeline.transport.shared_memory import send_without_copy
 
 PROGRESS_INTERVAL = 0.25
+SEND_INTERVAL = 0.05
+SEND_STALL_TIMEOUT = 0.5
+SLOW_BYTES_PER_SECOND = 20e6
+SLOW_READ_SIZE = 512 << 10
 
 _CLASSES_BY_PRIORITY = {data.ARCHIVE_READ_PRIORITY: TrafficClass.ARCHIVE, data.BULK_READ_PRIORITY: TrafficClass.BULK}
 _SINGLE_RECORD_BOUNDS = np.array([0, 1])
@@ -56,9 +62,9 @@ def serve_records(
         buffers.callback(context.cache.unpin_buffers, pinned)
         views = context.cache.pin_spans(spans, pinned)
         payloads = {first: view for first, view in zip(bounds.tolist(), views, strict=False) if view is not None}
-        # A cached entry outlives the socket's reference to it, unless the reader is about to miss the cache anyway.
-        send_reply = send_without_copy if len(payloads) == len(spans) else Connection.send_message
-        if len(payloads) < len(spans):
+        is_cached = len(payloads) == len(spans)
+        spans_by_index = dict(zip(bounds.tolist(), spans, strict=False))
+        if not is_cached:
             if operation and Resource.DISK not in operation.resources:
                 return False
             indexes = np.flatnonzero(np.repeat([view is None for view in views], np.diff(bounds)))
@@ -70,15 +76,58 @@ def serve_records(
             spans, bounds = _split_into_spans(plan.locations.compress(is_valid), indexes[is_valid])
             firsts = np.flatnonzero(is_valid)[bounds[:-1]]
             for first, offset, span in zip(indexes[firsts].tolist(), offsets[firsts].tolist(), spans, strict=True):
-                payloads[first] = buffer.view[offset : offset + span.size]
+                payloads[first], spans_by_index[first] = buffer.view[offset : offset + span.size], span
             locations = np.delete(locations, indexes[~is_valid]) if not is_valid.all() else locations
         size = sum(map(len, payloads.values()))
         if operation:
             operation.moved_bytes = size
             context.scheduler.finish_disk_read(operation)
-        send_reply(connection, data.Records(pack_table(locations)), [payloads[first] for first in sorted(payloads)])
-        context.add_total("read_bytes", size)
+        reply, order = data.Records(pack_table(locations)), sorted(payloads)
+        unsent_size = 0
+        if is_cached:  # A cached entry outlives the socket's reference to it, unless the reader is about to miss it.
+            send_without_copy(connection, reply, [payloads[first] for first in order])
+        else:
+            unsent_size = _send_from_pool(context, connection, reply, [payloads[first] for first in order])
+    if unsent_size:
+        _send_from_disk(context, connection, [spans_by_index[first] for first in order], size - unsent_size)
+    context.add_total("read_bytes", size)
     return True
+
+
+def _send_from_pool(
+    context: ReceiverContext, connection: Connection, reply: data.Records, payloads: list[memoryview]
+) -> int:
+    """Stop early if the reader is slow while others wait for the read pool. Return the unsent bytes of `payloads`."""
+    buffers: list[Payload] = [encode_message(reply), *payloads]
+    unsent_size, progress_time = sum(map(len, buffers)), time.monotonic()
+    with connection.limit_send_time(SEND_INTERVAL):
+        while buffers:
+            start_time, previous_size = time.monotonic(), unsent_size
+            with suppress(BlockingIOError):
+                while buffers and time.monotonic() < start_time + SEND_INTERVAL:
+                    buffers = connection.send_part(buffers)
+            unsent_size = sum(map(len, buffers))
+            is_slow = previous_size - unsent_size < SLOW_BYTES_PER_SECOND * SEND_INTERVAL
+            progress_time = time.monotonic() if unsent_size < previous_size else progress_time
+            if (is_slow and context.read_pool.has_waiters) or time.monotonic() > progress_time + SEND_STALL_TIMEOUT:
+                break
+    if len(buffers) > len(payloads):
+        connection.send_buffers([buffers.pop(0)])
+    return sum(map(len, buffers))
+
+
+def _send_from_disk(context: ReceiverContext, connection: Connection, spans: list[Span], sent_size: int) -> None:
+    """Send `spans` after their first `sent_size` bytes, at the reader's pace. The reader verifies what it gets."""
+    buffer = allocate_buffer(get_read_buffer_size(SLOW_READ_SIZE))
+    for segment_id, offset, size in spans:
+        for start in range(sent_size, size, SLOW_READ_SIZE):
+            piece_size = min(SLOW_READ_SIZE, size - start)
+            piece = context.store.read_span(segment_id, offset + start, piece_size, buffer)
+            if len(piece) < piece_size:
+                raise ConnectionAbortedError("a record became unreadable during its reply")
+            context.add_total("disk_read_bytes", piece_size)
+            connection.send_buffers([piece])
+        sent_size = max(sent_size - size, 0)
 
 
 def _split_into_spans(locations: RecordArray, indexes: IndexArray | None = None) -> tuple[list[Span], IndexArray]:

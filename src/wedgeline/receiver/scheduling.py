@@ -2,6 +2,8 @@
 
 A reply occupies the outbound link until its reader's TCP has acknowledged it, which only polling shows. The sockets are
 polled only while their window is full.
+
+Neither a slow reader nor a hung disk keeps other operations waiting: after a timeout, its operation no longer counts.
 """
 
 import contextlib
@@ -17,10 +19,14 @@ from wedgeline.flow.scheduler import Operation, Resource, Scheduler, TrafficClas
 from wedgeline.protocol.data import SenderLoad
 from wedgeline.receiver.request_queue import KEEPALIVE_INTERVAL
 from wedgeline.storage.reader import SCAN_STEP_SIZE, ScanResult
+from wedgeline.storage.watchdog import DISK_TIMEOUT
 
 POLL_INTERVAL = 0.002
 STALL_TIMEOUT = 0.1  # A reply that has made no progress for this long does not occupy the link.
-_TCP_INFO = struct.Struct("68xI48xQ20xI")  # tcpi_rtt, tcpi_bytes_acked and tcpi_min_rtt.
+READER_LIMITED_SHARE = 0.8  # Nor does one that has waited for its reader's window for this share of its time.
+SLOT_TIMEOUT = 1.0
+EXPIRY_INTERVAL = 0.1
+_TCP_INFO = struct.Struct("68xI48xQ20xI24xQ")  # tcpi_rtt, tcpi_bytes_acked, tcpi_min_rtt and tcpi_rwnd_limited.
 
 
 @dataclass(slots=True, eq=False)
@@ -36,17 +42,18 @@ class ScheduledOperation(Operation):
     # Counts of the bytes that the reader's TCP has acknowledged on this connection.
     acknowledged_bytes: int = 0
     final_bytes: int = 0
+    earlier_limited_seconds: float = 0.0  # For which the connection had waited for its reader's window at the start.
 
 
-def _read_tcp_info(operation: ScheduledOperation) -> tuple[int, float | None]:
-    """Return the acknowledged bytes, and by how many seconds queues lengthen the round trip."""
+def _read_tcp_info(operation: ScheduledOperation) -> tuple[int, float | None, float]:
+    """Return the acknowledged bytes, the seconds that queues add to a round trip, and those limited by the reader."""
     assert operation.tcp_socket
     try:
         info = operation.tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     except OSError:  # The socket is closed.
-        return operation.final_bytes, None
-    round_trip, acknowledged_bytes, minimum_round_trip = _TCP_INFO.unpack(info)
-    return acknowledged_bytes, (round_trip - minimum_round_trip) / 1e6
+        return operation.final_bytes, None, 0.0
+    round_trip, acknowledged_bytes, minimum_round_trip, limited_time = _TCP_INFO.unpack(info)
+    return acknowledged_bytes, (round_trip - minimum_round_trip) / 1e6, limited_time / 1e6
 
 
 class SchedulerDriver:
@@ -58,6 +65,8 @@ class SchedulerDriver:
         self._lock = threading.Lock()
         self._has_waiters = threading.Condition(self._lock)
         self._replies: set[ScheduledOperation] = set()
+        self._running: set[ScheduledOperation] = set()
+        self._expiry_time = 0.0
         self._unloaded_disk_latency = 0.0
 
     def run_polling(self) -> None:
@@ -87,6 +96,7 @@ class SchedulerDriver:
                 operation.is_cancelled = True
                 if operation.is_running:
                     operation.is_running = False
+                    self._running.remove(operation)
                     operation.final_bytes += operation.moved_bytes - operation.size
                     self.core.finish_operation(operation, operation.moved_bytes)
                     self._hold_bytes(operation, Resource.DISK, 0)
@@ -139,26 +149,39 @@ class SchedulerDriver:
         if windows[Resource.OUTBOUND_LINK].is_full:
             for operation in list(self._replies):
                 self._poll_reply(operation, now)
+        if now >= self._expiry_time:
+            self._expire_operations(now)
         self.core.has_pending_writes = self._get_pending_write_bytes() > 0
         is_disk_idle = not windows[Resource.DISK].used_bytes
         for operation in self.core.start_operations(now):
             operation.held_bytes = dict.fromkeys(operation.resources, operation.size)
             operation.is_running = True
+            self._running.add(operation)
             operation.start_time = operation.progress_time = now
             operation.is_alone_on_disk = is_disk_idle
             is_disk_idle &= Resource.DISK not in operation.resources
             if operation.tcp_socket:
-                operation.acknowledged_bytes = _read_tcp_info(operation)[0]
+                operation.acknowledged_bytes, _, operation.earlier_limited_seconds = _read_tcp_info(operation)
                 operation.final_bytes = operation.acknowledged_bytes + operation.size
                 self._replies.add(operation)
             operation.started.set_result(None)
 
+    def _expire_operations(self, now: float) -> None:
+        self._expiry_time = now + EXPIRY_INTERVAL
+        for operation in self._running:
+            if now > operation.start_time + SLOT_TIMEOUT:
+                self.core.release_slot(operation)
+            if now > operation.start_time + DISK_TIMEOUT:
+                self._hold_bytes(operation, Resource.DISK, 0)
+
     def _poll_reply(self, operation: ScheduledOperation, now: float) -> None:
-        acknowledged_bytes, queue_delay = _read_tcp_info(operation)
-        if acknowledged_bytes > operation.acknowledged_bytes and queue_delay is not None:
+        acknowledged_bytes, queue_delay, limited_seconds = _read_tcp_info(operation)
+        limited_seconds -= operation.earlier_limited_seconds
+        is_reader_limited = limited_seconds > max(STALL_TIMEOUT, READER_LIMITED_SHARE * (now - operation.start_time))
+        if acknowledged_bytes > operation.acknowledged_bytes and queue_delay is not None and not is_reader_limited:
             operation.acknowledged_bytes, operation.progress_time = acknowledged_bytes, now
             self.core.windows[Resource.OUTBOUND_LINK].record_queue_delay(queue_delay)
-        is_stalled = now > operation.progress_time + STALL_TIMEOUT
+        is_stalled = is_reader_limited or now > operation.progress_time + STALL_TIMEOUT
         remaining_bytes = 0 if is_stalled else max(operation.final_bytes - acknowledged_bytes, 0)
         self._hold_bytes(operation, Resource.OUTBOUND_LINK, remaining_bytes)
         if not remaining_bytes and not operation.is_running:

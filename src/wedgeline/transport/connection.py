@@ -12,7 +12,7 @@ import signal
 import socket
 import struct
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Protocol, TypeVar
 
 import msgspec
@@ -103,6 +103,10 @@ def _connect_socket(endpoint: Endpoint, timeout: float) -> socket.socket:
     return socket.create_connection((last_address, endpoint.port), timeout)
 
 
+def _pack_timeout(timeout: float) -> bytes:
+    return struct.pack("ll", *divmod(int(timeout * 1e6), 10**6))
+
+
 class Connection:
     """One thread may send while another receives. Any thread may call `shutdown`."""
 
@@ -129,7 +133,17 @@ class Connection:
     def set_timeouts(self, receive_timeout: float, send_timeout: float) -> None:
         """An operation that transfers nothing for this many seconds raises `BlockingIOError`. Zero means no limit."""
         for option, timeout in ((socket.SO_RCVTIMEO, receive_timeout), (socket.SO_SNDTIMEO, send_timeout)):
-            self.socket.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", *divmod(int(timeout * 1e6), 10**6)))
+            self.socket.setsockopt(socket.SOL_SOCKET, option, _pack_timeout(timeout))
+
+    @contextlib.contextmanager
+    def limit_send_time(self, timeout: float) -> Iterator[None]:
+        """Make each `send_part` wait for at most `timeout` seconds."""
+        previous = self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, len(packed := _pack_timeout(timeout)))
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, packed)
+        try:
+            yield
+        finally:
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, previous)
 
     def try_send(self, data: bytes, flags: int = 0) -> int:
         """Return how many bytes the socket took without waiting: 0 after an error."""
@@ -153,19 +167,23 @@ class Connection:
         return bool(poller.poll(timeout and timeout * 1000))
 
     def send_message(self, message: object, payloads: Sequence[Payload] = ()) -> None:
-        buffers = [encode_message(message), *payloads]
+        self.send_buffers([encode_message(message), *payloads])
+
+    def send_buffers(self, buffers: list[Payload]) -> None:
+        while buffers:
+            buffers = self.send_part(buffers)
+
+    def send_part(self, buffers: list[Payload]) -> list[Payload]:
+        """Make one system call, and return what it has not sent."""
+        chunk = buffers[:_IOV_MAX]
+        sent_size = self.socket.sendmsg(chunk, (), socket.MSG_NOSIGNAL)
+        if sent_size == sum(map(len, chunk)):
+            return buffers[_IOV_MAX:]
         index = 0
-        while index < len(buffers):
-            chunk = buffers[index : index + _IOV_MAX]
-            sent_size = self.socket.sendmsg(chunk, (), socket.MSG_NOSIGNAL)
-            if sent_size == sum(map(len, chunk)):
-                index += _IOV_MAX
-                continue
-            while index < len(buffers) and sent_size >= len(buffers[index]):
-                sent_size -= len(buffers[index])
-                index += 1
-            if sent_size:
-                buffers[index] = memoryview(buffers[index])[sent_size:]
+        while sent_size >= len(buffers[index]):
+            sent_size -= len(buffers[index])
+            index += 1
+        return [memoryview(buffers[index])[sent_size:], *buffers[index + 1 :]]
 
     def receive_message(
         self, decoder: "msgspec.msgpack.Decoder[_Message]", size_limit: int = MAX_CONTROL_MESSAGE_SIZE

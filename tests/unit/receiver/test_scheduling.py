@@ -1,11 +1,14 @@
 import contextlib
+import math
 import socket
 import threading
+from concurrent.futures import wait
 
 import pytest
 
 from tests.support import wait_until
 from wedgeline.flow.scheduler import MAX_RUNNING_COUNT, Resource, TrafficClass
+from wedgeline.receiver import scheduling
 from wedgeline.receiver.scheduling import ScheduledOperation, SchedulerDriver
 
 SIZE = 64 << 20  # More than a window, and than the buffers of a connection.
@@ -35,7 +38,8 @@ def queue_read(stack, driver, traffic_class=TrafficClass.WORKER, resources=(OUTB
     return operation, reader_socket
 
 
-def test_stalled_readers_delay_only_their_class_and_only_beyond_its_limit(stack, driver):
+def test_stalled_readers_delay_only_their_class_and_only_beyond_its_limit(stack, driver, monkeypatch):
+    monkeypatch.setattr(scheduling, "SLOT_TIMEOUT", math.inf)
     for _ in range(2):  # The second round needs the threads of the first.
         with contextlib.ExitStack() as stalled_reads:
             for _ in range(MAX_RUNNING_COUNT):
@@ -47,7 +51,30 @@ def test_stalled_readers_delay_only_their_class_and_only_beyond_its_limit(stack,
         stack.close()
 
 
-def test_hung_disk_delays_reads_from_disk_and_none_from_memory(stack, driver):
+def test_reply_that_waits_for_a_slow_reader_leaves_the_window_of_the_link(stack, driver):
+    operation, reader_socket = queue_read(stack, driver)
+    operation.tcp_socket.setblocking(False)
+    reader_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+    driver.core.windows[OUTBOUND_LINK].end_interval = lambda *_: None  # The window would otherwise grow past the reply.
+    received_size, waiting = 0, queue_read(stack, driver)[0]
+    while not waiting.started.done():
+        with contextlib.suppress(BlockingIOError):
+            operation.tcp_socket.send(bytes(1 << 20))
+        received_size += len(reader_socket.recv(1 << 16))
+        wait([waiting.started], 0.005)
+        assert received_size < SIZE // 2
+
+
+def test_stalled_readers_lose_their_slots_and_a_hung_read_its_window(stack, driver, monkeypatch):
+    monkeypatch.setattr(scheduling, "DISK_TIMEOUT", 0.1)
+    for _ in range(MAX_RUNNING_COUNT + 1):
+        queue_read(stack, driver)[0].started.result(30)
+    for _ in range(2):
+        queue_read(stack, driver, resources=(DISK, OUTBOUND_LINK))[0].started.result(30)
+
+
+def test_hung_disk_delays_reads_from_disk_and_none_from_memory(stack, driver, monkeypatch):
+    monkeypatch.setattr(scheduling, "DISK_TIMEOUT", math.inf)
     hung_operation = queue_read(stack, driver, resources=(DISK, OUTBOUND_LINK))[0]
     assert hung_operation.started.done()
     queue_read(stack, driver)[0].started.result(30)
