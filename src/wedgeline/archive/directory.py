@@ -116,7 +116,7 @@ class ExportDirectory(ExportLayout):
                 f"{self.path} has files named {self.run_name}_* that are not an export of this run; "
                 "choose another directory"
             )
-        _write_verified_file(self.description_path, msgspec.json.encode(description) + b"\n", staging)
+        write_verified_file(self.description_path, msgspec.json.encode(description) + b"\n", staging)
 
     def _write_attachments(self, client: Client, run: control.RunInfo, awaits_receivers: bool) -> list[str]:
         reader = Run(client.registry, client.records, run).objects
@@ -131,7 +131,7 @@ class ExportDirectory(ExportLayout):
         ):
             self.attachment_directory.mkdir(exist_ok=True)
             path = self.attachment_directory / name
-            update_file(path, partial(_write_verified_file, path, payload))
+            update_file(path, partial(write_verified_file, path, payload))
             absent_names.remove(name)
         return absent_names
 
@@ -148,7 +148,7 @@ def _sync_ancestors(path: Path) -> None:
             sync_directory(directory)
 
 
-def _write_verified_file(path: Path, payload: bytes, staging: Staging) -> None:
+def write_verified_file(path: Path, payload: bytes, staging: Staging) -> None:
     temporary_path = staging.get_temporary_path(path)
     temporary_path.write_bytes(payload)
     evict_file(temporary_path)

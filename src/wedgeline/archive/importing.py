@@ -22,10 +22,10 @@ from wedgeline.storage.fenced_file import name_path_in_errors
 def import_run(client: Client, directory: Path, name: str | None) -> Run:
     """Return the new run, which is open. An absent or damaged file raises `StorageError` after the rest is imported."""
     with name_path_in_errors("read", directory):
-        description = _find_description(directory)
-        layout = ExportLayout(directory, description.name)
+        file_name, description = _find_description(directory)
+        layout = ExportLayout(directory, file_name)
         if (info := description.info) and any(directory.glob(f"{info.file_run_name}_data_*.h5")):
-            layout = ExportLayout(directory, description.name, info.file_run_name)
+            layout = ExportLayout(directory, file_name, info.file_run_name)
         paths = _list_wedge_paths(layout)
         attachments = _read_attachments(layout, description)
     omissions = [f"attachment {key}" for key in (info.attachments if info else ()) if key not in attachments]
@@ -77,8 +77,13 @@ def _read_attachments(layout: ExportLayout, description: RunDescription) -> dict
     return {path.name: path.read_bytes() for path in layout.attachment_directory.glob("[!.]*") if path.is_file()}
 
 
-def _find_description(directory: Path) -> RunDescription:
-    descriptions = list(filter(None, map(read_description, directory.glob("*_run.json"))))
+def _find_description(directory: Path) -> tuple[str, RunDescription]:
+    """Also return the name in its files, which a run keeps if a restore renames it."""
+    descriptions = [
+        (path.name.removesuffix("_run.json"), description)
+        for path in directory.glob("*_run.json")
+        if (description := read_description(path))
+    ]
     if len(descriptions) != 1:
         raise InvalidRequestError(
             f"{directory} has {len(descriptions)} readable files *_run.json, expected 1; name the directory of one run"

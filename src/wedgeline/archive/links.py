@@ -29,6 +29,17 @@ def link_absent_files(source: ExportLayout, directory: ExportLayout, wedge_index
         sync_directory(directory.path)
 
 
+def replace_symbolic_links(directory: ExportLayout) -> None:
+    """Version 0.2.0 wrote them, and they have the names of the hard links if a run has the name of its original."""
+
+    def link_target(path: Path, staging: Staging) -> None:
+        if path.is_symlink() and path.exists():
+            staging.link_file(path.resolve(), path)
+
+    for path in filter(Path.is_symlink, map(directory.get_wedge_path, directory.list_wedge_indexes())):
+        update_file(path, partial(link_target, path))
+
+
 def replace_with_link(source_path: Path, path: Path, frame_numbers: range, validate_lease: Callable[[], None]) -> bool:
     """Return False, and leave `path` unchanged, if it has an intact frame or a stub that `source_path` lacks."""
 

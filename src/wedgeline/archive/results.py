@@ -9,6 +9,8 @@ Rules:
   a concurrent deletion may have verified it. registry/retention/deletion.py has the argument.
 - The results of a lost packed table are *unlisted*: they are accepted, but the registry cannot describe them. They
   count as lost, and the archive does not replace a file that holds them unless it has a listed result to add.
+- While the archive's file lacks a result, it has a copy under another name, because further results are released and
+  the user may put an older file in its place. The next replacement merges the two.
 - The export of one group holds no whole result. It is not recorded as a copy, and no result is taken from it.
 - The index never describes bytes that the file lacks: it is removed before a replacement, and written after an append.
   During a replacement the old pair has a backup name, at which readers and the next writer find it.
@@ -20,6 +22,7 @@ import heapq
 import logging
 import os
 import secrets
+import shutil
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -70,6 +73,7 @@ logger = logging.getLogger(__name__)
 MIN_POLL_INTERVAL = 0.25  # Between these two, a following export pauses for as long as its last update took.
 MAX_POLL_INTERVAL = 5.0
 SUPERSEDED_INFIX = ".superseded-"
+COPY_INFIX = f"{SUPERSEDED_INFIX}copy-"
 COMPARISON_SIZE = 1 << 20
 
 
@@ -123,6 +127,10 @@ def _link_files(source: Path, path: Path, staging: Staging) -> None:
     staging.link_file(source, path)
     if get_index_path(source).exists():
         staging.link_file(get_index_path(source), get_index_path(path))
+
+
+def _list_tokens(index: ResultIndex) -> set[tuple[int, int]]:
+    return {(part.wedge_index, part.token) for part in index.results}
 
 
 def _is_prefix(path: Path, other_path: Path) -> bool:
@@ -283,11 +291,31 @@ class ResultExporter:
                 f"run {self._run.name} has no result, so there is no geometry for the CrystFEL stream {self._path}"
             )
         written_wedges = self._write_index(status, allow_incomplete, staging)
-        evict_file(temporary_path)
-        new_file = ResultFile(temporary_path, status.creation_time, self._group)
-        if any(new_file.read_part(entry) is None for entry in entries if entry.wedge_index in written_wedges):
-            raise StorageError(f"{self._path} differs from what was written to it; check the file system")
+        self._verify_file(temporary_path, status, written_wedges)
+        earlier_copies = list(self._path.parent.glob(f"{glob.escape(self._path.name)}{COPY_INFIX}*"))
+        if self._generation is not None and self._index.lost_wedges and self._index.results:
+            self._publish_copy(status, written_wedges, staging)
         self._publish_files(old_file, staging)
+        for path in earlier_copies:
+            if (index := read_index(path)) and _list_tokens(index) <= _list_tokens(self._index):
+                staging.remove_file(path)
+                staging.remove_file(get_index_path(path))
+
+    def _verify_file(self, path: Path, status: RunStatus, wedge_indexes: BitMap) -> None:
+        evict_file(path)
+        file = ResultFile(path, status.creation_time, self._group)
+        if any(file.read_part(entry) is None for entry in self._entries if entry.wedge_index in wedge_indexes):
+            raise StorageError(f"{self._path} differs from what was written to it; check the file system")
+
+    def _publish_copy(self, status: RunStatus, wedge_indexes: BitMap, staging: Staging) -> None:
+        """Not a hard link, because `cp` writes to the inode that it replaces."""
+        path = self._path.with_name(f"{self._path.name}{COPY_INFIX}{secrets.token_hex(4)}")
+        pairs = (self._path, path), (get_index_path(self._path), get_index_path(path))
+        for source, target in pairs:
+            shutil.copyfile(staging.get_temporary_path(source), staging.get_temporary_path(target))
+        self._verify_file(staging.get_temporary_path(path), status, wedge_indexes)
+        for _, target in pairs:
+            staging.publish_file(target)
 
     def _publish_files(self, old_file: ResultFile, staging: Staging) -> None:
         path, backup_path = self._path, get_backup_path(self._path)
@@ -296,7 +324,10 @@ class ResultExporter:
         problem, supplying_run = self._describe_last_copies(old_file.index)
         if problem and self._generation is None:
             raise PreconditionError(f"{path} {problem}; choose another file, or remove this one")
-        is_unknown = old_file.index is None and path.exists() and not _is_prefix(path, staging.get_temporary_path(path))
+        is_unknown = old_file.index is None and path.exists()
+        if old_file.index and self._index.lost_wedges:  # The user may be putting a file back, and its index next.
+            is_unknown = old_path.stat().st_size != old_file.index.size
+        is_unknown = is_unknown and not _is_prefix(old_path, staging.get_temporary_path(path))
         if problem or supplying_run or is_unknown:
             _link_files(old_path, kept_path, staging)
         if is_unknown:
@@ -431,13 +462,13 @@ class ResultExporter:
                 wedges = format_intervals(self._index.lost_wedges)
                 return f"has no valid index, and may hold the lost results of wedges {wedges}", None
             return None, None
-        results, supplying_run = {(part.wedge_index, part.token) for part in old_index.results}, None
+        results, supplying_run = _list_tokens(old_index), None
         is_same_run = old_index.run_name == self._run.name and old_index.creation_time in (
             None,
             self._index.creation_time,
         )
         if is_same_run and self._group in (None, old_index.group):
-            results -= {(part.wedge_index, part.token) for part in self._index.results}
+            results -= _list_tokens(self._index)
         elif results:
             readable_results, supplying_run = self._list_readable_results(old_index)
             results -= readable_results

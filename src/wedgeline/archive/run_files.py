@@ -16,6 +16,7 @@ from pyroaring import BitMap
 
 from wedgeline.archive import links
 from wedgeline.archive.directory import ExportDirectory, RunDescription
+from wedgeline.archive.earlier_files import EarlierFrames, require_responsive_objects
 from wedgeline.archive.master import MasterContents, MasterWriter
 from wedgeline.archive.results import ResultExporter
 from wedgeline.archive.wedges import WedgeExporter, WedgeOutcome
@@ -56,6 +57,7 @@ class RunFiles:
         self._client = client
         self._description = description
         self._skipped_frames = BitMap()
+        self.earlier_frames = EarlierFrames(run, directory)
         self.prepare_directory()
 
     @property
@@ -66,6 +68,7 @@ class RunFiles:
         with name_path_in_errors("create", self.directory.path):
             if self._is_archive:
                 _create_run_directory(self.directory.path)
+                require_responsive_objects(self.run, self.directory, needs_results=False)
             else:
                 self.directory.path.mkdir(exist_ok=True)
         self.lost_attachments = self.directory.prepare(
@@ -103,6 +106,8 @@ class RunFiles:
     ) -> tuple[MasterContents, RunStatus] | None:
         """Return what the master file shows, if it was written."""
         written = None
+        if self._is_archive and self.run.info.original_run:
+            links.replace_symbolic_links(self.directory)
         if self.master_writer.read_generation() == generation:
             self.master_writer.scan_wedge_files()
         else:
@@ -117,6 +122,7 @@ class RunFiles:
     def update_results(self, generation: int, validate_lease: Callable[[], None]) -> tuple[list[RecordSet], bool]:
         """Return the results and attachments that were read back from the disk, and whether those are all."""
         info = self.run.info
+        require_responsive_objects(self.run, self.directory, needs_results=True)
         index = ResultExporter(self._client, self.run, self.directory.results_path).update_archive(
             generation, validate_lease
         )

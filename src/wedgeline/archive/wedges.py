@@ -28,6 +28,7 @@ from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
 from wedgeline.archive.directory import ExportDirectory
 from wedgeline.archive.drafts import take_draft
+from wedgeline.archive.earlier_files import is_hung
 from wedgeline.archive.losses import iter_readable
 from wedgeline.archive.summary import WedgeSummary, create_summary, get_file_version
 from wedgeline.client.archive_reader import ArchiveReadError, get_layout, report_losses, restore_lost_rows
@@ -173,7 +174,10 @@ class WedgeExporter:
             is_for_archive=self._is_archive,
             frame_set_id=self._run_info.frame_set_id,
         )
-        return self._client.registry.call(request, control.FrameTable, DEFAULT_TIMEOUT)
+        table = self._client.registry.call(request, control.FrameTable, DEFAULT_TIMEOUT)
+        if self._is_archive and (archived := table.archived):
+            archived.locations[:] = [each for each in archived.locations if not is_hung(each, self._directory)]
+        return table
 
     def _compare_file(
         self,

@@ -6,6 +6,7 @@ import socket
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+import msgspec
 from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError, WedgelineError
@@ -94,6 +95,20 @@ def restore_lost_rows(saved_rows: Iterable[Row], file_rows: Iterable[Row]) -> li
     return [row if row[1] else by_number.get(row[0], row) for row in saved_rows]
 
 
+class _StoredRunId(msgspec.Struct):
+    run_id: int
+
+
+def select_trusted_rows(location: control.FrameLocation, saved_rows: list[Row]) -> list[Row]:
+    """Omit the rows without a checksum if the directory of `location` now belongs to another run of the same name."""
+    if not all(row[1] for row in saved_rows):
+        with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+            description = get_layout(location).description_path.read_bytes()
+            if msgspec.json.decode(description, type=_StoredRunId).run_id != location.run_id:
+                return [row for row in saved_rows if row[1]]
+    return saved_rows
+
+
 def iter_archived_frames(archived: control.ArchivedFrames, rows: list[Row]) -> Iterator[tuple[int, bytes]]:
     """Yield the number and the verified payload for each of the sorted `rows`."""
     read_count = 0
@@ -114,8 +129,10 @@ def _iter_file_views(location: control.FrameLocation, rows: list[Row]) -> Iterat
     from wedgeline.formats.wedge_file import iter_intact_views  # Importing h5py would slow the start of every worker.
 
     path = get_layout(location).get_wedge_path(rows[0][0] // location.wedge_size)
-    expected_rows = {row[0]: row for row in rows}
-    for row, view in iter_intact_views(path, expected_rows) if os.path.isfile(path) else ():
+    if not os.path.isfile(path):
+        return
+    expected_rows = {row[0]: row for row in select_trusted_rows(location, rows)}
+    for row, view in iter_intact_views(path, expected_rows):
         if restore_lost_rows([expected_rows[row[0]]], [row]) == [row]:
             yield row, view
 
@@ -132,7 +149,8 @@ def _iter_file_frames(location: control.FrameLocation, rows: list[Row], start: i
 def _find_unreadable_frames(archived: control.ArchivedFrames, rows: list[Row], start: int) -> set[int]:
     """Return the frame at the index `start`, and the later ones that the same files lack too."""
     first_frame = rows[start][0]
-    stop = min((first_frame // location.wedge_size + 1) * location.wedge_size for location in archived.locations)
+    stops = ((first_frame // location.wedge_size + 1) * location.wedge_size for location in archived.locations)
+    stop = min(stops, default=rows[-1][0] + 1)
     wedge_rows = [row for row in rows[start : start + stop - first_frame] if row[0] < stop]
     readable = {row[0] for location in archived.locations for row, _ in _iter_file_views(location, wedge_rows)}
     return {first_frame} | ({row[0] for row in wedge_rows} - readable)

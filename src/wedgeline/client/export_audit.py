@@ -17,6 +17,7 @@ from wedgeline.client.archive_reader import (
     get_layout,
     is_mounted,
     restore_lost_rows,
+    select_trusted_rows,
     send_reports,
 )
 from wedgeline.client.run_reader import RunReader
@@ -241,7 +242,8 @@ class ExportAudit:
             frame_set_id=self._run.frame_set_id,
         )
         table = self._registry.call(request, control.FrameTable, self._timeout).table
-        return BitMap(row[0] for row in restore_lost_rows(unpack_rows(table), rows) if row in rows)
+        saved_rows = select_trusted_rows(location, unpack_rows(table))
+        return BitMap(row[0] for row in restore_lost_rows(saved_rows, rows) if row in rows)
 
     def _verify_results(self, wedge_indexes: BitMap, files: list[control.HostPath]) -> BitMap:
         """Return those of `wedge_indexes` whose result one of `files` holds."""

@@ -50,6 +50,10 @@ class ExportLayout:
         return self.path / f"{self.run_name}_attachments"
 
     @property
+    def earlier_frames_path(self) -> Path:
+        return self.path / f"{self.run_name}_earlier.json"
+
+    @property
     def results_path(self) -> Path:
         return self.path / get_results_file_name(self.run_name)
 

@@ -308,10 +308,10 @@ def _read_all_metadata(path: Path) -> None:
 
     def read_object(name: str, item: h5py.HLObject) -> None:
         dict(item.attrs)
-        if isinstance(item, h5py.Dataset) and not (
-            item.is_virtual or f"/{name}".startswith((DATA_PATH, CHANNELS_PATH, BYTES_PATH))
-        ):
-            item[()]
+        if isinstance(item, h5py.Dataset) and not item.is_virtual:
+            _ = item.fillvalue, item.compression, item.external
+            if not f"/{name}".startswith((DATA_PATH, CHANNELS_PATH, BYTES_PATH)):
+                item[()]
 
     with _open_file(path) as file:
         attributes = file[FRAMES_PATH].attrs

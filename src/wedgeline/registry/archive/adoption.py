@@ -83,6 +83,7 @@ class Adopter:
         if frame_set is None:
             frame_set = state.add_frame_set(schema.FrameSetRecord(info.frame_set_id, info.primaries))
             state.batches.put_record(frame_set.record)
+        self._retention.cancel_discards(frame_set)  # First, so that it is durable whenever the run is.
         info = state.find_unused_name(info)
         state.batches.put_record(state.add_run(schema.RunRecord(info.run_id, info, creation_time)).record)
         self._retention.restore_exclusions(state.runs[info.run_id])
@@ -95,9 +96,14 @@ class Adopter:
         self._state.batches.delete_prefix(schema.ExclusionRecord.format_key(run.run_id))
 
     def _may_adopt(self, collection_id: int, is_verified: bool = True) -> bool:
-        """A receiver that is down may hold the record, and would drop it. That needs `--release`, and the bytes."""
+        """A receiver that is down may hold the record, and would drop it. That needs `--release`, and the bytes.
+
+        A stub suffices while only one failure domain is absent: the other copy of its frame would be on a live
+        receiver, unless the frame was released.
+        """
         locations, archive = self._state.locations, self._state.copies.archive
-        may_drop = is_verified and archive is not None and archive.releases_frames
+        absent_domains = {receiver.info.failure_domain for receiver in locations.list_absent_receivers()}
+        may_drop = (is_verified or len(absent_domains) == 1) and archive is not None and archive.releases_frames
         is_known = locations.has_all_inventories() and (locations.is_loss_final or may_drop)
         return self.predates_recovery(collection_id) and is_known
 

@@ -59,6 +59,8 @@ def _has_archived_files(state: State, run: Run) -> bool:
         return True
     directory = copies.find_directory(run.info, archive.archive_id)
     held_frames = run.frame_set.saved - copies.released.numbers - copies.discarded.numbers
+    if directory is None or not directory.generation:  # No run job has converted the files of format 2.
+        return False
     return has_current_files(state, run, directory) and held_frames <= copies.get_frames(directory)
 
 

@@ -110,7 +110,7 @@ class ArchiveScheduler:
         marker_id = (archive and archive.marker_id) or request.marker_id
         if not marker_id:
             return control.MarkerRequest(bool(archive and state.copies.list_directories(archive.archive_id)))
-        if is_change:
+        if is_change or (archive and not archive.marker_id):  # The results of format 2 justify no discard.
             self._retention.cancel_discards()
             self._failures.clear()
             self._marker_conflicts.clear()

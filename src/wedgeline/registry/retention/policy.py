@@ -8,6 +8,7 @@ Rules:
   space. Unprocessed wedges and those with gaps go last, because their workers then need the archive.
 - A leased wedge is released only as a last resort, so that workers which hang cannot stop acquisition. An attempt
   that has yet to read it may fail, and the next one reads the archive.
+- Nothing is released into a wedge file that lacks released frames, because putting the lost one back replaces it.
 - With `--keep hits`, a wedge waits for its results before it is archived. The release of an unprocessed wedge does
   not wait, and archives it whole.
 """
@@ -95,9 +96,10 @@ class Retention:
 
     # Changes that cancel discards
 
-    def cancel_discards(self) -> None:
-        for frame_set in self._state.frame_sets.values():
-            self._discards.cancel_discards(frame_set)
+    def cancel_discards(self, frame_set: FrameSet | None = None) -> None:
+        """The default is every frame set."""
+        for each in [frame_set] if frame_set else self._state.frame_sets.values():
+            self._discards.cancel_discards(each)
 
     def restore_discards(self, frame_set: FrameSet, frames: BitMap) -> BitMap:
         """Cancel the discards among `frames`, whose metadata the archive has lost. Return those that are final."""
@@ -260,10 +262,11 @@ class Retention:
         frame_set = run.frame_set
         if not wedge_indexes or self._guard.find_obstacle(frame_set, BitMap()):
             return
+        lost_frames = self._state.copies.get_frame_copies(frame_set.frame_set_id).find_lost_frames()
         for wedge_index in wedge_indexes:
             numbers = bitmaps.expand_blocks(BitMap([wedge_index]), run.info.file_wedge_size)
             frames = self._select_idle_frames(frame_set, numbers, grace_seconds)
-            if frames and not self._guard.find_obstacle(frame_set, numbers):
+            if frames and not numbers.intersect(lost_frames) and not self._guard.find_obstacle(frame_set, numbers):
                 yield run.run_id, wedge_index
 
     def _select_idle_frames(self, frame_set: FrameSet, numbers: BitMap, grace_seconds: float) -> BitMap:
@@ -312,7 +315,7 @@ class Retention:
         removable_frames = self._guard.select_removable_records(frame_set, plan.numbers, frames, evidence)
         copies.discarded.update_numbers(state.batches, removable_frames - verified_frames, frames | verified_frames)
         state.locations.release_unreadable_repeats(frame_set.frame_set_id, verified_frames)
-        if ends_in_release:
+        if ends_in_release and not plan.numbers.intersect(copies.find_lost_frames()):
             if not self._needs_unprocessed_wedges:
                 removable_frames -= self._select_unprocessed(frame_set, removable_frames)
             grace_seconds = LEASE_GRACE_SECONDS if self.is_lagging else math.inf

@@ -1,0 +1,115 @@
+"""How a job of the present archive uses the files of earlier ones.
+
+Rules:
+- A job reads another mount only after a probe of it has returned, because an earlier archive may hang.
+- A run's directory lists the released frames that only earlier archives hold, because a restore of the registry can
+  forget them, and those archives too. Listed frames that the registry does not know as released are *forgotten*. Run
+  jobs report them like frames of the directory, so the run awaits adoption until wedge jobs have copied them there.
+"""
+
+import time
+from pathlib import Path
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.archive.directory import ExportDirectory, write_verified_file
+from wedgeline.client.archive_access import PROBE_INTERVAL, PROBE_TIMEOUT, MountProbe
+from wedgeline.client.archive_reader import get_layout, is_mounted
+from wedgeline.client.run import Run
+from wedgeline.errors import StorageError
+from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.protocol import control
+from wedgeline.protocol.records import decode_bitmap, format_numbers
+from wedgeline.storage.fenced_file import update_file
+
+_probes: dict[Path, MountProbe] = {}  # By archive or export. One that hangs is kept, so it costs one thread.
+
+
+def is_hung(location: control.FrameLocation, directory: ExportLayout) -> bool:
+    """Whether `location` is outside the archive of `directory`, and its file system does not answer."""
+    path = get_layout(location).path
+    root = path.parent if location.marker_id else path
+    if root == directory.path.parent:
+        return False
+    probe = _probes.get(root)
+    if probe is None or (probe.outcome.done() and time.monotonic() - probe.start_time >= PROBE_INTERVAL):
+        probe = _probes[root] = MountProbe([location])
+    probe.wait_for_location(max(0.0, probe.start_time + PROBE_TIMEOUT - time.monotonic()))
+    return not probe.outcome.done()
+
+
+def require_responsive_objects(run: Run, directory: ExportLayout, needs_results: bool) -> None:
+    """Raise if reading the released attachments of `run`, or its results, could hang."""
+    archived = run.registry.call(control.GetArchivedObjects(run.info.run_id), control.ArchivedObjects)
+    released = {records.series: records.decode_numbers() for records in archived.objects}
+    has_attachments = any(each.row[0] in released.get(each.series, ()) for each in run.info.attachments.values())
+    for location in archived.locations if has_attachments or (needs_results and released) else ():
+        if location.marker_id and is_hung(location, directory):
+            raise StorageError(f"{get_layout(location).path} does not answer, and has records of run {run.name}")
+
+
+class _FrameList(msgspec.Struct, frozen=True):
+    locations: list[control.FrameLocation] = []
+    frames: bytes = control.EMPTY_BITMAP
+
+
+class EarlierFrames:
+    def __init__(self, run: Run, directory: ExportDirectory) -> None:
+        self._run = run
+        self._directory = directory
+        self._path = directory.earlier_frames_path
+
+    def update_list(self, present_frames: BitMap) -> BitMap:
+        """Return the forgotten frames. The wedge files of the directory have `present_frames`, or their stubs."""
+        exports, stored = self._fetch_exports(), self._read_list()
+        locations = [
+            location
+            for location in exports.frame_locations
+            if location.marker_id
+            and get_layout(location).path.parent != self._directory.path.parent
+            and location.wedge_size == self._run.info.file_wedge_size
+        ]
+        frames = BitMap().union(
+            *(decode_bitmap(exports.earlier_frames.get(each.directory_id, control.EMPTY_BITMAP)) for each in locations)
+        )
+        if frames:
+            frames |= decode_bitmap(exports.stub_frames)
+        frames -= present_frames
+        stored_frames = decode_bitmap(stored.frames)
+        if frames and not (frames <= stored_frames and set(locations) <= set(stored.locations)):
+            (frames := frames | stored_frames).run_optimize()
+            payload = msgspec.json.encode(
+                _FrameList(list(dict.fromkeys(locations + stored.locations)), frames.serialize())
+            )
+            update_file(self._path, lambda staging: write_verified_file(self._path, payload + b"\n", staging))
+        return stored_frames - present_frames - decode_bitmap(exports.released_frames)
+
+    def locate_forgotten_frames(self, wedge_index: int, frame_numbers: range) -> tuple[BitMap, list[Path]]:
+        """Return those among `frame_numbers`, and the earlier files of their wedge that this host can read."""
+        stored = self._read_list()
+        if frames := decode_bitmap(stored.frames) & BitMap(frame_numbers):
+            frames -= decode_bitmap(self._fetch_exports().released_frames)
+        return frames, [
+            get_layout(location).get_wedge_path(wedge_index)
+            for location in (stored.locations if frames else ())
+            if not is_hung(location, self._directory) and is_mounted(location)
+        ]
+
+    def describe_unreadable_frames(self, frames: BitMap) -> str:
+        paths = ", ".join(str(get_layout(location).path) for location in self._read_list().locations)
+        return (
+            f"frames {format_numbers(frames)} of run {self._run.name} are only in {paths}, which the registry has "
+            f"forgotten, and cannot be read there; mount it, or remove {self._path} to give them up"
+        )
+
+    def _fetch_exports(self) -> control.ExportList:
+        return self._run.registry.call(control.GetExports(self._run.info.run_id), control.ExportList)
+
+    def _read_list(self) -> _FrameList:
+        try:
+            return msgspec.json.decode(self._path.read_bytes(), type=_FrameList)
+        except FileNotFoundError:
+            return _FrameList()
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise StorageError(f"{self._path} is damaged ({error}); remove it") from None
