@@ -169,6 +169,7 @@ class ArchiveRecord(Record):
     scrubbed_wedge: tuple[int, int] = (0, 0)  # The frame set id and the wedge index.
     marker_conflict: str = ""  # Why an archiver doubts that the marker is on the right file system.
     position: Position = Position()  # Of the last request that opened or forgot it.
+    marker_inode: int = 0  # At the newest path that had the marker, or 0 if unknown. A copy has another.
 
     def has_path(self, path: HostPath) -> bool:
         return any(known.path == path.path for known in self.paths)

@@ -230,3 +230,11 @@ def test_image_metadata_becomes_datasets_indexed_by_frame_number(tmp_path):
         assert metadata["motor.x%2Fy"][0] == 0.5
     with h5py.File(directory.get_wedge_path(2)) as file:
         assert file["/entry/metadata/pulse_id"][()].tolist() == [0, 2**40 + 5]
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(strict=True, reason="HDF5 keeps each source file of a virtual dataset open until that is closed")
+def test_one_open_dataset_reads_more_wedge_files_than_descriptors(tmp_path, read_values):
+    directory, frame_count = write_export(tmp_path, range(2 * DESCRIPTOR_LIMIT)), 2 * DESCRIPTOR_LIMIT * WEDGE_SIZE
+    selections = [(number, number + 1) for number in range(frame_count)]
+    assert read_values(directory, selections) == [[number] for number in range(frame_count)]

@@ -73,6 +73,11 @@ def _is_copy(first: control.OpenArchive, second: control.OpenArchive) -> bool:
     return first.directory.path != second.directory.path and first.marker_inode != second.marker_inode
 
 
+def _is_replaced(options: control.OpenArchive, registered: control.OpenArchive) -> bool:
+    """Whether the archive has moved to a copy, as it can while the archiver with `options` is paused or cut off."""
+    return bool(options.marker_inode and registered.marker_inode) and _is_copy(options, registered)
+
+
 class ArchiveScheduler:
     def __init__(self, state: State, destinations: Destinations, retention: Retention) -> None:
         self._state = state
@@ -121,6 +126,7 @@ class ArchiveScheduler:
             archive,
             mount_point=request.mount_point if request.marker_id == marker_id else archive.mount_point,
             scanned_epoch=0 if archive.unadopted_runs else archive.scanned_epoch,
+            marker_inode=request.marker_inode if request.marker_id == marker_id else archive.marker_inode,
             marker_id=marker_id,
             keeps_only_hits=request.keeps_only_hits,
             releases_frames=any(options.may_release for options in (request, *self._list_archivers())),
@@ -209,6 +215,9 @@ class ArchiveScheduler:
     def _get_archive(self, call: PendingCall, settings: control.ArchiveSettings) -> schema.ArchiveRecord:
         def find_match() -> schema.ArchiveRecord | None:
             archive, terms = self._state.copies.archive, (settings.options.marker_id, settings.options.keeps_only_hits)
+            registration = self._state.copies.get_registration()
+            if registration and _is_replaced(settings.options, registration.options):
+                return None
             return archive if archive and (archive.marker_id, archive.keeps_only_hits) == terms else None
 
         is_registered = (archive := find_match()) and archive.has_path(settings.options.directory)

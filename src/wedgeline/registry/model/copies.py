@@ -179,7 +179,7 @@ class FileCopies:
         if archive is None or not archive.marker_id:
             return None
         settings = archive.marker_id, archive.keeps_only_hits, archive.releases_frames
-        options = OpenArchive(archive.paths[0], *settings, mount_point=archive.mount_point)
+        options = OpenArchive(archive.paths[0], *settings, archive.marker_inode, archive.mount_point)
         return ArchiveRegistration(archive.position, options)
 
     def get_frame_copies(self, frame_set_id: int) -> FrameCopies:

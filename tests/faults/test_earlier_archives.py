@@ -1,0 +1,65 @@
+"""Released frames that only an earlier archive holds, on the cluster of `test_archive`."""
+
+import os
+
+import pytest
+
+from tests.faults import test_archive
+from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run, send_frames, wait_for_release
+from tests.faults.test_archive_files import is_on_receiver, stop_archiver, wait_until_archived
+from tests.support import run_cli, wait_until
+from wedgeline.formats.export_layout import MARKER_NAME
+
+archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
+start_archiver = test_archive.start_archiver
+
+
+@pytest.fixture
+def release_run(client, start_archiver):
+    def release(run):
+        archiver = start_archiver("--release")
+        wait_until(lambda: client.get_status().archive)
+        filler = client.create_run("filler", None, WEDGE_SIZE)
+        send_frames(filler, range(50))
+        wait_for_release(client, run)
+        wait_until(lambda: not any(is_on_receiver(client, run, number) for number in range(10)))
+        filler.delete(force=True)
+        return archiver
+
+    return release
+
+
+def test_restored_registry_adopts_the_frames_of_an_earlier_archive(
+    cluster, client, archive, start_archiver, release_run, tmp_path
+):
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    run = create_run(client, "run", 10)
+    archiver = release_run(run)
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+    start_archiver("--release", directory=tmp_path / "second")
+    wait_until((tmp_path / "second/run/run_results.bin").exists)
+    wait_until_archived(run)
+    unmounted = archive.rename(tmp_path / "unmounted")
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    wait_until(
+        lambda: (status := client.get_status().archive) and f"only in {archive}/run" in (status.error or ""), 180
+    )
+    assert client.get_run("run").get_status().awaits_adoption
+    unmounted.rename(archive)
+    wait_until(lambda: not client.get_run("run").get_status().awaits_adoption, 180)
+    assert [frame.payload for frame in client.get_run("run").iter_frames(range(10))] == [*map(create_frame, range(10))]
+
+
+def test_hung_earlier_archive_does_not_occupy_the_slots(client, archive, start_archiver, release_run, tmp_path):
+    run = client.create_run("run", None, WEDGE_SIZE)
+    send_frames(run, range(10))
+    stop_archiver(client, release_run(run))
+    (archive / MARKER_NAME).unlink()
+    os.mkfifo(archive / MARKER_NAME)  # Opening it blocks, as on a hung mount.
+    start_archiver("--release", directory=tmp_path / "second")
+    wait_until((tmp_path / "second/run/run_master.h5").exists, 180)
+    later_run = create_run(client, "later", 10)
+    wait_until(lambda: later_run.get_status().is_archived, 180)
+    assert not list(tmp_path.glob("second/run/*_data_*.h5")), "a job has read the earlier archive"
+    assert run.get_status().lost_frame_count == 0

@@ -1,0 +1,86 @@
+"""Directories of an archive whose files were put back, renamed or linked by an earlier version."""
+
+import shutil
+
+import msgspec
+import pytest
+
+from tests.integration.test_deletion import create_run
+from tests.support import run_cli
+from wedgeline.archive.directory import ExportDirectory, RunDescription
+from wedgeline.archive.losses import LostRecords
+from wedgeline.archive.results import ResultExporter
+from wedgeline.archive.run_files import RunFiles
+from wedgeline.client.archive_reader import ArchiveReadError, iter_archived_frames
+from wedgeline.client.export_audit import create_host_path
+from wedgeline.formats.export_layout import MARKER_NAME
+from wedgeline.formats.result_file import get_index_path
+from wedgeline.protocol import control
+
+
+def write_directory(client, run, path):
+    path.parent.joinpath(MARKER_NAME).write_text("id")
+    directory = ExportDirectory(path, run.name, run.info.file_run_name)
+    files = RunFiles(client, run, RunDescription.fetch(client, run), directory, is_archive=True)
+    for index in range(2):
+        files.exporter.export_wedge(index, range(2 * index, 2 * index + 2))
+    files.update_master(1, lambda: None)
+    return files
+
+
+@pytest.mark.parametrize("put_back", [shutil.move, shutil.copyfile])
+def test_putting_a_results_file_back_loses_no_later_result(client, tmp_path, monkeypatch, put_back):
+    def update_file(lost_wedges, generation):
+        pointers = [entry.pointer for entry in run.list_accepted_results() if entry.wedge_index in lost_wedges]
+        monkeypatch.setattr(LostRecords, "has_object", lambda _, pointer: pointer in pointers)
+        ResultExporter(client, run, path).update_archive(generation, lambda: None)
+
+    run, path = create_run(client), tmp_path / "archive/results"
+    path.parent.mkdir()
+    update_file([1], 1)
+    for each in list(path.parent.iterdir()):
+        each.rename(tmp_path / each.name)
+    update_file([0], 2)
+    for each in (path, get_index_path(path)):
+        put_back(tmp_path / each.name, each)
+    update_file([0, 1], 3)
+    assert path.read_bytes() == b"first result 0first result 1"
+    assert sorted(path.parent.iterdir()) == [path, get_index_path(path)]
+
+
+def test_symbolic_links_of_a_run_with_the_name_of_its_original_become_hard_links(client, tmp_path):
+    original = create_run(client)
+    source = write_directory(client, original, tmp_path / "original").directory
+    trial = original.reprocess(f"{original.name}-trial")
+    original.delete(force=True)
+    files = write_directory(client, trial.reprocess(original.name), tmp_path / "successor")
+    paths = [files.directory.get_wedge_path(index) for index in range(2)]
+    for index, path in enumerate(paths):
+        path.unlink()
+        path.symlink_to(f"../original/{source.get_wedge_path(index).name}")
+    files.update_master(2, lambda: None)
+    shutil.rmtree(source.path)
+    assert all(path.is_file() for path in paths)
+
+
+def test_frame_without_a_checksum_is_not_read_from_the_directory_of_another_run(client, tmp_path):
+    def read_frames(run_id):
+        location = control.FrameLocation(create_host_path(tmp_path / "run"), run.name, 2, run.name, run_id, 1, "id")
+        archived = control.ArchivedFrames(control.EMPTY_BITMAP, control.EMPTY_BITMAP, [location])
+        return list(iter_archived_frames(archived, [(0, 0, 0)]))
+
+    run = create_run(client)
+    write_directory(client, run, tmp_path / "run")
+    assert read_frames(run.info.run_id) == [(0, b"first frame 0")]
+    with pytest.raises(ArchiveReadError):
+        read_frames(run.info.run_id - 1)
+
+
+def test_import_finds_the_files_of_a_run_that_a_restore_renamed(client, shared_cluster, tmp_path):
+    run = create_run(client)
+    path = write_directory(client, run, tmp_path / "run").directory.description_path
+    description = RunDescription.fetch(client, run)
+    info = msgspec.structs.replace(run.info, name=f"{run.name}+", original_run=(run.name, 2), first_name=run.name)
+    path.write_bytes(msgspec.json.encode(msgspec.structs.replace(description, name=info.name, info=info)))
+    run_cli("run", "import", path.parent, "--name", f"{run.name}-imported", cluster=shared_cluster)
+    assert dict(client.get_run(f"{run.name}-imported").attachments) == {"geometry": b"first geometry"}
