@@ -8,7 +8,7 @@ marker back, three empty directories formed a new registry, and the intact disks
 
 | Cause | Fix |
 |---|---|
-| The voters that had to be present came from a log that could be the old one | Unless a second voter has a log, or one has kept running, every configured node must be present |
+| The voters that had to be present came from a log that could be the old one | Unless one voter has kept running, or two have a log, every configured node must be present |
 | A rejoin deleted the log unread | The guard compares the last confirmed head in its log with the quorum's history, and refuses if that lacks it |
 | The log was deleted at once | It becomes `etcd-replaced` until the received records are verified. One that a recovery wrote off is kept for good |
 | Deleting the marker was the only record of its use | A voter also writes `bootstrap-used-*` beside it, and any receiver with a registry id withdraws the permission |

@@ -4,7 +4,7 @@ Both were found by an independent tester (a model).
 
 **A replaced host that booted again** removed its replacement from etcd, because a guard removed any member with its name, and the two
 repeated that every 2 s. A guard that is no member now exits if a member with its name answers at another address, or if it has been
-a member and every other guard has another address for it. Its coordinator starts only after that check, because no client could reach it.
+a member and every other guard has another address for it. Its coordinator waits up to 10 s for that check, because no client could reach it.
 The first version let the other guards' agreement override the first rule. The test showed that they still have the old address until their restart.
 
 **Two `registry recover` commands** each rebuilt one survivor, since a rebuilding guard counted as absent, and each guard broke the tie

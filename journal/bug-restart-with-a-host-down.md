@@ -10,9 +10,12 @@ cannot prove that its disk is current. The last write may be on B and C alone, a
 | B leaves its position with A's guard when it stops | Safe, but covers no crash and no power failure |
 | The quorum removes C once it is dead | **Chosen** |
 
-After the removal is committed, every write is on both A and B, so the unchanged policy needs only those two, even after both lose
-power. C loses nothing, because it would have rejoined as a learner anyway. The leader's guard removes a voter whose port has refused
+After the removal is committed, every write is on both A and B, so the policy needs only those two. C loses nothing, because it would have rejoined as a learner anyway. The leader's guard removes a voter whose port has refused
 connections for 1.5 s, or has been silent for 30 s. A paused process still accepts connections, and stays.
+
+The first version let A and B also start cold without C. An existing test then failed in one run of two: an operator had recovered from C
+meanwhile, and A and B resumed the history that was written off. Unless one of them has kept running, they now also need the receivers'
+word that no recovery has happened.
 
 The cost: a member that was cut off for over 30 s must copy the database, and cannot replace a second one that fails meanwhile.
 

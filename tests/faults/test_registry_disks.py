@@ -7,6 +7,7 @@ import signal
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
 from aetcd.rpc import rpc_pb2
 
@@ -17,10 +18,12 @@ from wedgeline.cluster import backup, layout, probes
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import EtcdMember, get_etcd_directory, get_peer_url
 from wedgeline.cluster.local import LocalCluster
+from wedgeline.cluster.recovery import collect_seen_epoch
 from wedgeline.errors import PreconditionError
 from wedgeline.registry import dump, schema
 from wedgeline.registry.election import RESTORE_HALT_REASON
 from wedgeline.registry.etcd import EtcdStore
+from wedgeline.registry.recovery import EPOCH_MARGIN
 from wedgeline.registry.verification import find_corruption
 
 
@@ -42,13 +45,6 @@ def list_voters(members, index):
     return wait_until(get_voter_urls)
 
 
-def kill_all_members(members):
-    """Pause them first, so that none is removed as a dead voter."""
-    for index in range(3):
-        members.cluster.signal_node(f"etcd-{index}", signal.SIGSTOP)
-    members.kill(0, 1, 2)
-
-
 def restart_coordinators(cluster):
     for index in range(3):
         cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
@@ -64,7 +60,7 @@ def test_old_disk_on_which_a_node_is_the_only_voter_waits_for_the_others(members
     members.start(1, 2)
     members.wait_for_voters()
     members.write_keys(0, range(5))
-    kill_all_members(members)
+    members.kill(0, 1, 2)
     members.restore_disk(0, tmp_path / "old")
 
     members.start(0)
@@ -85,7 +81,7 @@ def test_guard_keeps_a_log_whose_writes_the_quorum_lacks(members, tmp_path, quor
     members.count_keys(2)
     for index in range(3):
         cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
-    kill_all_members(members)
+    members.kill(0, 1, 2)
     shutil.move(members.nodes[2].data_directory, tmp_path / "newest")
     members.nodes[2].data_directory.mkdir()
     for index in range(3):
@@ -121,7 +117,7 @@ def test_copied_bootstrap_marker_creates_no_second_registry(create_cluster, witn
     cluster = create_cluster(receiver_count=2 if witness == "receiver" else 0)
     members = EtcdMembers(cluster)
     wait_until(lambda: not (cluster.directory / "bootstrap").exists())
-    kill_all_members(members)
+    members.kill(0, 1, 2)
     (cluster.directory / "bootstrap").touch()
     for path in cluster.directory.glob("bootstrap-used-*") if witness == "receiver" else ():
         path.unlink()
@@ -178,9 +174,7 @@ def test_corrupt_database_with_the_longest_log_blocks_nobody(members):
     follower_indexes = sorted({0, 1, 2} - {leader_index})
     for index in follower_indexes:
         assert members.count_keys(index) == 5
-    for index in follower_indexes:  # The coordinators' next requests reach only the leader's log.
-        members.cluster.signal_node(f"etcd-{index}", signal.SIGSTOP)
-    members.kill(*follower_indexes)
+    members.kill(*follower_indexes)  # The coordinators' next requests reach only the leader's log.
     members.kill(leader_index)
     corrupt_index = max(range(3), key=lambda index: read_log(members, index).position)
     (get_etcd_directory(members.nodes[corrupt_index]) / "member/snap/db").write_bytes(b"damaged" * 10_000)
@@ -190,15 +184,50 @@ def test_corrupt_database_with_the_longest_log_blocks_nobody(members):
     assert [members.count_keys(index) for index in range(3)] == [5, 5, 5]
 
 
-def test_two_voters_restart_without_a_dead_third(members):
+@pytest.mark.parametrize("database", ["intact", "corrupt"])
+def test_two_voters_restart_without_a_dead_third(create_cluster, database):
+    members = EtcdMembers(create_cluster(receiver_count=2))
     members.kill(2)
     wait_until(lambda: len(list_voters(members, 0)) == 2)
     members.write_keys(0, range(5))
     members.kill(1)
+    if database == "corrupt":
+        members.kill(0)
+        (get_etcd_directory(members.nodes[1]) / "member/snap/db").write_bytes(b"damaged" * 10_000)
+        members.start(0)
     members.start(1)
     assert members.count_keys(1) == 5
     members.start(2)
     members.wait_for_voters()
+
+
+def test_two_voters_wait_for_a_removed_third_from_which_the_registry_was_recovered(create_cluster):
+    cluster = create_cluster(receiver_count=2)
+    members = EtcdMembers(cluster)
+    members.kill(2)
+    wait_until(lambda: len(list_voters(members, 0)) == 2)
+    members.write_keys(0, range(5))
+    members.kill(0, 1)
+    members.start(2)
+    run_cli("registry", "recover", cluster=cluster)
+    receivers_only = msgspec.structs.replace(cluster.config, registry_nodes=[])
+    wait_until(lambda: collect_seen_epoch(receivers_only).seen_epoch > EPOCH_MARGIN)
+    members.kill(2)
+
+    members.start(0, 1)
+    for index in (0, 1):
+        members.wait_for_refusal(index, "may be on registry-2;")
+    members.start(2)
+    members.wait_for_voters()
+    assert members.count_keys(0) == 0
+
+
+def test_unreadable_log_is_kept_and_its_member_rejoins(members):
+    members.kill(2)
+    (get_etcd_directory(members.nodes[2]) / "member/wal/unreadable.wal").mkdir()
+    members.start(2)
+    members.wait_for_voters()
+    assert list(members.nodes[2].data_directory.glob("etcd-before-recovery-*/member/wal/unreadable.wal"))
 
 
 def test_concurrent_rebuilds_leave_one_quorum(members):
@@ -208,7 +237,7 @@ def test_concurrent_rebuilds_leave_one_quorum(members):
 
     members.write_keys(0, range(5))
     assert members.count_keys(1) == 5
-    kill_all_members(members)
+    members.kill(0, 1, 2)
     members.start(0, 1)
     with ThreadPoolExecutor() as executor:
         assert sum(epoch is not None for epoch in executor.map(request_rebuild, [0, 1])) == 1
@@ -235,7 +264,6 @@ def test_replaced_host_exits_and_evicts_nobody(members, tmp_path):
     def start_old_host():
         result = run_cli("registry", "serve", "--name", "registry-2", cluster=old_path, expected_status=1, timeout=60)
         assert f"now runs at {get_peer_url(members.nodes[2])}" in result.stderr
-        assert "started as a standby" not in result.stdout + result.stderr
 
     members.count_keys(2)
     start_old_host()
@@ -255,7 +283,7 @@ def test_restore_that_is_interrupted_on_empty_disks_creates_no_registry(create_c
     with wedgeline.connect(cluster.config_path) as client:
         client.create_run("run", None)
         backup.dump_registry(cluster.config, path, force=False)
-        kill_all_members(members)
+        members.kill(0, 1, 2)
         for index in range(3):
             members.wipe(index)
         members.start(0, 1, 2)

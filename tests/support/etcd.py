@@ -40,6 +40,10 @@ class EtcdMembers:
         return self.call(index, "Range", rpc_pb2.RangeRequest(key=b"test/", range_end=b"test0", count_only=True)).count
 
     def kill(self, *indexes):
+        """Several are paused first, so that a quorum of later ones cannot remove the first as a dead voter."""
+        for index, report in enumerate(self.get_reports() if len(indexes) > 1 else ()):
+            if index in indexes and report and report.etcd_pid:
+                self.cluster.signal_node(f"etcd-{index}", signal.SIGSTOP)
         for index in indexes:
             self.cluster.signal_node(f"etcd-{index}", signal.SIGKILL)
 

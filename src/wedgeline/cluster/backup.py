@@ -44,9 +44,8 @@ def restore_registry(config: ClusterConfig, path: Path, force: bool, omit_damage
     dump = decode_dump(path.read_bytes(), str(path))
     if omit_damaged:
         dump = omit_damaged_records(dump)
-    # Whatever was saved under an id is in two failure domains, so one that answers has seen the epoch of that id.
-    seen_epoch, silent_receivers, registry_ids = collect_seen_epoch(config)
-    if len({receiver.domain for receiver in silent_receivers}) > 1:
+    seen_epoch, silent_receivers, registry_ids = evidence = collect_seen_epoch(config)
+    if not evidence.is_conclusive:
         raise PreconditionError(
             f"{', '.join(receiver.name for receiver in silent_receivers)} do not answer, so the ids that were issued "
             "after the dump are unknown; start them, or remove those that are gone for good from the cluster file"

@@ -47,9 +47,17 @@ from wedgeline.cluster.guard_messages import (
     guard_request_decoder,
 )
 from wedgeline.cluster.hosts import listen_on
-from wedgeline.cluster.launch_policy import LOST_REGISTRY_REASON, MAX_FAILURE_COUNT, Action, MemberState, decide_launch
+from wedgeline.cluster.launch_policy import (
+    LOST_REGISTRY_REASON,
+    MAX_FAILURE_COUNT,
+    Action,
+    Decision,
+    MemberState,
+    decide_launch,
+)
 from wedgeline.cluster.probes import get_guard_report, probe_nodes
 from wedgeline.cluster.quorum_rebuild import create_quorum, rebuild_quorum
+from wedgeline.cluster.recovery import collect_seen_epoch
 from wedgeline.cluster.tasks import run_until_first_ends
 from wedgeline.cluster.voter_removal import remove_dead_voters
 from wedgeline.config import ClusterConfig, Role
@@ -102,7 +110,7 @@ class LaunchGuard:
         self._is_rebuilding = self._has_served = self._needs_operator = False
         self._is_recovered = self._is_replacing_records = False
         self._corruption: str | None = None
-        self.first_attempt_ended = asyncio.Event()  # Until then, another host may turn out to have this name.
+        self.address_confirmed = asyncio.Event()  # Until then, another host may turn out to have this name.
         self._wait_reason: str | None = None
         self._failure_count = 0
         self._binary_change_time: int | None = None  # Of the executable that passed the trial for the next launch.
@@ -188,14 +196,11 @@ class LaunchGuard:
         self._binary_change_time = None
         while True:
             await self._check_binary()
-            command = None
             try:
-                command = await self._prepare_launch()
+                if command := await self._prepare_launch():
+                    return command
             except UnavailableError as error:
                 self._set_wait_reason(str(error))
-            self.first_attempt_ended.set()
-            if command:
-                return command
             await asyncio.sleep(interval)
             interval = min(interval * 1.05, MAX_POLL_INTERVAL)
 
@@ -220,7 +225,7 @@ class LaunchGuard:
         reports = await self._get_peer_reports(include_log=True)
         states = {url: reports[name].state for url, name in self._names.items() if name in reports}
         states[get_peer_url(self._node)] = await self._get_state(include_log=True)
-        decision = decide_launch(get_peer_url(self._node), self._names, states)
+        decision = await self._decide_launch(states)
         if decision.action in (Action.WAIT_FOR_ELECTION, Action.WAIT_FOR_OPERATOR):
             self._set_wait_reason(decision.reason, decision.action == Action.WAIT_FOR_OPERATOR)
             return None
@@ -239,12 +244,26 @@ class LaunchGuard:
             return self._build_command(decision.peer_urls)
         return self._build_command(self._names, is_new=decision.action == Action.BOOTSTRAP)
 
+    async def _decide_launch(self, states: dict[str, MemberState]) -> Decision:
+        """The receivers are asked only if the decision depends on them."""
+        decide = functools.partial(decide_launch, get_peer_url(self._node), self._names, states)
+        decision = decide(is_recovery_excluded=False)
+        if decision == decide(is_recovery_excluded=True):
+            return decision
+        epochs = [state.log.head.position.epoch for state in states.values() if state.log and state.log.head]
+        evidence = await asyncio.to_thread(collect_seen_epoch, self._config)
+        return decide(is_recovery_excluded=evidence.excludes_recovery_after(max(epochs, default=0)))
+
     async def _rejoin_as_learner(
         self, peer: EtcdMember, members: list[Any], reports: dict[str, GuardReport]
     ) -> list[str] | None:
         own_url, directory = get_peer_url(self._node), get_etcd_directory(self._node)
-        log = (await self._get_state(include_log=True)).log
+        try:
+            log, is_unreadable = (await self._get_state(include_log=True)).log, False
+        except UnavailableError:
+            log, is_unreadable = None, True
         await rejoin.check_not_replaced(self._config, self._node, log, members, reports.values())
+        self.address_confirmed.set()
         relation = await rejoin.compare_log(log, peer)
         if refusal := rejoin.describe_refusal(relation, self._node.name, directory):
             self._set_wait_reason(refusal, needs_operator=True)
@@ -256,7 +275,7 @@ class LaunchGuard:
             # etcd admits one learner at a time, so one whose guard has died would block every other node.
             if name == self._node.name or (member.isLearner and name not in reports):
                 await peer.remove_member(member.ID)
-        rejoin.set_log_aside(directory, is_permanent=relation == rejoin.LogRelation.WRITTEN_OFF)
+        rejoin.set_log_aside(directory, is_permanent=is_unreadable or relation == rejoin.LogRelation.WRITTEN_OFF)
         members = await peer.add_learner(own_url)
         logger.info("starting etcd", extra={"action": "REJOIN_AS_LEARNER", "reason": "a quorum runs without it"})
         return self._build_command(member.peerURLs[0] for member in members)
@@ -275,6 +294,7 @@ class LaunchGuard:
         await run_until_first_ends(self._wait_until_voter(), self._promote_when_current())
         logger.info("etcd is a voter")
         self._is_recovered = False
+        self.address_confirmed.set()
         await run_until_first_ends(self._wait_for_lone_corruption(), remove_dead_voters(self._member, self._peers))
         logger.error("replacing the corrupt database from the other members", extra={"error": self._corruption})
         self._is_replacing_records = True

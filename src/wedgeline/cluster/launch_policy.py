@@ -4,8 +4,9 @@ Any one disk may be empty or old, and nothing on that disk shows it. The rules:
 - A registry is created only with the bootstrap marker, with every node present, and if no node has been a voter.
 - Otherwise every voter that the most advanced log names must be present, because an absent one may hold the only
   remaining copy of an acknowledged write.
-- The list of voters may itself be from the old disk. So unless a second voter has a log, or one has kept running, every
-  configured node must be present.
+- The list of voters may itself be from the old disk. And an operator may have recovered the registry from a node that
+  is no voter in it. So every configured node must be present, unless a voter has kept running, or two voters have a log
+  and the receivers exclude such a recovery.
 - A log from which etcd cannot start counts as an empty disk, if the others suffice without it.
 - Members with a less advanced log start only as far as a majority needs them. They are then too few to elect a leader
   among themselves, so the first election includes the most advanced log.
@@ -64,7 +65,9 @@ class Decision(msgspec.Struct, frozen=True):
     peer_urls: list[str] = []  # The voters, for `START_EMPTY`.
 
 
-def decide_launch(own_url: str, names: Mapping[str, str], states: Mapping[str, MemberState]) -> Decision:
+def decide_launch(
+    own_url: str, names: Mapping[str, str], states: Mapping[str, MemberState], is_recovery_excluded: bool = True
+) -> Decision:
     """`names` has every configured node and `states` those whose guard answers, both by peer URL."""
     logs = {url: state.log for url, state in states.items() if state.log is not None}
     newest_log = max((logs[url] for url in sorted(logs)), key=lambda log: log.position, default=None)
@@ -79,7 +82,8 @@ def decide_launch(own_url: str, names: Mapping[str, str], states: Mapping[str, M
         for url, log in logs.items()
         if any(voters.get(url) == log.member_id for voters in configurations)
     }
-    is_current = len(positions) > 1 or any(states[url].is_running or states[url].is_recovered for url in positions)
+    is_current = any(states[url].is_running or states[url].is_recovered for url in positions)
+    is_current |= len(positions) > 1 and is_recovery_excluded
     if absent_urls := (voter_urls if is_current else voter_urls | names.keys()) - states.keys():
         return Decision(
             Action.WAIT_FOR_OPERATOR,

@@ -9,6 +9,7 @@ from wedgeline.cluster.etcd_member import EtcdMember, find_quorum, get_peer_url
 from wedgeline.cluster.quorum_rebuild import raise_epoch_past
 from wedgeline.config import ClusterConfig, ReceiverConfig
 from wedgeline.errors import PreconditionError, UnavailableError
+from wedgeline.registry.recovery import EPOCH_MARGIN
 
 ELECTION_TIMEOUT = 3.0  # Seconds that a registry between two leaders gets to show that it has a quorum.
 
@@ -64,6 +65,15 @@ class Evidence(NamedTuple):
     seen_epoch: int  # The highest that a receiver or a coordinator has seen.
     silent_receivers: list[ReceiverConfig]
     registry_ids: dict[str, str]  # By receiver name.
+
+    @property
+    def is_conclusive(self) -> bool:
+        """Whatever was saved under an id is in two failure domains, so one that answers has seen its epoch."""
+        return len({receiver.domain for receiver in self.silent_receivers}) <= 1
+
+    def excludes_recovery_after(self, epoch: int) -> bool:
+        """A recovery skips `EPOCH_MARGIN` epochs, and a log trails the registry by a few at most."""
+        return bool(self.registry_ids) and self.is_conclusive and self.seen_epoch < epoch + EPOCH_MARGIN // 2
 
 
 def collect_seen_epoch(config: ClusterConfig) -> Evidence:

@@ -21,6 +21,7 @@ from wedgeline.observability import configure_logging
 logger = logging.getLogger(__name__)
 
 HALT_REMINDER_INTERVAL = 60.0
+CONFIRMATION_TIMEOUT = 10.0  # Without a quorum, a coordinator still tells clients what it waits for.
 
 Component = Literal["etcd", "coordinator"]
 
@@ -30,29 +31,30 @@ def serve_registry_node(config_path: Path, name: str | None, only: Component | N
     name = config.get_registry_node(name or find_local_node_name(config.registry_nodes, "registry node")).name
     configure_logging(name)
     coroutines: list[Coroutine[Any, Any, object]] = []
-    launch_attempted = None
+    address_confirmed = None
     if only != "coordinator":
         from wedgeline.cluster.guard import LaunchGuard
 
         guard = LaunchGuard(config, name, ensure_etcd_binary(config), config_path.with_name(BOOTSTRAP_MARKER))
         coroutines += [guard.serve_reports(), guard.supervise_etcd(exit_if_killed=only == "etcd")]
-        launch_attempted = guard.first_attempt_ended
+        address_confirmed = guard.address_confirmed
     if only != "etcd":
         coroutines.append(
-            _serve_coordinator(config, name, exit_if_halted=only == "coordinator", launch_attempted=launch_attempted)
+            _serve_coordinator(config, name, exit_if_halted=only == "coordinator", address_confirmed=address_confirmed)
         )
     with contextlib.suppress(KeyboardInterrupt):
         uvloop.run(run_until_first_ends(_wait_for_termination(), *coroutines))
 
 
 async def _serve_coordinator(
-    config: ClusterConfig, name: str, exit_if_halted: bool, launch_attempted: asyncio.Event | None
+    config: ClusterConfig, name: str, exit_if_halted: bool, address_confirmed: asyncio.Event | None
 ) -> None:
     from wedgeline.registry.coordinator import report_halt, serve_coordinator
     from wedgeline.registry.recovery import wait_until_recovered
 
-    if launch_attempted:  # No client can reach the coordinator of a replaced host, so it must not take over.
-        await launch_attempted.wait()
+    if address_confirmed:  # No client can reach the coordinator of a replaced host, so it must not take over.
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(address_confirmed.wait(), CONFIRMATION_TIMEOUT)
     while True:
         try:
             return await serve_coordinator(config, name)

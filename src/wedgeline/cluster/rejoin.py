@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 import msgspec
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
+from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import EtcdMember, get_peer_url
 from wedgeline.cluster.guard_messages import GuardReport
 from wedgeline.cluster.launch_policy import LogSummary
@@ -84,9 +85,19 @@ def set_log_aside(directory: Path, is_permanent: bool) -> None:
     target = get_replaced_directory(directory)
     if is_permanent:
         target = directory.with_name(f"etcd-before-recovery-{time.time_ns()}")
+    elif _get_position(target) > _get_position(directory):  # The last attempt to replace it did not get far.
+        target = directory.with_suffix(".deleted")
     shutil.rmtree(target, ignore_errors=True)
     directory.rename(target)
     sync_directory(directory.parent)
+    shutil.rmtree(directory.with_suffix(".deleted"), ignore_errors=True)
+
+
+def _get_position(directory: Path) -> tuple[int, int]:
+    with contextlib.suppress(OSError):
+        if log := read_log_summary(directory):
+            return log.position
+    return 0, 0
 
 
 async def check_not_replaced(
