@@ -1,0 +1,16 @@
+# A restore forgot the frames of an earlier archive
+
+**Found by** an independent tester (a model). After a change of `DIR` and a restore, a run returned from the new archive and was "Complete" with 0 of
+40 frames.
+
+**Cause.** Only the present archive was adopted, and nothing in it named the earlier one.
+
+**Fix.** A run job writes `RUN_earlier.json`, with the released frames that only earlier archives hold. Listed frames that the registry has forgotten
+keep the run awaiting adoption until wedge jobs have copied them. If that fails, status names the directory.
+
+**Rejected.** Scanning the earlier archives of the dump: it can lack them, and one that hangs would block every run.
+
+**Cost.** Forgotten frames are copied to the present archive. A run that is in neither the dump nor the present archive, because the restore preceded
+its first job there, still needs `run import`.
+
+**Tests.** `tests/faults/test_earlier_archives.py`.
