@@ -12,6 +12,7 @@ signal the group when the other closes. A slot whose failed program leaves a pro
 **Rejected.** As a subreaper, the slot would also find daemons, but it would have to reap them during an attempt without taking the statuses of
 a processor's own children.
 
-**Cost.** Each kill lists the host's processes. A daemon that has left both its parent and its session survives, as does another process group at SIGKILL to the supervisor.
+**Cost.** Each kill lists the host's processes: on a loaded host, 300 slots took 2.5 to 6.6 s to exit instead of 0.6 s.
+A daemon that has left both its parent and its session survives, as does another process group at SIGKILL to the supervisor.
 
 **Tests.** The last three in `tests/faults/test_worker_evidence.py`.

@@ -4,8 +4,11 @@ import contextlib
 import glob
 import os
 import signal
+import threading
 from collections import defaultdict
 from pathlib import Path
+
+_listing_lock = threading.Lock()  # A listing releases the GIL for each entry, so concurrent ones are many times slower.
 
 
 def list_child_pids(pid: int) -> list[int]:
@@ -22,7 +25,9 @@ def find_process_tree(root_pid: int) -> set[int]:
     Its session still identifies a process whose parent has exited.
     """
     session_members = defaultdict(list)
-    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+    with _listing_lock:
+        names = os.listdir("/proc")
+    for pid in map(int, filter(str.isdigit, names)):
         with contextlib.suppress(OSError):
             session_members[os.getsid(pid)].append(pid)
     pids, pending_pids = set(), [root_pid]
