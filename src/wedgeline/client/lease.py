@@ -11,6 +11,7 @@ import msgspec
 
 from wedgeline.client.archive_reader import iter_archived_frames, report_losses
 from wedgeline.client.grouping import GroupCollector
+from wedgeline.client.prefetch_retry import iter_with_prefetch_retry
 from wedgeline.client.validation import encode_hit_frames, validate_counters
 from wedgeline.config import Role
 from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundError, StaleTokenError, WedgelineError
@@ -64,6 +65,11 @@ def iter_table_frames(
     prefetch_bytes: int = PREFETCH_BYTES,
 ) -> Iterator[Frame]:
     """Yield the frames of `source.table`, released ones included. Receivers serve a lower `priority` first."""
+
+    def fetch_records(table: bytes) -> Iterator[tuple[int, bytes]]:
+        options = priority, timeout, check_missing, prefetch_bytes
+        return records.iter_records(run.frame_set_id, None, table, source.stripe_size, run.primaries, *options)
+
     archived = source.archived
     parts: Iterable[tuple[bool, bytes]] = [(False, source.table)]
     if archived:
@@ -74,8 +80,7 @@ def iter_table_frames(
         if archived and is_archived:
             frames = iter_archived_frames(archived, unpack_rows(table))
         else:
-            options = priority, timeout, check_missing, prefetch_bytes
-            frames = records.iter_records(run.frame_set_id, None, table, source.stripe_size, run.primaries, *options)
+            frames = iter_with_prefetch_retry(fetch_records, table, convert_timeout(timeout))
         yield from itertools.starmap(Frame, frames)
 
 
