@@ -4,7 +4,7 @@ import contextlib
 import dataclasses
 import os
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -92,15 +92,25 @@ class Destination:
         actual = find_mount_point(self.path)
         return Path(os.fsdecode(self.mount_point.path)) if self.mount_point else actual, actual
 
-    def choose_directory(self, description: RunDescription) -> ExportDirectory:
-        """The name of a run can belong to a deleted run. No run has "@" in its name."""
+    def choose_directory(
+        self, description: RunDescription, locations: Sequence[control.FrameLocation] = ()
+    ) -> ExportDirectory:
+        """The name of a run can belong to a deleted run. No run has "@" in its name.
+
+        A directory whose description is lost stays the run's. `locations` are those that the registry has recorded.
+        """
         assert description.info is not None
         name = description.info.archive_name
         named = ExportDirectory(self.path / name, name, description.info.file_run_name)
         unique_path = self.path / f"{name}@{description.run_id}-{description.creation_time:.0f}"
+        unique = dataclasses.replace(named, path=unique_path)
         with name_path_in_errors("read", named.path):
-            is_taken = unique_path.exists() or named.path.is_file() or named.has_foreign_files(description)
-        return dataclasses.replace(named, path=unique_path) if is_taken else named
+            if unique_path.exists():
+                unique.restore_description(description, is_recorded=True)
+                return unique
+            recorded_names = [get_layout(each).path.name for each in locations if each.run_id == description.run_id]
+            named.restore_description(description, name in recorded_names)
+            return unique if named.path.is_file() or named.has_foreign_files(description) else named
 
     def iter_directories(self, locations: list[control.FrameLocation]) -> Iterator[ExportDirectory]:
         """Yield `locations` as this host has them, except those that are gone or now belong to another run."""
@@ -129,7 +139,9 @@ class ExportDestination(Destination):
     def validate_marker(self) -> str:
         return self.marker_id
 
-    def choose_directory(self, description: RunDescription) -> ExportDirectory:
+    def choose_directory(
+        self, description: RunDescription, locations: Sequence[control.FrameLocation] = ()
+    ) -> ExportDirectory:
         directory = ExportDirectory(self.path, description.name, self.data_name or description.name)
         if not directory.is_claimed_by(description):
             raise StorageError(f"{directory.description_path} is gone; mount {self.path}, and repeat the command")

@@ -80,6 +80,32 @@ class ExportDirectory(ExportLayout):
         has_files = any(map(Path.exists, paths)) or bool(self.list_wedge_indexes())
         return has_files and not self.is_claimed_by(description)  # Another slot can have claimed it meanwhile.
 
+    def restore_description(self, description: RunDescription, is_recorded: bool) -> None:
+        """Claim the directory again if its description is absent or damaged, and its files are those of the run.
+
+        `is_recorded` says that the registry has it for the run. Otherwise only the wedge files can show that, and only
+        for an original run, because a deleted run over the same frames can have had the name of a reprocessed one.
+        """
+
+        def is_own_directory() -> bool:
+            stored = read_description(self.description_path)
+            if stored and stored.run_id != description.run_id and stored.creation_time != description.creation_time:
+                return False
+            paths = map(self.get_wedge_path, self.list_wedge_indexes())
+            origin = next((contents.origin for contents in map(read_contents, paths) if contents), None)
+            if origin is None:  # Version 0.2.0 wrote none. Another cluster can have the same run id.
+                return is_recorded and (stored is None or stored.registry_id == description.registry_id)
+            is_original = description.info is not None and description.info.original_run is None
+            return origin == description.origin and (is_recorded or is_original)
+
+        def write_description(staging: Staging) -> None:
+            if is_own_directory():
+                self._write_description(description, staging)
+
+        with name_path_in_errors("write to", self.path):
+            if self.has_foreign_files(description) and is_own_directory():
+                update_file(self.description_path, write_description)
+
     def validate_data_name(self, description: RunDescription) -> None:
         """Refuse an export whose wedge files would have the names that files or results use for other frames."""
         origin, data_name = description.origin, self.data_name or self.run_name
@@ -116,6 +142,9 @@ class ExportDirectory(ExportLayout):
                 f"{self.path} has files named {self.run_name}_* that are not an export of this run; "
                 "choose another directory"
             )
+        self._write_description(description, staging)
+
+    def _write_description(self, description: RunDescription, staging: Staging) -> None:
         write_verified_file(self.description_path, msgspec.json.encode(description) + b"\n", staging)
 
     def _write_attachments(self, client: Client, run: control.RunInfo, awaits_receivers: bool) -> list[str]:

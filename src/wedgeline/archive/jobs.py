@@ -5,7 +5,7 @@ import functools
 import logging
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -122,9 +122,9 @@ class Slot:
         follows = isinstance(self._settings, control.ExportSettings) and self._settings.follows
         return RunFiles(self._client, *self._get_run(run_id), directory, is_archive, awaits_receivers=follows)
 
-    def open_run_files(self, run_id: int) -> RunFiles:
+    def open_run_files(self, run_id: int, locations: Sequence[control.FrameLocation] = ()) -> RunFiles:
         """The directory is chosen for each job, because a user can have renamed it, and another run have its name."""
-        files = self._get_run_files(run_id, self._destination.choose_directory(self._get_run(run_id)[1]))
+        files = self._get_run_files(run_id, self._destination.choose_directory(self._get_run(run_id)[1], locations))
         if not files.is_claimed:
             files.prepare_directory()
         return files
@@ -139,7 +139,7 @@ class Slot:
         return control.CommitArchiveJob(token, marker_id, names)
 
     def _write_wedge(self, job: control.WedgeJob) -> tuple[control.CommitArchiveJob, WedgeOutcome]:
-        files, *others = run_files = list(map(self.open_run_files, job.run_ids))
+        files, *others = run_files = [self.open_run_files(run_id, job.sources) for run_id in job.run_ids]
         if START_ATTACHMENT in files.lost_attachments:  # Its receivers may be back.
             files.prepare_directory()
         frame_numbers, path = range(job.first_frame, job.stop_frame), files.directory.get_wedge_path(job.wedge_index)
@@ -187,7 +187,7 @@ class Slot:
 
     def _write_run_files(self, job: control.RunJob) -> control.CommitArchiveJob:
         validate_lease = functools.partial(self._validate_lease, job.token)
-        files = self.open_run_files(job.run_id)
+        files = self.open_run_files(job.run_id, job.sources)
         files.update_attachments()
         files.link_absent_files(self._destination.iter_directories(job.sources))
         self.last_master = files.update_master(job.generation, validate_lease)

@@ -15,7 +15,7 @@ from pathlib import Path
 from pyroaring import BitMap
 
 from wedgeline.archive import links
-from wedgeline.archive.directory import ExportDirectory, RunDescription
+from wedgeline.archive.directory import ExportDirectory, RunDescription, read_description
 from wedgeline.archive.earlier_files import EarlierFrames, require_responsive_objects
 from wedgeline.archive.master import MasterContents, MasterWriter
 from wedgeline.archive.results import ResultExporter
@@ -80,7 +80,9 @@ class RunFiles:
         self.master_writer = MasterWriter(self.directory, self.exporter.start, self.exporter.origin)
 
     def update_attachments(self) -> None:
-        if len(self.directory.read_attachments(self.run.info)) < len(self.run.attachments) or self.lost_attachments:
+        """Also write the description again if it has changed, because it has the run's metadata."""
+        is_intact = read_description(self.directory.description_path) == self._description and not self.lost_attachments
+        if not is_intact or len(self.directory.read_attachments(self.run.info)) < len(self.run.attachments):
             self.prepare_directory()
 
     def add_outcome(self, outcome: WedgeOutcome) -> None:
