@@ -27,9 +27,9 @@ def create_image(number):
 
 
 @contextlib.contextmanager
-def run_archiver(cluster, kept_frames="hits"):
+def run_archiver(cluster, kept_frames="hits", name=ARCHIVE_NAME):
     options = "--release", "--keep", kept_frames, "--slots", "1", "--cluster", cluster.config_path
-    with subprocess.Popen([*WEDGELINE_COMMAND, "archive", cluster.directory / ARCHIVE_NAME, *options]) as process:
+    with subprocess.Popen([*WEDGELINE_COMMAND, "archive", cluster.directory / name, *options]) as process:
         try:
             yield
         finally:

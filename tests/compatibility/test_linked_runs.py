@@ -59,3 +59,17 @@ def test_mount_point_with_an_empty_marker_is_not_taken_for_the_archive(restored_
     (archive / MARKER_NAME).touch()
     assert "mount the archive" in run_cli("archive", archive, cluster=restored_cluster, expected_status=1).stderr
     assert (archive / MARKER_NAME).read_text() == ""
+
+
+def test_reprocessed_runs_become_independent_if_the_first_archiver_has_another_directory(restored_cluster):
+    archive, second = restored_cluster.directory / archived_run.ARCHIVE_NAME, restored_cluster.directory / "second"
+    first_values = {name: FIRST_VALUES[name] for name in ("corrected", "orphan", "resized")}
+    with wedgeline.connect(restored_cluster.config_path) as client:
+        with archived_run.run_archiver(restored_cluster, "all", second.name):
+            wait_until(lambda: all((second / name / f"{name}_master.h5").exists() for name in first_values))
+            wait_until(lambda: all(run.get_status().is_archived for run in client.list_runs()))
+        client.get_run("original").delete()
+        for name in ("original", "deleted"):
+            shutil.rmtree(archive / name)
+        for name, first_value in first_values.items():
+            check_images(client, second, name, first_value)

@@ -15,13 +15,16 @@ from wedgeline.registry.state import State
 def compute_version(state: State, run: Run, directory: schema.DirectoryRecord | None) -> schema.FileVersion:
     frame_set, copies = run.frame_set, state.copies.get_frame_copies(run.info.frame_set_id)
     is_export = directory is not None and directory.archive_id is None
+    discarded_frames = copies.discarded.numbers - copies.get_frames(directory)
+    if directory and not is_export:  # A file that has only stubs changes nothing else when it arrives.
+        discarded_frames -= copies.find_absent_stubs(directory)
     return schema.FileVersion(
         recovery_epoch=0 if is_export else state.head.recovery_epoch,
         is_closed=frame_set.is_closed,
         extent=frame_set.extent,
         saved_count=len(frame_set.saved),
         excluded_count=len(run.excluded),
-        discarded_count=len(copies.discarded.numbers - copies.get_frames(directory)),
+        discarded_count=len(discarded_frames),
         frames_checksum=copies.get_bitmap(directory.directory_id).checksum if directory else 0,
         result_count=0 if is_export else len(run.completed),
     )
@@ -65,10 +68,15 @@ def _has_archived_files(state: State, run: Run) -> bool:
 
 
 def has_whole_directory(state: State, run: Run) -> bool:
-    """Whether the run is closed, and one of its archive directories is whole and current."""
+    """Whether the run is closed, and one of its archive directories is whole and current.
+
+    In a directory of format 2, which has no generation, a reprocessed run can have symbolic links for wedge files.
+    """
     copies = state.copies.get_frame_copies(run.info.frame_set_id)
     return run.frame_set.is_closed and any(
         directory.run_id == run.run_id
+        and (directory.generation or run.info.original_run is None)
+        and not copies.find_absent_stubs(directory)
         and run.frame_set.saved - copies.discarded.numbers <= copies.get_frames(directory)
         and has_current_files(state, run, directory)
         for directory in copies.list_archive_directories()

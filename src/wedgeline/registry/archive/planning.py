@@ -134,6 +134,7 @@ class Planner:
             directory = copies.find_directory(run.info, archive.archive_id)
             if directory and directory.generation and not has_whole_directory(self._state, run):
                 frames |= stored_frames - copies.discarded.numbers - copies.get_frames(directory)
+                frames |= copies.find_absent_stubs(directory)
         return frames
 
     def needs_repair(self, frame_set: FrameSet, archive: schema.ArchiveRecord, numbers: BitMap) -> bool:

@@ -142,6 +142,15 @@ class FrameCopies:
         stubs = bitmaps.compute_union(self.get_stubs(record).numbers for record in self.list_archive_directories())
         return stubs & self.discarded.numbers & self.released.numbers
 
+    def find_absent_stubs(self, directory: schema.DirectoryRecord) -> BitMap:
+        """Return the released frames whose metadata has only been written to other archive directories."""
+        return self.find_released_stubs() - self.get_stubs(directory).numbers - self.get_frames(directory)
+
+    def find_run_stubs(self, run_id: int) -> BitMap:
+        """Return the released stubs in the archive directories of one run."""
+        records = (record for record in self.list_archive_directories() if record.run_id == run_id)
+        return self.find_released_stubs() & bitmaps.compute_union(self.get_stubs(record).numbers for record in records)
+
     def find_earlier_frames(self) -> dict[int, BitMap]:
         """Return the released frames that the present archive lacks, by the id of each directory that holds them."""
         records = self.list_archive_directories()

@@ -93,7 +93,8 @@ class Deleter:
         """The user may remove the directory of a deleted run, so the runs that stay need links to its files first."""
         copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
         other_ids = [run_id for run_id in run.frame_set.run_ids if run_id != run.run_id]
-        frames = copies.released.numbers & copies.find_run_frames(run.run_id)
+        frames = copies.find_run_stubs(run.run_id) - bitmaps.compute_union(map(copies.find_run_stubs, other_ids))
+        frames |= copies.released.numbers & copies.find_run_frames(run.run_id)
         frames -= bitmaps.compute_union(map(copies.find_run_frames, other_ids))
         if not (frames and other_ids):
             return None
