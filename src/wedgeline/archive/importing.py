@@ -1,9 +1,11 @@
-"""Creates a run from the directory of a run in an archive or an export, and only reads that directory.
+"""Creates a run from the directory of a run in an archive or an export, and changes no file.
 
 The run gets new ids, and its frames go through a sender. So this needs no identity in the files, which version 0.2.0
 did not write, and cannot change a run that the registry has.
 """
 
+import glob
+from collections.abc import Iterator
 from pathlib import Path
 
 from pyroaring import BitMap
@@ -11,27 +13,27 @@ from pyroaring import BitMap
 from wedgeline.archive.directory import ExportDirectory, RunDescription, read_description
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
+from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.master_file import FrameLists, read_frame_lists
 from wedgeline.formats.wedge_file import iter_intact_frames, read_contents
+from wedgeline.protocol import control
 from wedgeline.protocol.records import format_numbers
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 
 def import_run(client: Client, directory: Path, name: str | None) -> Run:
     """Return the new run, which is open. An absent or damaged file raises `StorageError` after the rest is imported."""
+    omissions: list[str] = []
     with name_path_in_errors("read", directory):
         file_name, description = _find_description(directory)
         layout = ExportLayout(directory, file_name)
         if (info := description.info) and any(directory.glob(f"{info.file_run_name}_data_*.h5")):
             layout = ExportLayout(directory, file_name, info.file_run_name)
         paths = _list_wedge_paths(layout)
-        attachments = _read_attachments(layout, description)
-    omissions = [f"attachment {key}" for key in (info.attachments if info else ()) if key not in attachments]
-    if (lists := read_frame_lists(layout.master_path)) is None:
-        lists = FrameLists()
-        omissions.append(f"the frame count and the exclusions of {layout.master_path.name}")
+        attachments, lists = _read_run_files(layout, description, omissions)
+        stages = list(_iter_stages(layout, description, omissions))
     run = client.create_run(
         name or description.name,
         description.processor,
@@ -39,12 +41,19 @@ def import_run(client: Client, directory: Path, name: str | None) -> Run:
         description.metadata,
         attachments,
         expected_frame_count=lists.frame_count or None,
+        on_gap=info.on_gap if info else "wait",
         group_by=info.group_by if info else None,
+        stages=[stage for stage, _ in stages],
     )
-    run.pause()  # A wedge that has a result can no longer get an exclusion.
+    run.pause()  # A wedge that has a result can no longer get an exclusion. Those of a stage await their parent's.
     omissions += _send_frames(run, paths, lists.exported_frames)
     for reason, frames in lists.excluded_frames.items():
         run.exclude_frames(frames, reason)
+    for stage, stage_lists in stages:
+        stage_run = client.get_run(control.format_stage_run_name(run.name, stage.name))
+        for reason, frames in stage_lists.excluded_frames.items():
+            if reason != control.NON_HIT_REASON:  # The new results of the parent decide those.
+                stage_run.exclude_frames(frames, reason)
     run.resume()
     if omissions:
         raise StorageError(
@@ -52,6 +61,35 @@ def import_run(client: Client, directory: Path, name: str | None) -> Run:
             "repair or restore those files, delete the run and import it again"
         )
     return run
+
+
+def _read_run_files(
+    layout: ExportLayout, description: RunDescription, omissions: list[str]
+) -> tuple[dict[str, bytes], FrameLists]:
+    """Return the attachments and the lists of the master file. Add what is absent or damaged to `omissions`."""
+    attachments, info = _read_attachments(layout, description), description.info
+    omissions += [f"attachment {key}" for key in (info.attachments if info else ()) if key not in attachments]
+    if (lists := read_frame_lists(layout.master_path)) is None:
+        omissions.append(f"the frame count and the exclusions of {layout.master_path.name}")
+    return attachments, lists or FrameLists()
+
+
+def _iter_stages(
+    layout: ExportLayout, parent: RunDescription, omissions: list[str]
+) -> Iterator[tuple[Stage, FrameLists]]:
+    """The settings of a stage are in its own directory, which an archive has beside that of its parent."""
+    for name in parent.info.stage_names if parent.info else ():
+        file_name = control.format_stage_run_name(layout.run_name, name)
+        for path in layout.path.resolve().parent.glob(f"*/{glob.escape(file_name)}_run.json"):
+            description = read_description(path)
+            if description is None or description.info is None or description.processor is None:
+                continue
+            if (description.info.parent_run_id, description.origin) == (parent.run_id, parent.origin):
+                attachments, lists = _read_run_files(ExportLayout(path.parent, file_name), description, omissions)
+                yield Stage(name, description.processor, attachments=attachments, metadata=description.metadata), lists
+                break
+        else:
+            omissions.append(f"stage {name} (no directory beside {layout.path} has its {file_name}_run.json)")
 
 
 def _send_frames(run: Run, paths: list[Path], exported_frames: BitMap) -> list[str]:

@@ -1,0 +1,83 @@
+"""A run's archive directory stays its own, has every file of the run, and can be imported with its settings."""
+
+import shutil
+
+import pytest
+
+import wedgeline
+from tests.faults import test_archive
+from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run, send_frames, wait_for_release
+from tests.faults.test_archive_files import commit_wedges, create_image_run, stop_archiver, wait_until_archived
+from tests.support import run_cli, wait_until
+from wedgeline.formats.wedge_file import read_stubs
+
+archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
+start_archiver = test_archive.start_archiver
+
+
+def release_run(client, run):
+    wait_until(lambda: client.get_status().archive)
+    filler = client.create_run("filler", None, WEDGE_SIZE)
+    send_frames(filler, range(60))
+    wait_for_release(client, run)
+    filler.delete(force=True)
+    wait_until_archived(run)
+
+
+def test_released_frames_stay_readable_after_the_loss_of_the_description(client, archive, start_archiver):
+    start_archiver("--release")
+    run = create_run(client, "run", 10)
+    release_run(client, run)
+    content = (path := archive / "run/run_run.json").read_bytes()
+    path.unlink()
+    wait_until(lambda: path.exists() or list(archive.glob("run@*")), 180)
+    assert (list(archive.glob("run@*")), path.read_bytes()) == ([], content)
+    assert [frame.payload for frame in run.iter_frames(range(10))] == [*map(create_frame, range(10))]
+
+
+def test_reprocessed_run_in_a_new_archive_gets_the_files_without_hits(cluster, client, archive, start_archiver):
+    archiver = start_archiver("--release", "--keep", "hits")
+    original = commit_wedges(client, create_image_run(client, "original"), hit_frames=[1])
+    release_run(client, original)
+    stop_archiver(client, archiver)
+    start_archiver("--release", "--keep", "hits", directory=(second := archive.with_name("second")))
+    wait_until(lambda: client.get_status().archive.slot_count)
+    run = commit_wedges(client, original.reprocess("again"), hit_frames=[1])
+    wait_until_archived(run)
+    original.delete()
+    for each in (archive, second):
+        shutil.rmtree(each / "original")
+    stubs = [stub for path in sorted(second.glob("again/original_data_*.h5")) for stub in read_stubs(path)]
+    assert [stub.number for stub in stubs] == [0, *range(2, 12)]
+    assert len(list(second.glob("again/again_data_*.h5"))) == 3
+    run_cli("verify", "again", cluster=cluster)
+
+
+def test_imported_run_has_its_gap_policy_and_its_stages(cluster, client, archive, start_archiver):
+    stage = wedgeline.Stage("index", "indexer", attachments={"cell": b"cell"}, metadata={"tolerance": 5})
+    run = client.create_run("run", "processor", WEDGE_SIZE, {"sample": "lyso"}, on_gap="exclude", stages=[stage])
+    send_frames(run, range(10))
+    run.finish()
+    client.get_run("run.index").exclude_frames([2], "ice")
+    commit_wedges(client, run, hit_frames=[1, 2, 7])
+    commit_wedges(client, client.get_run("run.index"))
+    archiver = start_archiver()
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+
+    run_cli("run", "import", archive / "run", "--name", "copy", cluster=cluster)
+    assert (client.get_run("copy").info.on_gap, client.get_run("copy").get_status().stages) == (
+        "exclude",
+        ["copy.index"],
+    )
+    stage_run = client.get_run("copy.index")
+    assert (stage_run.processor, dict(stage_run.attachments)) == ("indexer", {"cell": b"cell"})
+    assert stage_run.metadata == {"sample": "lyso", "tolerance": 5}
+    excluded_frames = stage_run.get_status().excluded_frames
+    assert [(gap.first_frame, gap.last_frame, gap.reason) for gap in excluded_frames] == [(2, 2, "ice")]
+
+    shutil.rmtree(archive / "run.index")
+    outcome = run_cli("run", "import", archive / "run", "--name", "other", cluster=cluster, expected_status=1)
+    assert "imported without stage index" in outcome.stderr
+    with pytest.raises(wedgeline.RunNotFoundError):
+        client.get_run("other.index")
