@@ -1,3 +1,4 @@
+import math
 import os
 import subprocess
 import sys
@@ -12,6 +13,7 @@ from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.worker import Reader
 from tests.simulation.world import World
 from wedgeline.protocol import control
+from wedgeline.registry.replicas import unreported
 
 SEEDS_PER_TEST = 100
 EXPECTED_EVENTS = [
@@ -130,7 +132,8 @@ def test_pending_drop_relies_on_the_copy_that_a_drain_has_made():
 
 
 @pytest.mark.parametrize("seed", [13142664, 13172203])
-def test_operator_gives_up_the_corrupt_last_copy_of_an_unacknowledged_frame(seed):
+def test_operator_gives_up_the_corrupt_last_copy_of_an_unacknowledged_frame(seed, monkeypatch):
+    monkeypatch.setattr(unreported, "SUSPECT_REPAIR_DELAY", math.inf)  # A prompt repair would precede the corruption.
     assert "user: last unreadable copy given up" in World(seed).run()
 
 
