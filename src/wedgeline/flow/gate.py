@@ -27,6 +27,11 @@ class DelayGate:
         self._failed_trial_count = 0
         self._trial_delays: list[float] = []
 
+    @property
+    def has_baseline(self) -> bool:
+        """Whether a trial has shown that the present delay has another cause."""
+        return self._baseline > 0
+
     def update_pressure(self, delay: float, allowance: float, now: float) -> float:
         """Return the used share of `allowance`. Above 1, the gate is closed."""
         if delay < self._baseline / 2:

@@ -6,7 +6,13 @@ interval, which a burst does not raise (RFC 8289). Traffic that yields to a pres
 
 import math
 
-from wedgeline.flow.gate import DelayGate, OverloadDetector
+from wedgeline.flow.gate import (
+    FULL_OCCUPANCY,
+    OVERLOAD_RETRIAL_SECONDS,
+    OVERLOAD_TRIAL_SECONDS,
+    DelayGate,
+    OverloadDetector,
+)
 from wedgeline.protocol.data import SenderLoad
 
 INTERVAL = 0.1
@@ -17,6 +23,7 @@ MINIMUM_ALLOWANCE = 0.025
 SPARE_ALLOWANCE_SHARE = 1 / 4
 RESERVATION_ALLOWANCE_SHARE = 2 / 3
 OVERFLOW_DELAY_RATIO = 4.0  # The delay is four fifths of the buffer.
+HIGH_OCCUPANCY = 0.75
 SPARE_PRESSURE_MARGIN = 1.3
 MAXIMUM_BUFFER_SECONDS = 1.0  # A larger buffer must not become latency.
 
@@ -25,10 +32,14 @@ class IngestMonitor:
     def __init__(self) -> None:
         self.spare_pressure = 0.0  # For operations beyond the reservations.
         self.overflow_pressure = 0.0  # For all operations. Only a sender that refuses frames raises it.
+        # Those two for repair. Once a trial has shown that yielding does not help, a second copy comes first.
+        self.repair_pressure = self.repair_overflow_pressure = 0.0
         self.queue_share = 0.0  # How much of a sender's buffer, or of `MAXIMUM_BUFFER_SECONDS`, is in use.
         self.loads: list[SenderLoad] = []  # Of the current interval.
         self.standing_load = SenderLoad()
         self._spare_gate, self._reservation_gate, self._overload = DelayGate(), DelayGate(), OverloadDetector()
+        self._overflow_gate = DelayGate()
+        self._steady_time = -math.inf  # From then on, the buffer is nearly full, and neither drains nor overflows.
         self._frame_time = self._refusing_sender_time = self._load_expiry_time = -math.inf
 
     def is_active(self, now: float) -> bool:
@@ -57,17 +68,30 @@ class IngestMonitor:
             loads.clear()
         if now > self._load_expiry_time:
             self.spare_pressure = self.overflow_pressure = self.queue_share = 0.0
+            self.repair_pressure = self.repair_overflow_pressure = 0.0
             return
         delay, time_to_overflow = self.standing_load.delay, self.standing_load.time_to_overflow
         self.queue_share = max(delay / MAXIMUM_BUFFER_SECONDS, self.standing_load.occupancy)
         allowance = max(RESERVATION_ALLOWANCE_SHARE * time_to_overflow, MINIMUM_ALLOWANCE)
-        self.overflow_pressure = self._reservation_gate.update_pressure(delay, allowance, now)
-        if delay > max(OVERFLOW_DELAY_RATIO * time_to_overflow, MINIMUM_ALLOWANCE):  # No baseline may hide that.
-            self.overflow_pressure = delay / allowance
-        if self._overload.update_state(self.standing_load.occupancy, now):
+        occupancy = self.standing_load.occupancy
+        self.overflow_pressure = trial_pressure = self._reservation_gate.update_pressure(delay, allowance, now)
+        if occupancy > FULL_OCCUPANCY:  # If the buffer drains from here, yielding has helped.
+            self._steady_time = now + OVERLOAD_RETRIAL_SECONDS
+        elif occupancy < HIGH_OCCUPANCY:
+            self._steady_time = now + OVERLOAD_TRIAL_SECONDS
+        if delay > max(OVERFLOW_DELAY_RATIO * time_to_overflow, MINIMUM_ALLOWANCE):
+            trial_pressure = self._overflow_gate.update_pressure(delay, allowance, now)
+            self.overflow_pressure = trial_pressure if now > self._steady_time else delay / allowance
+        else:  # No earlier baseline may hide an overflow, so each approach gets a trial of its own.
+            self._overflow_gate = DelayGate()
+        if self._overload.update_state(occupancy, now):
             self.overflow_pressure = 0.0
+        self.repair_overflow_pressure = min(self.overflow_pressure, trial_pressure)
         allowance = max(min(SPARE_ALLOWANCE_SHARE * time_to_overflow, MAXIMUM_SPARE_ALLOWANCE), MINIMUM_ALLOWANCE)
         # Reserved traffic can cause the baseline of the spare gate, which must still close before the other gate.
         self.spare_pressure = max(
             self._spare_gate.update_pressure(delay, allowance, now), SPARE_PRESSURE_MARGIN * self.overflow_pressure
         )
+        self.repair_pressure = self.spare_pressure
+        if self._spare_gate.has_baseline:
+            self.repair_pressure = SPARE_PRESSURE_MARGIN * self.repair_overflow_pressure

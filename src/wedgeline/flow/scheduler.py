@@ -161,7 +161,10 @@ class Scheduler(Generic[_Operation]):
     def _rank_queue(self, key: _QueueKey, now: float) -> tuple[bool, float, _QueueKey, Reservation | None] | None:
         """Return None if the first operation of the queue must wait."""
         traffic_class, resources = key
-        if self.ingest.overflow_pressure > 1 or self._running_counts[key] >= MAX_RUNNING_COUNT:
+        spare_pressure, overflow_pressure = self.ingest.spare_pressure, self.ingest.overflow_pressure
+        if traffic_class is TrafficClass.REPAIR:
+            spare_pressure, overflow_pressure = self.ingest.repair_pressure, self.ingest.repair_overflow_pressure
+        if overflow_pressure > 1 or self._running_counts[key] >= MAX_RUNNING_COUNT:
             return None
         weight, reservation = traffic_class, None
         if traffic_class is TrafficClass.ARCHIVE and self.used_disk_share > URGENT_DISK_SHARE:
@@ -179,7 +182,7 @@ class Scheduler(Generic[_Operation]):
             and (self.has_pending_writes or self.windows[Resource.DISK].is_limiting)
         ):
             balance = 0
-        if balance <= 0 and self.ingest.spare_pressure > 1:
+        if balance <= 0 and spare_pressure > 1:
             return None
         is_reserved = balance > 0
         windows = [self.windows[resource] for resource in resources if resource is Resource.DISK or not is_reserved]

@@ -1,3 +1,7 @@
+import itertools
+
+import pytest
+
 from wedgeline.flow.ingest_monitor import INTERVAL, IngestMonitor
 from wedgeline.flow.sender_load import DelayTracker
 from wedgeline.protocol.data import SenderLoad
@@ -71,3 +75,29 @@ def test_one_late_frame_does_not_change_the_time_to_overflow():
     assert round(tracker.compute_load("a", queue_delay=20, occupancy=0.25).time_to_overflow, 3) == 0.75
     tracker.record_acknowledgment(("b",), 1.0)
     assert tracker.compute_load("a", 1.0, 0.5).time_to_overflow > tracker.compute_load("b", 1.0, 0.5).time_to_overflow
+
+
+def test_buffer_that_stays_nearly_full_ends_the_suspension():
+    assert sum(Sender().report_delays([0.87] * 600)) < 150
+
+
+@pytest.mark.parametrize(
+    ("delays", "occupancy"),
+    [([0.87], None), ([0.95] * 5 + [0.85] * 5, None), ([0.99], 0.6)],
+    ids=["nearly full", "oscillating", "late batches"],
+)
+def test_repair_stops_yielding_to_a_refusing_sender_if_that_does_not_help(delays, occupancy):
+    sender, open_count = Sender(), 0
+    for delay in itertools.islice(itertools.cycle(delays), 600):
+        sender.report_delays([delay], occupancy)
+        open_count += sender.monitor.repair_pressure <= 1 and sender.monitor.repair_overflow_pressure <= 1
+    assert open_count > 200
+
+
+def test_repair_stops_yielding_to_the_rising_delay_of_a_backlog():
+    monitor, open_count = IngestMonitor(), 0
+    for index in range(1, 600):
+        monitor.record_load(SenderLoad(index * INTERVAL), True, index * INTERVAL)
+        monitor.end_interval(index * INTERVAL)
+        open_count += monitor.repair_pressure <= 1
+    assert open_count > 500
