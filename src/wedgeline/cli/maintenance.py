@@ -1,5 +1,6 @@
 """`wedgeline verify` and `wedgeline drain`."""
 
+import sys
 import time
 
 from rich.console import Console
@@ -80,7 +81,7 @@ def drain_receiver(
             print(f"{receiver} is in service.")
         if cancel or detach:
             return 0
-        stall_deadline = time.monotonic() + DRAIN_STALL_TIMEOUT
+        stall_deadline, was_up = time.monotonic() + DRAIN_STALL_TIMEOUT, True
         with Console(stderr=True).status("Draining") as spinner:
             while True:
                 status = client.get_status()
@@ -95,6 +96,9 @@ def drain_receiver(
                     stall_deadline = time.monotonic() + DRAIN_STALL_TIMEOUT
                 elif time.monotonic() > stall_deadline:
                     raise PreconditionError(obstacle)
+                if was_up and not state.is_up and state.state == ReceiverState.DRAINING:
+                    print(f"Waiting for {receiver}, which is down. If it will not return, use --dead.", file=sys.stderr)
+                was_up = state.is_up
                 spinner.update(f"Draining {receiver}: {remaining_count:,} records remain")
                 time.sleep(POLL_INTERVAL)
     if status.lost_record_count:
@@ -120,5 +124,10 @@ def _describe_obstacle(status: ClusterStatus, receiver: ReceiverStatus) -> str |
         return (
             f"{name} stays draining, because it has the only copy of {receiver.remaining_record_count:,} records and "
             f"cannot read them; repair its disk, or give them up with `wedgeline drain {name} --dead`"
+        )
+    if is_draining and 0 < receiver.remaining_record_count <= status.lost_record_count:
+        return (
+            f"{name} stays draining, because its absent disk may hold {status.lost_record_count:,} records without "
+            f"a reachable copy; mount the disk and restart {name}, or give them up with `wedgeline drain {name} --dead`"
         )
     return None

@@ -98,3 +98,20 @@ def test_second_process_with_the_name_of_a_receiver_is_refused_until_the_first_i
         assert (second.directive, count_single_copies(admin)) == (None, 0)
     first.stop()
     harness.wait_until(lambda: second.directive)
+
+
+def test_drain_of_a_receiver_with_an_absent_disk_waits_for_every_second_copy(harness, admin, run):
+    series = Series(run.frame_set_id, admin.save_frames(run, range(10)))
+    harness.receivers[2].accepts_repair = False
+    harness.receivers[0].mount_point = "/"
+    harness.receivers[0].start(is_wiped=True)
+    harness.advance_time(1)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.advance_time(2)
+    harness.restart_coordinator()
+    harness.advance_time(2)
+    receiver = admin.get_cluster_status().receivers[0]
+    assert (receiver.state, receiver.remaining_record_count) == ("draining", 10)
+    harness.receivers[2].accepts_repair = True
+    harness.wait_until(lambda: admin.get_cluster_status().receivers[0].state == "retired")
+    assert harness.list_holders(series, 9) == [1, 2]

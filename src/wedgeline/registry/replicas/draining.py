@@ -7,7 +7,8 @@ The copies on a draining receiver do not count towards a target, so repair repla
 counting on an unclaimed record, so those are copied too, except for frames that are safe at another address.
 
 Retiring a receiver gives up its copies. Where repair makes no new copy, because enough others are listed already, those
-others are read from disk first, as before a `Drop`.
+others are read from disk first, as before a `Drop`. A known disk that is absent, as after a failed mount, may hold any
+record, so its receiver is retired only when every record has two copies elsewhere.
 """
 
 from collections.abc import Collection, Iterator
@@ -20,7 +21,7 @@ from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.records import Series, count_overlaps
 from wedgeline.registry import bitmaps
 from wedgeline.registry.model.inventory import Receiver, find_copies
-from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory
+from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory, count_records
 from wedgeline.registry.replicas.copying import Task
 from wedgeline.registry.replicas.space import SpaceBudget
 from wedgeline.registry.state import State
@@ -32,6 +33,10 @@ class Drain:
     requested: Inventory = field(default_factory=dict)  # The records that it has added to `Drainer.unverified`.
     # The repair copies that were made or are running since its start, by target.
     repair_copies: dict[Receiver, Inventory] = field(default_factory=dict)
+
+
+def _has_absent_disk(receiver: Receiver) -> bool:
+    return not receiver.known_disks.keys() <= set(receiver.disk_ids or ())
 
 
 class Drainer:
@@ -144,7 +149,17 @@ class Drainer:
         if not (refuses_writes and self._locations.has_all_inventories()) or self.unverified:
             return False
         records_to_verify = self._iter_records_to_verify(receiver, self._drains.get(receiver) or Drain())
-        return not self._holds_needed_copy(receiver) and not any(records_to_verify)
+        if self._holds_needed_copy(receiver) or any(records_to_verify):
+            return False
+        return not _has_absent_disk(receiver) or self._is_everything_replicated(receiver)
+
+    def _is_everything_replicated(self, receiver: Receiver) -> bool:
+        """Count the copies anew, because the assessments may lag. Records since the drain's start are not on it."""
+        locations, targets = self._locations, self._locations.list_writable_receivers()
+        return locations.has_inventories_since(receiver.drain_position) and all(
+            numbers - locations.unsettled.get(series, BitMap()) <= find_copies(series, numbers, targets)[1]
+            for series, numbers in locations.required.items()
+        )
 
     def _holds_needed_copy(self, receiver: Receiver) -> bool:
         """A quarantined copy may become readable again. It counts without a timeout if it may be acknowledged."""
@@ -180,7 +195,11 @@ class Drainer:
 
     def count_remaining_records(self, receiver: Receiver) -> int:
         locations = self._locations
-        return sum(len(frames) for _, frames in self._iter_quarantined_frames(receiver)) + sum(
+        frame_count = sum(len(frames) for _, frames in self._iter_quarantined_frames(receiver))
+        if _has_absent_disk(receiver):
+            inventories = (locations.repairable, locations.lost, locations.unreported_single_copies)
+            return frame_count + sum(map(count_records, inventories))
+        return frame_count + sum(
             numbers.intersection_cardinality(held[series])
             for records, held in (
                 (locations.repairable, receiver.inventory),
