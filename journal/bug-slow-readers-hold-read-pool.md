@@ -14,7 +14,8 @@ never finish a wedge.
 
 **Cost.** The remainder of such a reply is read from disk twice, the second time outside the scheduler.
 
-A reader behind a congested path, as opposed to one that reads slowly, looks like congestion of the receiver's own link, and
-still shrinks that window.
+A second tester then showed that one worker behind a 2 MB/s link shrank and filled that window: another needed 25 to 56 s for a
+wedge instead of 0.1 s. Its queue looks like one on the receiver's own link. So the 16 oldest replies that have run for over 1 s
+do not count either. If the receiver's own link is that slow, it carries up to 16 more replies at once.
 
-**Tests.** `tests/unit/receiver/test_slow_readers.py`, and `test_stalled_readers_lose_their_slots_and_a_hung_read_its_window`.
+**Tests.** `tests/unit/receiver/test_slow_readers.py`, and `test_scheduling.py` beside it.

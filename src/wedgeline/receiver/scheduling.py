@@ -7,6 +7,7 @@ Neither a slow reader nor a hung disk keeps other operations waiting: after a ti
 """
 
 import contextlib
+import heapq
 import socket
 import struct
 import threading
@@ -25,6 +26,8 @@ POLL_INTERVAL = 0.002
 STALL_TIMEOUT = 0.1  # A reply that has made no progress for this long does not occupy the link.
 READER_LIMITED_SHARE = 0.8  # Nor does one that has waited for its reader's window for this share of its time.
 SLOT_TIMEOUT = 1.0
+# A reply that outlasts its slot usually crosses a slow link of its reader. The limit is for when the slow link is ours.
+MAX_OVERDUE_REPLY_COUNT = 16
 EXPIRY_INTERVAL = 0.1
 _TCP_INFO = struct.Struct("68xI48xQ20xI24xQ")  # tcpi_rtt, tcpi_bytes_acked, tcpi_min_rtt and tcpi_rwnd_limited.
 
@@ -37,6 +40,7 @@ class ScheduledOperation(Operation):
     moved_bytes: int = 0  # Set by its thread.
     is_running: bool = False
     is_alone_on_disk: bool = False
+    is_overdue: bool = False  # Its reply does not count towards the window of the link.
     start_time: float = 0.0
     progress_time: float = 0.0
     # Counts of the bytes that the reader's TCP has acknowledged on this connection.
@@ -173,11 +177,16 @@ class SchedulerDriver:
                 self.core.release_slot(operation)
             if now > operation.start_time + DISK_TIMEOUT:
                 self._hold_bytes(operation, Resource.DISK, 0)
+        overdue = (operation for operation in self._replies if now > operation.start_time + SLOT_TIMEOUT)
+        for operation in heapq.nsmallest(MAX_OVERDUE_REPLY_COUNT, overdue, key=lambda reply: reply.start_time):
+            operation.is_overdue = True
 
     def _poll_reply(self, operation: ScheduledOperation, now: float) -> None:
         acknowledged_bytes, queue_delay, limited_seconds = _read_tcp_info(operation)
         limited_seconds -= operation.earlier_limited_seconds
-        is_reader_limited = limited_seconds > max(STALL_TIMEOUT, READER_LIMITED_SHARE * (now - operation.start_time))
+        is_reader_limited = operation.is_overdue or limited_seconds > max(
+            STALL_TIMEOUT, READER_LIMITED_SHARE * (now - operation.start_time)
+        )
         if acknowledged_bytes > operation.acknowledged_bytes and queue_delay is not None and not is_reader_limited:
             operation.acknowledged_bytes, operation.progress_time = acknowledged_bytes, now
             self.core.windows[Resource.OUTBOUND_LINK].record_queue_delay(queue_delay)

@@ -1,4 +1,5 @@
 import contextlib
+import itertools
 import math
 import socket
 import threading
@@ -51,10 +52,11 @@ def test_stalled_readers_delay_only_their_class_and_only_beyond_its_limit(stack,
         stack.close()
 
 
-def test_reply_that_waits_for_a_slow_reader_leaves_the_window_of_the_link(stack, driver):
+def test_reply_that_waits_for_a_slow_reader_leaves_the_window_of_the_link(stack, driver, monkeypatch):
     operation, reader_socket = queue_read(stack, driver)
     operation.tcp_socket.setblocking(False)
     reader_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+    monkeypatch.setattr(scheduling, "SLOT_TIMEOUT", math.inf)
     driver.core.windows[OUTBOUND_LINK].end_interval = lambda *_: None  # The window would otherwise grow past the reply.
     received_size, waiting = 0, queue_read(stack, driver)[0]
     while not waiting.started.done():
@@ -63,6 +65,13 @@ def test_reply_that_waits_for_a_slow_reader_leaves_the_window_of_the_link(stack,
         received_size += len(reader_socket.recv(1 << 16))
         wait([waiting.started], 0.005)
         assert received_size < SIZE // 2
+
+
+def test_reply_on_a_slow_path_leaves_the_window_of_the_link(stack, driver, monkeypatch):
+    byte_counts = itertools.count()  # Each poll finds progress, a long queue, and a reader that does not limit.
+    monkeypatch.setattr(scheduling, "_read_tcp_info", lambda _: (next(byte_counts), 0.1, 0.0))
+    queue_read(stack, driver)
+    queue_read(stack, driver)[0].started.result(30)
 
 
 def test_stalled_readers_lose_their_slots_and_a_hung_read_its_window(stack, driver, monkeypatch):
