@@ -127,7 +127,7 @@ class WedgeExporter:
         self._is_archive = is_archive
         self._run_info = run_info
         self._directory = directory
-        self.start = load_start_message(directory.read_attachments(run_info))
+        self.start = load_start_message(directory.read_attachments(run_info), run_info.metadata_json)
         self._required_start = self.start if directory.has_own_wedge_files else None
         self.origin = FileOrigin(client.registry.registry_id or "", run_info.frame_set_id)
 

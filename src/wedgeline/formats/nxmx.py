@@ -13,6 +13,7 @@ import numpy as np
 from wedgeline.errors import ProtocolError
 from wedgeline.formats.cbor import convert_to_builtins
 from wedgeline.formats.compression import Compression
+from wedgeline.formats.continuation import advance_start, get_first_image_id
 from wedgeline.formats.hdf5 import create_group, escape_name, h5py, replace_nul, write_field
 from wedgeline.formats.nxmx_detector import write_calibration, write_detector
 from wedgeline.formats.stream_v2 import ARRAY_FIELDS, START_ATTACHMENT, StartMessage, parse_cached_start
@@ -54,12 +55,18 @@ def get_channel_path(channel_index: int) -> str:
     return DATA_PATH if channel_index == 0 else f"/entry/channels/channel_{channel_index}"
 
 
-def load_start_message(attachments: Mapping[str, bytes]) -> StartMessage | None:
-    """Return None if the run has no valid start message."""
+def load_start_message(
+    attachments: Mapping[str, bytes], metadata: Mapping[str, Any] | bytes = b"{}"
+) -> StartMessage | None:
+    """Return None if the run has no valid start message.
+
+    With the run's `metadata`, or its JSON text, the date and the angles are those of frame 0, also in a continuation.
+    """
     try:
-        return parse_cached_start(attachments[START_ATTACHMENT]) if START_ATTACHMENT in attachments else None
+        start = parse_cached_start(attachments[START_ATTACHMENT]) if START_ATTACHMENT in attachments else None
     except ProtocolError:
         return None
+    return start and advance_start(start, get_first_image_id(metadata))
 
 
 def list_missing_fields(start: StartMessage | None) -> list[str]:

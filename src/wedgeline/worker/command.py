@@ -166,7 +166,7 @@ def _write_input(
     wedge: Wedge, transform: Transform | None, placeholders: set[str], input_path: Path
 ) -> dict[str, object]:
     """Write the wedge file and its list file, and return the values of `PLACEHOLDER_NAMES`."""
-    directory, start = input_path.parent, load_start_message(wedge.attachments)
+    directory, start = input_path.parent, load_start_message(wedge.attachments, wedge.metadata)
     if transform is None:
         source = wedge.iter_frames()
     else:

@@ -82,7 +82,8 @@ class DraftWriter(threading.Thread):
         if path.parent.stat().st_uid != os.geteuid():
             raise PermissionError(f"{path.parent} belongs to another account")
         run, first_frame = self.job.run, self.job.grant.wedge_index * self.job.run.wedge_size
-        numbers, start = range(first_frame, first_frame + run.wedge_size), load_start_message(self._attachments)
+        numbers = range(first_frame, first_frame + run.wedge_size)
+        start = load_start_message(self._attachments, run.metadata_json)
         with path.open("x+b") as file:  # HDF5's own writes would hold the GIL.
             frames = limit_page_cache(self._iter_frames(), file.fileno())
             write_wedge_file(file, run.name, numbers, frames, start, FileOrigin(self.job.registry_id, run.frame_set_id))
