@@ -99,7 +99,8 @@ class _RunPreview:
             (frame,) = iter_table_frames(self._client.records, self.run.info, page, BULK_READ_PRIORITY, self._timeout)
             if not is_image(frame.payload):
                 return PreviewImage(f"Frame {number:,} cannot be shown: it is not an image", number)
-            thumbnail = create_thumbnail(frame.to_array(), load_start_message(self.run.attachments))
+            channel = parse_image(frame.payload).default_channel
+            thumbnail = create_thumbnail(frame.to_array(), load_start_message(self.run.attachments), channel)
         except ProtocolError as error:
             return PreviewImage(f"Frame {number:,} cannot be shown: {error}", number)
         except WedgelineError as error:

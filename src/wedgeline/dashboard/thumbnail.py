@@ -29,17 +29,17 @@ class Thumbnail(NamedTuple):
     white_value: float
 
 
-def create_thumbnail(image: NDArray[Any], start: StartMessage | None) -> Thumbnail:
-    values = reduce_image(image, start)
+def create_thumbnail(image: NDArray[Any], start: StartMessage | None, channel: str | None = None) -> Thumbnail:
+    values = reduce_image(image, start, channel)
     black_value, white_value = _choose_contrast(values[np.isfinite(values)])
     levels = np.clip((values - black_value) / (white_value - black_value), 0, 1) * WHITE_INDEX
     indexes = np.where(np.isfinite(values), levels, INVALID_INDEX).astype(np.uint8)
     return Thumbnail(_encode_png(indexes), black_value, white_value)
 
 
-def reduce_image(image: NDArray[Any], start: StartMessage | None) -> NDArray[np.float64]:
+def reduce_image(image: NDArray[Any], start: StartMessage | None, channel: str | None = None) -> NDArray[np.float64]:
     """Return the modules at their positions, with negative infinity where no pixel is valid."""
-    is_valid = find_valid_pixels(image, start)
+    is_valid = find_valid_pixels(image, start, channel)
     image = np.where(is_valid, image, -np.inf if image.dtype.kind == "f" else np.iinfo(image.dtype).min)
     placements = _place_modules(image.shape, start)
     corners = np.array([corner for placement in placements for corner in placement.list_corners()])

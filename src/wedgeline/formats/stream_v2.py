@@ -143,10 +143,14 @@ class ImageMessage:
         """In the order of the message; never empty. Parsed on use, so that the gateway stores unknown encodings too."""
         return {name: parse_pixel_data(name, item) for name, item in self.fields["data"].items()}
 
+    @property
+    def default_channel(self) -> str:
+        return next(iter(self.channels))
+
     def get_channel(self, channel: str | None = None) -> PixelData:
         """Return the named channel, or the first one for None."""
         if channel is None:
-            return next(iter(self.channels.values()))
+            return self.channels[self.default_channel]
         if channel not in self.channels:
             raise InvalidRequestError(f"the image has no channel {channel!r}: use one of {list(self.channels)}")
         return self.channels[channel]

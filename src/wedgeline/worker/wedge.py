@@ -1,11 +1,14 @@
 """The argument of a processor."""
 
+import contextlib
+import functools
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 from wedgeline.client.lease import Frame
+from wedgeline.errors import ProtocolError
 from wedgeline.formats.export_layout import get_wedge_file_name
 
 if TYPE_CHECKING:
@@ -66,11 +69,27 @@ class Wedge:
         return get_wedge_file_name(run_name, frame_number // wedge_size), frame_number % wedge_size
 
     def find_valid_pixels(self, image: "NDArray[Any]", channel: str | None = None) -> "NDArray[Any]":
-        """Return booleans that are false where the run's pixel mask, or the value in `image`, marks a pixel invalid."""
+        """Return booleans that are false where the run's pixel mask, or the value in `image`, marks a pixel invalid.
+
+        The default `channel` is that of `Frame.to_array`.
+        """
         from wedgeline.formats.nxmx import load_start_message  # Imports NumPy, which opaque frames do not need.
         from wedgeline.formats.pixel_validity import find_valid_pixels
 
-        return find_valid_pixels(image, load_start_message(self.attachments), channel)
+        start = load_start_message(self.attachments)
+        if channel is None and start and start.pixel_mask and len({*start.channels, *start.pixel_mask}) > 1:
+            channel = self._default_channel
+        return find_valid_pixels(image, start, channel)
+
+    @functools.cached_property
+    def _default_channel(self) -> str | None:
+        """The order of the channels in an image message can differ from that in the start message."""
+        from wedgeline.formats.stream_v2 import parse_image
+
+        for frame in self.iter_frames():
+            with contextlib.suppress(ProtocolError):
+                return parse_image(frame.payload).default_channel
+        return None
 
 
 Processor = Callable[[Wedge], bytes]
