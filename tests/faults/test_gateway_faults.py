@@ -147,7 +147,7 @@ def test_overflow_gives_up_a_broken_wedge_to_keep_the_next_one_whole(cluster, st
         run = gateway.wait_for_finished_runs(client, 1)["1"]
         missing_ids = {image_id for first, last in list_gaps(run) for image_id in range(first, last + 1)}
         assert missing_ids <= set(range(20, 60))
-        assert len(missing_ids) == 80 - 47 or row_count == 256  # A sender sheds the smaller images in batches.
+        assert len(missing_ids) == 80 - 47
         assert_images(run, series, set(range(80)) - missing_ids)
         assert run.get_status().blocking_frame_count == 0
     gateway.stop(expected_status=3)

@@ -13,6 +13,7 @@ from tests.support.gateway import Detector, assert_images, create_series, list_g
 from wedgeline.config import Role
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.processes import LeaderAddress, connect_to_leader
+from wedgeline.protocol.codec import add_prefix
 
 LARGE_IMAGES = {"shape": (512, 512), "compression": None}  # 524 kB each, which stay in their readers.
 
@@ -306,7 +307,7 @@ def test_leader_refuses_the_worker_credential_and_malformed_messages(
     with connect_to_leader(address, client.registry.credential.derive(role)) as link_socket:
         link_socket.settimeout(60)
         if role == Role.ADMIN:
-            link_socket.sendall(b"\x01\0\0\0\xc1")
+            link_socket.sendall(add_prefix(b"\xc1"))
         reply = link_socket.recv(1000, socket.MSG_WAITALL)
     assert (b"invalid message" in reply) if role == Role.ADMIN else (reply == b"")
     detector.send_series(series := create_series(3))

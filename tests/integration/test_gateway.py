@@ -127,22 +127,31 @@ def test_abort_and_rearm_with_malformed_messages(start_gateway, detector, client
     assert len(gateway.list_runs(client)) == 2
 
 
-@pytest.mark.parametrize("reason", ["no message arrived for 2 s", "another series started"])
-def test_frames_after_the_run_was_closed_are_saved(start_gateway, detector, client, reason):
-    gateway = start_gateway(*(["--silence-timeout", "2s"] if reason.startswith("no") else []))
-    series = create_series(20)
+def test_series_without_an_end_message_lists_its_tail_as_a_gap(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(20)
     detector.send_messages(series.encode_start(), *map(series.encode_image, [0, 1, 3, 4]))
-    if reason.startswith("another"):
-        detector.send_messages(create_series(5, series_id=2).encode_start())
+    detector.send_messages(create_series(5, series_id=2).encode_start())
     run = gateway.wait_for_finished_runs(client, 1)["1"]
-    assert run.get_status().finish_reason.startswith(reason)
-    assert list_gaps(run) == [(2, 2)]
+    assert run.get_status().finish_reason.startswith("another series started")
+    assert list_gaps(run) == [(2, 2), (5, 19)]
+    detector.send_messages(*map(series.encode_image, [5, 2, 6, 7]), series.encode_end())
+    wait_until(lambda: run.get_status().saved_frame_count == 8)
+    assert_images(run, series, range(8))
+    assert list_gaps(run) == [(8, 19)] and gateway.list_events("late_frames")
+
+
+def test_frames_after_the_run_was_closed_are_saved(start_gateway, detector, client):
+    gateway, series = start_gateway("--silence-timeout", "2s"), create_series(20)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, [0, 1, 3, 4]))
+    run = gateway.wait_for_finished_runs(client, 1)["1"]
+    assert run.get_status().finish_reason.startswith("no message arrived for 2 s")
+    assert list_gaps(run) == [(2, 2)] and run.get_status().is_frame_count_uncertain
     detector.send_messages(*map(series.encode_image, [5, 2, 6, 7]), series.encode_end())
     continuation = gateway.wait_for_finished_runs(client, 2)["1-part2"]
     assert_images(run, series, range(5))
     assert_images(continuation, series, range(5, 8))
     assert list_gaps(run) == list_gaps(continuation) == []
-    assert continuation.metadata["continues"] == run.name
+    assert continuation.metadata["continues"] == run.name and not run.get_status().is_frame_count_uncertain
     assert continuation.attachments[START_ATTACHMENT] == series.encode_start()
     assert continuation.get_status().expected_frame_count == 15
     assert gateway.list_events("late_frames")
@@ -260,6 +269,7 @@ def test_restart_finishes_a_run_whose_series_ended_meanwhile(start_gateway, dete
     assert (
         run.get_status().finish_reason == "the gateway was down when the series ended; saved 10 of 30 expected frames"
     )
+    assert list_gaps(run) == [(10, 29)]
     assert not other_run.get_status().is_finished
     assert len(gateway.list_events("run_finished")) == 1
 

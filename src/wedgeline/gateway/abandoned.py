@@ -1,6 +1,6 @@
 """Finishes the runs that a killed gateway left open, if their series ended before this gateway started.
 
-An image that still arrives for such a run is not lost: it goes to a continuation run.
+Nothing shows that the series stopped early, so the rest of its armed count is a gap. A late image fills it.
 """
 
 import contextlib
@@ -48,5 +48,5 @@ class AbandonedRunFinisher(threading.Thread):
                 return True
             if status.sender_count or not (status.saved_frame_count or self.has_new_series.is_set()):
                 return False
-            finish_run(run, ABANDONED_REASON, is_truncated=True)
+            finish_run(self._client, run, ABANDONED_REASON, is_truncated=True, may_continue=True)
         return True

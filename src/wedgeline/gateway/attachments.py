@@ -20,34 +20,35 @@ def log_missing_attachment(error: str) -> None:
     )
 
 
+AttachmentReads = dict[str, Future[bytes | None]]  # By name. None for a file that cannot be read.
+
+
 class AttachmentReader:
-    """Reads on a thread of its own, because a file system can block and the endpoints must not wait."""
+    """Reads each file on a thread of its own, because a file system can block, and nothing else must wait for it."""
 
     def __init__(self, paths: Mapping[str, Path]) -> None:
-        self._paths = paths
-        self._payloads = {name: read_attachment_file(name, path) for name, path in paths.items()}
-        self._requests: queue.SimpleQueue[Future[dict[str, bytes]]] = queue.SimpleQueue()
-        # The thread of an executor is joined at exit, so a blocked read would keep the process alive.
-        threading.Thread(target=self._serve_requests, name="wedgeline-attachments", daemon=True).start()
+        self._requests = {name: queue.SimpleQueue[Future[bytes | None]]() for name in paths}
+        for name, path in paths.items():
+            arguments = name, path, read_attachment_file(name, path)
+            # The thread of an executor is joined at exit, so a blocked read would keep the process alive.
+            threading.Thread(
+                target=self._serve_requests, args=arguments, name="wedgeline-attachments", daemon=True
+            ).start()
 
-    def start_read(self) -> Future[dict[str, bytes]]:
+    def start_read(self) -> AttachmentReads:
         """A file that cannot be read is omitted: its earlier content could give wrong results."""
-        self._requests.put(future := Future[dict[str, bytes]]())
-        return future
+        reads: AttachmentReads = {name: Future() for name in self._requests}
+        for name, future in reads.items():
+            self._requests[name].put(future)
+        return reads
 
-    def _serve_requests(self) -> None:
+    def _serve_requests(self, name: str, path: Path, payload: bytes) -> None:
         while True:
-            self._requests.get().set_result(self._read_files())
-
-    def _read_files(self) -> dict[str, bytes]:
-        payloads = {}
-        for name, path in self._paths.items():
+            future = self._requests[name].get()
             try:
-                payload = read_attachment_file(name, path)
+                if (new_payload := read_attachment_file(name, path)) != payload:
+                    payload = new_payload
+                future.set_result(payload)  # Buffered series share the memory of an unchanged file.
             except InvalidRequestError as error:
                 log_missing_attachment(str(error))
-                continue
-            if payload != self._payloads[name]:  # Buffered series share the memory of an unchanged file.
-                self._payloads[name] = payload
-            payloads[name] = self._payloads[name]
-        return payloads
+                future.set_result(None)

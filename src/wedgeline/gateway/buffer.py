@@ -4,10 +4,11 @@ A message counts from its arrival until its acknowledgment. `sender/send_queue.p
 - No image is dropped while it fits.
 - An image of an intact wedge that does not fit takes the space of sheddable images: those in the queue of any series,
   or else those that a sender holds. Only if there are none does it break its own wedge.
+- Readers that reach no receiver cannot take the whole buffer, which would cost the images of every other connection.
 """
 
 import threading
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -16,11 +17,12 @@ from pyroaring import BitMap
 
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import Payload
-from wedgeline.sender.remote import RemotePayload
+from wedgeline.sender.remote import PayloadHolder, RemotePayload
 from wedgeline.sender.send_queue import SendQueue
 
 MESSAGE_OVERHEAD = 2048  # Python objects per buffered frame, in the gateway and the sender. It also bounds the count.
 START_SHARE = 1 / 16  # Images may not use it, so that the next start message fits after an overflow.
+MAX_UNAVAILABLE_SHARE = 15 / 16  # Of the space for images: the limit for readers that cannot send theirs.
 
 
 @dataclass(slots=True, eq=False)
@@ -77,6 +79,12 @@ def get_memory_size(payloads: Sequence[ImagePayload]) -> int:
     return sum(map(get_size, payloads)) + len(payloads) * MESSAGE_OVERHEAD
 
 
+def _select_held_images(payloads: Sequence[ImagePayload]) -> list[HeldImage]:
+    return (
+        [payload for payload in payloads if isinstance(payload, HeldImage)] if HeldImage in map(type, payloads) else []
+    )
+
+
 class ImageBuffer:
     """Thread-safe. `shed_sender_frames` is `Sender.shed_frames` over all open senders."""
 
@@ -87,6 +95,7 @@ class ImageBuffer:
         self._image_limit = int(capacity * (1 - START_SHARE))
         self._shed_sender_frames = shed_sender_frames
         self._sheddable_queues: dict[ImageQueue, None] = {}  # Every queue that has sheddable images, and some others.
+        self._held_bytes: Counter[PayloadHolder] = Counter()
         self._lock = threading.RLock()
 
     def get_occupancy(self) -> float:
@@ -94,7 +103,7 @@ class ImageBuffer:
         return self.used_bytes / self._image_limit
 
     def has_space(self, payloads: Sequence[ImagePayload]) -> bool:
-        return self.used_bytes + get_memory_size(payloads) <= self._image_limit
+        return self.used_bytes + get_memory_size(payloads) <= self._image_limit and self._fits_share(payloads)
 
     def reserve_start(self, payload: Payload) -> bool:
         with self._lock:
@@ -106,8 +115,9 @@ class ImageBuffer:
     def add_images(self, queue: ImageQueue, batch: ImageBatch) -> None:
         size = get_memory_size(batch.payloads)
         with self._lock:
-            if size <= min(self._image_limit - self.used_bytes, MAX_FRAME_SIZE):
+            if size <= min(self._image_limit - self.used_bytes, MAX_FRAME_SIZE) and self._fits_share(batch.payloads):
                 self.used_bytes += size
+                self._count_held_bytes(batch.payloads, 1)
                 self._enqueue_batch(queue, batch)
                 return
         for image_id, payload in zip(*batch, strict=True):
@@ -135,6 +145,7 @@ class ImageBuffer:
         size = get_memory_size(payloads)
         with self._lock:
             self.used_bytes -= size
+            self._count_held_bytes(payloads, -1)
 
     def drop_batch(self, queue: ImageQueue, batch: ImageBatch) -> None:
         with self._lock:
@@ -147,7 +158,7 @@ class ImageBuffer:
 
     def _reserve_image(self, payload: ImagePayload, may_displace: bool) -> bool:
         size = get_memory_size([payload])
-        if len(payload) > MAX_FRAME_SIZE or size > self._image_limit:
+        if len(payload) > MAX_FRAME_SIZE or size > self._image_limit or not self._fits_share([payload]):
             return False
         while True:
             with self._lock:
@@ -155,11 +166,25 @@ class ImageBuffer:
                     self._shed_queued_image()
                 if (excess := self.used_bytes + size - self._image_limit) <= 0:
                     self.used_bytes += size
+                    self._count_held_bytes([payload], 1)
                     return True
             if not may_displace:
                 return False
             # Without the lock, which the sender's thread needs. A sender counts payload bytes, not memory.
             may_displace = self._shed_sender_frames(max(excess * len(payload) // size, 1))
+
+    def _count_held_bytes(self, payloads: Sequence[ImagePayload], sign: int) -> None:
+        for image in _select_held_images(payloads):
+            self._held_bytes[image.holder] += sign * (image.memory_size + MESSAGE_OVERHEAD)
+            if not self._held_bytes[image.holder]:
+                del self._held_bytes[image.holder]
+
+    def _fits_share(self, payloads: Sequence[ImagePayload]) -> bool:
+        if not (images := [image for image in _select_held_images(payloads) if not image.holder.is_available]):
+            return True
+        with self._lock:
+            size = sum(size for holder, size in self._held_bytes.items() if not holder.is_available)
+        return size + get_memory_size(images) <= self._image_limit * MAX_UNAVAILABLE_SHARE
 
     def _shed_queued_image(self) -> None:
         if (queue := next(iter(self._sheddable_queues))).sheddable_frame_count:

@@ -4,6 +4,7 @@ Detectors reuse series ids. To mix two series in one run is worse than to split 
 """
 
 import contextlib
+from collections.abc import Callable
 
 from pyroaring import BitMap
 
@@ -15,6 +16,7 @@ from wedgeline.gateway.buffer import HeldImage, ImagePayload
 from wedgeline.gateway.messages import get_series_date
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.records import compute_checksum
+from wedgeline.protocol.status import RunStatus
 
 SOURCE = "stream-v2"
 NO_TIMEOUT = 1e9  # A detector never resends, so a buffered frame waits out any outage.
@@ -25,10 +27,11 @@ Image = tuple[int, ImagePayload]
 
 def list_gateway_runs(client: Client) -> list[Run]:
     """Return the runs that any gateway created, oldest first."""
-    originals: dict[int, Run] = {}  # A run that reprocesses another inherits its metadata and frame set.
+    originals: dict[object, Run] = {}  # A stage, an import and a reprocessed run inherit the metadata of the original.
     for run in client.list_runs(NO_TIMEOUT):
         if run.metadata.get("source") == SOURCE:
-            originals.setdefault(run.info.frame_set_id, run)
+            frame_set_id, chain_id = run.info.frame_set_id, run.metadata.get("chain_id")
+            originals.setdefault(f"{chain_id}/{run.metadata.get('part')}" if chain_id else frame_set_id, run)
     return list(originals.values())
 
 
@@ -41,13 +44,47 @@ def shares_endpoint(run: Run, settings: GatewaySettings) -> bool:
     return isinstance(endpoints, list) and any(endpoint in endpoints for endpoint in settings.endpoints)
 
 
-def find_earlier_runs(client: Client, settings: GatewaySettings, key: SeriesKey) -> list[Run]:
-    """Return the newest chain of runs with the ids `key`, or no run if a part of it was deleted."""
-    runs = [run for run in list_gateway_runs(client) if get_series_key(run) == key]
+def find_continuation_start(client: Client, run: Run) -> int | None:
+    """Return the `first_image_id` of the run that continues `run`, if there is one."""
+    if (chain_id := run.metadata.get("chain_id")) is None:
+        return None
+    chain = [other for other in list_gateway_runs(client) if other.metadata.get("chain_id") == chain_id]
+    first_ids: list[int] = [other.metadata["first_image_id"] for other in chain]
+    return min((image_id for image_id in first_ids if image_id > run.metadata["first_image_id"]), default=None)
+
+
+def _get_frame_extent(status: RunStatus) -> int:
+    return status.saved_frame_count + status.missing_frame_count
+
+
+def find_earlier_runs(
+    client: Client, settings: GatewaySettings, key: SeriesKey, list_images: Callable[[], list[Image]]
+) -> list[Run]:
+    """Return the chain of runs that the images continue, or no run if they contradict it or a part of it was deleted.
+
+    That is the newest chain with the ids `key`, unless it can consist of repeated images of the one before.
+    """
+    runs = [run for run in list_gateway_runs(client) if get_series_key(run) == key and run.info.parent_run_id is None]
     # Every detector counts `series_id` from 1, so only a unique id identifies a series on another endpoint.
     runs = [run for run in runs if shares_endpoint(run, settings)] or (runs if key.series_unique_id else [])
-    runs = [run for run in runs if run.metadata.get("chain_id") == runs[-1].metadata.get("chain_id")]
-    return runs if [run.metadata.get("part") for run in runs] == list(range(1, len(runs) + 1)) else []
+    chains: dict[object, list[Run]] = {}  # By their newest run, in descending order.
+    for run in reversed(runs):
+        chains.setdefault(run.metadata.get("chain_id"), []).insert(0, run)
+    candidates: list[list[Run]] = []  # Oldest first.
+    for chain in chains.values():
+        if [run.metadata.get("part") for run in chain] != list(range(1, len(chain) + 1)):
+            break
+        if candidates and _get_image_extent(chain) < max(map(_get_image_extent, candidates)):
+            break
+        candidates.insert(0, chain)
+        if chain[0].metadata.get("start_message") != "missing":
+            break
+    images = list_images() if candidates else []
+    return next((chain for chain in candidates if not images or all(is_same_series(run, images) for run in chain)), [])
+
+
+def _get_image_extent(chain: list[Run]) -> int:
+    return max(int(run.metadata["first_image_id"]) + _get_frame_extent(run.get_status(0, NO_TIMEOUT)) for run in chain)
 
 
 def is_same_series(run: Run, images: list[Image]) -> bool:
@@ -58,7 +95,7 @@ def is_same_series(run: Run, images: list[Image]) -> bool:
     not armed for is.
     """
     status, first_image_id = run.get_status(None, NO_TIMEOUT), run.metadata["first_image_id"]
-    frame_extent = status.saved_frame_count + status.missing_frame_count
+    frame_extent = _get_frame_extent(status)
     readable_frames = BitMap(range(frame_extent))
     for gap in (*status.gaps, *status.lost_frames):
         readable_frames.remove_range(gap.first_frame, gap.last_frame + 1)

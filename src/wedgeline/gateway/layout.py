@@ -3,13 +3,14 @@
 import re
 
 from wedgeline.formats import cbor
-from wedgeline.formats.stream_v2 import ImageMessage, SeriesKey
+from wedgeline.formats.stream_v2 import ImageMessage
+from wedgeline.gateway.series_date import format_series_date
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
 
 MAX_PATTERN_SIZE = 4096
 MAX_SCALAR_COUNT = 64  # That may vary. Each adds to the time to compile the pattern.
-_ID_FIELDS = (b"series_id", b"series_unique_id", b"image_id")
+_ID_FIELDS = (b"series_id", b"series_unique_id", b"series_date", b"image_id")
 
 
 def _create_head_pattern(major_type: int) -> bytes:
@@ -32,8 +33,8 @@ class ImageLayout:
     Such a message is well-formed CBOR of the same series, so a match is as strict as `parse_message`.
     """
 
-    def __init__(self, series: SeriesKey, segments: list[bytes], trailer: bytes) -> None:
-        self.series = series
+    def __init__(self, image: ImageMessage, segments: list[bytes], trailer: bytes) -> None:
+        self.series, self.series_date = image.series, format_series_date(image)
         # Each segment ends with the head of a byte string. The first one captures `image_id` before that.
         self._match_first, *self._other_matchers = [re.compile(segment, re.DOTALL).match for segment in segments]
         self._match_trailer = re.compile(trailer, re.DOTALL).fullmatch
@@ -97,4 +98,4 @@ def create_layout(payload: Payload, image: ImageMessage) -> ImageLayout | None:
             pattern += re.escape(bytes(view[start:offset]))
         if previous_text == b"image_id" and segments:
             return None
-    return ImageLayout(image.series, segments, pattern) if segments and id_count == 1 else None
+    return ImageLayout(image, segments, pattern) if segments and id_count == 1 else None

@@ -37,6 +37,7 @@ class Images(Message, frozen=True):
     key: SeriesKey
     image_ids: list[int]
     payloads: list[bytes | ImageReference]
+    series_date: str | None
 
 
 class End(Message, frozen=True):

@@ -7,6 +7,7 @@ from wedgeline.errors import ProtocolError
 from wedgeline.formats.stream_v2 import EndMessage, ImageMessage, SeriesKey, StartMessage, parse_image, parse_message
 from wedgeline.gateway.buffer import HeldImage, ImageBatch, ImagePayload
 from wedgeline.gateway.layout import ImageLayout, create_layout
+from wedgeline.gateway.series_date import format_series_date
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.messages import Message
 from wedgeline.protocol.records import Payload
@@ -18,6 +19,7 @@ LEGACY_FORMAT_ERROR = "the detector sends the legacy stream format (Stream V1); 
 class ImagesReceived(NamedTuple):
     key: SeriesKey
     batch: ImageBatch
+    series_date: str | None
 
 
 class StartReceived(NamedTuple):
@@ -39,14 +41,12 @@ Event = ImagesReceived | StartReceived | EndMessage | MessageRejected | Connecti
 
 
 def get_series_date(payload: ImagePayload) -> str | None:
-    """Return a text that is equal for equal dates."""
     if isinstance(payload, HeldImage):
         return payload.series_date
     try:
-        date = parse_image(payload).fields.get("series_date")
+        return format_series_date(parse_image(payload))
     except ProtocolError:
         return None
-    return f"{date!r:.200}" if date else None
 
 
 class MessageParser:
@@ -61,15 +61,18 @@ class MessageParser:
         while index < len(payloads):
             event: Event
             if self._layout and (image_ids := self._layout.find_image_ids(payloads, index)):
-                event = ImagesReceived(
-                    self._layout.series, ImageBatch(image_ids, [*payloads[index : index + len(image_ids)]])
-                )
+                batch = ImageBatch(image_ids, [*payloads[index : index + len(image_ids)]])
+                event = ImagesReceived(self._layout.series, batch, self._layout.series_date)
                 index += len(image_ids)
             else:
                 event = self._parse_message(payloads[index])
                 index += 1
             previous = events[-1] if events else None
-            if isinstance(event, ImagesReceived) and isinstance(previous, ImagesReceived) and event.key == previous.key:
+            if (
+                isinstance(event, ImagesReceived)
+                and isinstance(previous, ImagesReceived)
+                and (event.key, event.series_date) == (previous.key, previous.series_date)
+            ):
                 previous.batch.numbers.extend(event.batch.numbers)
                 previous.batch.payloads.extend(event.batch.payloads)
             else:
@@ -94,4 +97,4 @@ class MessageParser:
         if self._layout_key != message.series:  # Compiling costs as much as many parses.
             self._layout_key = message.series
             self._layout = create_layout(payload, message)
-        return ImagesReceived(message.series, ImageBatch([message.image_id], [payload]))
+        return ImagesReceived(message.series, ImageBatch([message.image_id], [payload]), format_series_date(message))

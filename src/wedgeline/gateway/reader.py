@@ -177,8 +177,8 @@ class Reader:
 
     def _convert_event(self, event: Event) -> link.OfferedEvent:
         match event:
-            case ImagesReceived(key, batch):
-                return link.Images(key, batch.numbers, list(map(self._hold_image, batch.payloads)))
+            case ImagesReceived(key, batch, series_date):
+                return link.Images(key, batch.numbers, list(map(self._hold_image, batch.payloads)), series_date)
             case StartReceived(_, payload):
                 return bytes(payload)
             case EndMessage(key):

@@ -122,8 +122,8 @@ class RemoteSource(threading.Thread):
 
     def _convert_event(self, event: link.OfferedEvent) -> Event:
         match event:
-            case link.Images(key, image_ids, payloads):
-                return ImagesReceived(key, ImageBatch(image_ids, list(map(self._convert_image, payloads))))
+            case link.Images(key, image_ids, payloads, series_date):
+                return ImagesReceived(key, ImageBatch(image_ids, list(map(self._convert_image, payloads))), series_date)
             case bytes():
                 return StartReceived(parse_start(event), event)
             case link.End(key):

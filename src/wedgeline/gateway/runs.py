@@ -2,7 +2,8 @@
 
 A series normally has one run, whose frame numbers are the image ids. A finished run accepts no frame past its frame
 count, so such images go to a continuation run, whose frame 0 is the image `first_image_id`. The metadata of the runs
-is the only record of this chain, so it survives a restart of the gateway.
+is the only record of this chain, so it survives a restart of the gateway. A run that another sender holds is continued
+in the same way, before it is finished.
 """
 
 import contextlib
@@ -11,7 +12,7 @@ import logging
 import secrets
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future
+from concurrent import futures
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, cast
@@ -20,13 +21,13 @@ from pyroaring import AbstractBitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.errors import RunExistsError, RunNotFoundError, UnavailableError, WedgelineError
+from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError, UnavailableError, WedgelineError
 from wedgeline.formats.geometry_checks import list_geometry_problems
-from wedgeline.formats.stream_v2 import START_ATTACHMENT
-from wedgeline.gateway.attachments import log_missing_attachment
+from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage
+from wedgeline.gateway.attachments import AttachmentReads, log_missing_attachment
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImagePayload
-from wedgeline.gateway.earlier_runs import NO_TIMEOUT, SOURCE, find_earlier_runs, is_same_series
-from wedgeline.gateway.series import DetectorSeries
+from wedgeline.gateway.earlier_runs import NO_TIMEOUT, SOURCE, find_continuation_start, find_earlier_runs
+from wedgeline.gateway.series import END_REASON, DetectorSeries
 from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, GatewaySettings, format_run_name
 from wedgeline.gateway.user_data import describe_user_data, is_store_only
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
@@ -48,11 +49,18 @@ class RunPart:
     first_image_id: int
     frame_count: int | None = None  # Set if the run is finished.
     sender: Sender | None = None
+    stop_image_id: int = MAX_FRAME_COUNT  # The `first_image_id` of its continuation.
+    has_end_message: bool = False  # It was finished after the end message of its series.
+
+    @property
+    def is_open(self) -> bool:
+        """Whether it is the run for further images. An unfinished run with a continuation has another sender."""
+        return self.frame_count is None and self.stop_image_id == MAX_FRAME_COUNT
 
     @property
     def image_ids(self) -> range:
         stop = MAX_FRAME_COUNT if self.frame_count is None else self.first_image_id + self.frame_count
-        return range(self.first_image_id, stop)
+        return range(self.first_image_id, min(stop, self.stop_image_id))
 
     def report_gaps(self, sender: Sender, image_ids: AbstractBitMap, reason: str) -> None:
         """Report those of `image_ids` that belong to this run."""
@@ -71,20 +79,50 @@ class SeriesRuns:
         settings: GatewaySettings,
         buffer: ImageBuffer,
         series: DetectorSeries,
-        attachments: Future[dict[str, bytes]],
+        attachments: AttachmentReads,
         on_outcome: Callable[[ImageBatch, WedgelineError | None], None],
     ) -> None:
         self._client, self._settings, self._buffer, self._series = client, settings, buffer, series
         self._attachments = attachments
         self._on_outcome = on_outcome
         self.parts: list[RunPart] = []
+        self._reprocessed_run_ids: set[int] = set()
 
     def adopt_earlier_runs(self) -> None:
-        """Continue the newest chain of runs with the ids of this series, unless its images show that they differ."""
-        runs = find_earlier_runs(self._client, self._settings, self._series.key)
-        images = self._buffer.list_images(self._series.queue) if runs else []
-        if not images or all(is_same_series(run, images) for run in runs):
-            self.parts = [RunPart(run, run.metadata["first_image_id"]) for run in runs]
+        """Continue the chain of runs with the ids of this series, unless its images show that they differ."""
+        list_images = partial(self._buffer.list_images, self._series.queue)
+        runs = find_earlier_runs(self._client, self._settings, self._series.key, list_images)
+        self._set_parts([RunPart(run, run.metadata["first_image_id"]) for run in runs])
+
+    def bypass_held_run(self) -> None:
+        """Let the queued images go to a continuation of the run that another sender holds, or else to a new chain."""
+        first_image_id = min((image_id for image_id, _ in self._buffer.list_images(self._series.queue)), default=0)
+        part = next((part for part in self.parts if part.is_open and part.first_image_id < first_image_id), None)
+        if part:
+            part.stop_image_id = first_image_id
+        else:
+            self.parts = []
+
+    def store_late_start(self) -> None:
+        """Attachments are immutable, so a run that was created before its start message arrived is reprocessed."""
+        start, payload = self._series.start, self._series.start_payload
+        if start is None or payload is None:
+            return
+        for run in (part.run for part in self.parts):
+            if START_ATTACHMENT in run.attachments or run.info.run_id in self._reprocessed_run_ids:
+                continue
+            reprocess = partial(
+                run.reprocess,
+                processor=run.processor or self._settings.processor,
+                metadata=_describe_start(start),
+                attachments={START_ATTACHMENT: payload},
+                timeout=NO_TIMEOUT,
+            )
+            base_name = self._settings.truncate_run_name(run.name, MAX_BASE_NAME_LENGTH)
+            new_run = _create_with_unused_name(f"{base_name}-with-start", reprocess)
+            self._reprocessed_run_ids.add(run.info.run_id)
+            message = f"the start message arrived late, so run {new_run.name} processes the images with it"
+            logger.warning(message, extra={"event": "late_start", "run": run.name})
 
     def is_fallback_due(self, start_time: float) -> bool:
         return time.monotonic() - start_time > FALLBACK_TIMEOUT or self._buffer.get_occupancy() > FALLBACK_OCCUPANCY
@@ -94,18 +132,20 @@ class SeriesRuns:
         is_changed = False
         for part in self.parts:
             if part.frame_count is None:
-                part.frame_count = part.run.get_status(0, NO_TIMEOUT).frame_count
+                status = part.run.get_status(0, NO_TIMEOUT)
+                part.frame_count = status.frame_count
+                part.has_end_message = (status.finish_reason or "").startswith(END_REASON)
                 is_changed |= part.frame_count is not None
         return is_changed
 
     def open_part(self, image_id: int) -> tuple[RunPart, Sender]:
         """Return the run for `image_id`, which is created if necessary, and its sender."""
-        part = next((part for part in self.parts if image_id in part.image_ids), None) or self._create_part()
+        part = next((part for part in self.parts if image_id in part.image_ids), None) or self._create_part(image_id)
         if part.sender is None:
             part.sender = part.run.open_sender(self._settings.buffer_bytes, "refuse", timeout=NO_TIMEOUT)
             part.sender.attach_buffer(self._buffer.get_occupancy, partial(self._forward_outcome, part.first_image_id))
             self._series.queue.wedge_size = self.parts[-1].run.wedge_size
-            self._series.queue.wedge_offset = self.parts[-1].first_image_id
+            self._series.queue.wedge_offset = max(other.first_image_id for other in self.parts)
         return part, part.sender
 
     def report_gaps(self, image_ids: AbstractBitMap, reason: str) -> None:
@@ -123,10 +163,29 @@ class SeriesRuns:
                 part.sender = None
 
     def finish_runs(self, reason: str) -> None:
+        """A run that another sender holds is left to that sender, or to `AbandonedRunFinisher`."""
+        self._confirm_frame_counts()
+        has_ended = any(part.has_end_message for part in self.parts)  # Then this series has only its late images.
+        is_truncated = self._series.is_truncated and not has_ended
+        may_continue = self._series.may_continue and not has_ended
         for part in self.parts:
             with contextlib.suppress(RunNotFoundError):
-                if part.frame_count is None:
-                    finish_run(part.run, reason, self._series.is_truncated)
+                if part.is_open:
+                    finish_run(self._client, part.run, reason, is_truncated, may_continue)
+                elif part.frame_count is None and not part.run.get_status(0, NO_TIMEOUT).sender_count:
+                    finish_run(self._client, part.run, reason, is_truncated=False, may_continue=True)
+
+    def _confirm_frame_counts(self) -> None:
+        """A run lacks no last frames if its continuation begins where it ends."""
+        for part in self.parts:
+            if part.frame_count is not None and part.first_image_id + part.frame_count == part.stop_image_id:
+                with contextlib.suppress(RunNotFoundError):
+                    part.run.finish(part.frame_count, timeout=None)
+
+    def _set_parts(self, parts: list[RunPart]) -> None:
+        for part, successor in itertools.pairwise(sorted(parts, key=lambda part: part.first_image_id)):
+            part.stop_image_id = successor.first_image_id
+        self.parts = parts
 
     def _forward_outcome(
         self,
@@ -140,13 +199,17 @@ class SeriesRuns:
 
     def _wait_for_attachment_files(self) -> dict[str, Payload]:
         start_time = time.monotonic()
-        while True:
-            with contextlib.suppress(TimeoutError):
-                return dict(self._attachments.result(ATTACHMENT_POLL_INTERVAL))
+        while futures.wait(self._attachments.values(), ATTACHMENT_POLL_INTERVAL).not_done:
             if self.is_fallback_due(start_time):
-                paths = ", ".join(map(str, self._settings.attachment_paths.values()))
-                log_missing_attachment(f"reading {paths} has blocked for {time.monotonic() - start_time:.0f} s")
-                return {}
+                break
+        payloads: dict[str, Payload] = {}
+        for name, future in self._attachments.items():
+            if not future.done():
+                path = self._settings.attachment_paths[name]
+                log_missing_attachment(f"reading {path} has blocked for {time.monotonic() - start_time:.0f} s")
+            elif (payload := future.result()) is not None:
+                payloads[name] = payload
+        return payloads
 
     def _copy_attachments(self, run: Run) -> dict[str, Payload]:
         """Omit an attachment that is lost, since it would block the frames of the continuation for ever."""
@@ -164,56 +227,69 @@ class SeriesRuns:
                     timeout += ATTACHMENT_POLL_INTERVAL
         return attachments
 
-    def _create_part(self) -> RunPart:
+    def _create_part(self, image_id: int) -> RunPart:
+        series, settings, start = self._series, self._settings, self._series.start
         metadata: dict[str, Any]
         if self.parts:
-            first_run, first_image_id = self.parts[0].run, self.parts[-1].image_ids.stop
-            base_name = f"{self._settings.truncate_run_name(first_run.name, 112)}-part{len(self.parts) + 1}"
-            metadata = first_run.metadata | {"continues": self.parts[-1].run.name}
+            first_run = self.parts[0].run
+            earlier_parts = [part for part in self.parts if part.first_image_id <= image_id]
+            previous = max(reversed(earlier_parts), key=lambda part: part.first_image_id)
+            first_image_id = previous.image_ids.stop
+            base_name = f"{settings.truncate_run_name(first_run.name, 112)}-part{len(self.parts) + 1}"
+            metadata = first_run.metadata | {"continues": previous.run.name}
             processor = first_run.processor
             wedge_size = first_run.wedge_size
             attachments = self._copy_attachments(first_run)
         else:
-            series, settings, first_image_id = self._series, self._settings, 0
-            base_name = format_run_name(settings.name_template, series.key, series.start, series.arrival_time)
+            first_image_id = 0
+            base_name = format_run_name(settings.name_template, series.key, start, series.arrival_time)
             base_name = settings.truncate_run_name(base_name, MAX_BASE_NAME_LENGTH)
-            metadata = _describe_series(series) | {"endpoints": list(settings.endpoints)}
+            metadata = {"source": SOURCE, **series.key._asdict(), "chain_id": secrets.token_hex(8)}
+            metadata |= _describe_start(start) | {"endpoints": list(settings.endpoints)}
             processor = None if is_store_only(metadata) else settings.processor
             wedge_size = settings.wedge_size
             attachments = self._wait_for_attachment_files()
-            if series.start_payload is not None:
-                attachments[START_ATTACHMENT] = series.start_payload
+        if start and series.start_payload is not None and START_ATTACHMENT not in attachments:
+            metadata |= _describe_start(start)
+            attachments[START_ATTACHMENT] = series.start_payload
         metadata |= {"part": len(self.parts) + 1, "first_image_id": first_image_id}
         armed_count = metadata["number_of_images"]
         is_count_valid = armed_count is not None and 0 <= armed_count <= MAX_FRAME_COUNT
         expected_count = max(armed_count - first_image_id, 0) if is_count_valid else None
-        for attempt in itertools.count(1):
-            name = base_name if attempt == 1 else f"{base_name}.{attempt}"
-            with contextlib.suppress(RunExistsError):
-                # A timeout would lead to a new reservation, under which the start message would be stored again.
-                run = self._client.create_run(
-                    name,
-                    processor,
-                    wedge_size,
-                    metadata,
-                    attachments,
-                    expected_count,
-                    timeout=NO_TIMEOUT,
-                    on_gap=self._settings.on_gap,
-                    stages=self._settings.stages if processor else (),
-                    group_by=self._settings.group_by,
-                )
-                break
+        create_run = partial(
+            self._client.create_run,
+            processor=processor,
+            wedge_size=wedge_size,
+            metadata=metadata,
+            attachments=attachments,
+            expected_frame_count=expected_count,
+            timeout=NO_TIMEOUT,  # A timeout would lead to a new reservation, which stores the start message again.
+            on_gap=settings.on_gap,
+            stages=settings.stages if processor else (),
+            group_by=settings.group_by,
+        )
+        run = _create_with_unused_name(base_name, create_run)
         fields = {key: value for key, value in metadata.items() if key != "user_data"}
         logger.info("created a run", extra={"event": "run_created", "run": run.name, "processor": processor, **fields})
-        self.parts.append(RunPart(run, first_image_id))
-        for problem in list_geometry_problems(self._series.start) if self._series.start else ():
+        self._set_parts([*self.parts, RunPart(run, first_image_id)])
+        for problem in list_geometry_problems(start) if start else ():
             logger.warning(problem.description, extra={"event": "wrong_geometry", "run": run.name})
         return self.parts[-1]
 
 
-def finish_run(run: Run, reason: str, is_truncated: bool) -> None:
-    """Finish at the highest image or gap. With `is_truncated`, status warns if further images may have been taken."""
+def _create_with_unused_name(base_name: str, create_run: Callable[[str], Run]) -> Run:
+    attempt = 1
+    while True:
+        with contextlib.suppress(RunExistsError):
+            return create_run(base_name if attempt == 1 else f"{base_name}.{attempt}")
+        attempt += 1
+
+
+def finish_run(client: Client, run: Run, reason: str, is_truncated: bool, may_continue: bool) -> None:
+    """Finish at the highest image or gap, or at the first image of a continuation that another gateway has created.
+
+    With `is_truncated`, the rest of the armed count is a gap. With `may_continue`, a lower count is uncertain.
+    """
     saved_count, expected_count = run.get_status(0, NO_TIMEOUT).saved_frame_count, run.info.expected_frame_count
     if expected_count is None:
         reason += f"; saved {saved_count} frames, and the expected count is unknown"
@@ -221,7 +297,14 @@ def finish_run(run: Run, reason: str, is_truncated: bool) -> None:
         reason += f"; saved {saved_count} of {expected_count} expected frames"
     if START_ATTACHMENT not in run.attachments:
         reason += "; the start message is missing"
-    run.finish(reason=reason, timeout=None, stopped_early=True, may_lack_last_frames=is_truncated)
+    frame_count = expected_count if is_truncated else None
+    if may_continue and (stop_image_id := find_continuation_start(client, run)) is not None:
+        frame_count = stop_image_id - run.metadata["first_image_id"]
+    finish = partial(run.finish, reason=reason, timeout=None, stopped_early=True, may_lack_last_frames=may_continue)
+    try:
+        finish(frame_count)
+    except InvalidRequestError:  # It has a higher frame, or a user has finished it.
+        finish()
     status = run.get_status(0, NO_TIMEOUT)
     logger.log(
         logging.WARNING if status.missing_frame_count or saved_count != expected_count else logging.INFO,
@@ -237,12 +320,9 @@ def finish_run(run: Run, reason: str, is_truncated: bool) -> None:
     )
 
 
-def _describe_series(series: DetectorSeries) -> dict[str, Any]:
+def _describe_start(start: StartMessage | None) -> dict[str, Any]:
     return {
-        "source": SOURCE,
-        **series.key._asdict(),
-        "chain_id": secrets.token_hex(8),
-        "start_message": "missing" if series.start is None else START_ATTACHMENT,
-        "number_of_images": series.start and series.start.number_of_images,
-        **describe_user_data(series.start and series.start.fields.get("user_data")),
+        "start_message": "missing" if start is None else START_ATTACHMENT,
+        "number_of_images": start and start.number_of_images,
+        **describe_user_data(start and start.fields.get("user_data")),
     }

@@ -2,23 +2,29 @@
 
 Rules:
 - A message belongs to the series that its own ids name, never to whichever series is current.
-- An image is never refused for its order. Without an open series it opens one, which waits `reorder_timeout` for a
-  start message. Whether that series continues an earlier run is decided by its writer.
+- If several open series have those ids, an image belongs to the oldest that its own connection has not left. A
+  connection leaves a series with its next start message, or with an image of the series which that message starts.
+  `series_date` overrules this order, unless it varies within the series.
+- An image is never refused for its order. Without an open series it opens one, which waits for a start message.
+  Whether that series continues an earlier run is decided by its writer. A start message on a lagging connection still
+  joins a series that has stopped waiting.
 - After an end message, or a start message of another series on its connection, a series stays open until it has been
   silent for `reorder_timeout`.
 - A series holds each image id once. A repeated id opens a separate series.
 - A connection delivers its messages in the detector's order, to within `reorder_timeout`, but one connection can lag
   any time behind another. So an image is *skipped* only once each connection that may carry its series has been past
-  its id for `reorder_timeout`. A series that lacks an image which a lagging connection may hold stays open.
+  its id for `reorder_timeout`. A series that lacks a message which a lagging connection may hold stays open.
 - A connection is *interrupted* when it ends, its reader ends, or one of its messages is rejected. Unless it delivers a
   later image, the series that it may carry close as *truncated*, as do those of a connection that is silent then. Every
-  id from the highest image of a truncated series to the start message's `number_of_images` is skipped.
+  id from the highest image of a truncated series to the start message's `number_of_images` is skipped. A series that
+  the next one has followed without an end message is truncated too.
 
 A connection is an index into `SeriesTracker.endpoints`. The detector deals its messages out to the connections of one
 endpoint in turn, so only one of them gets the start message, and one the end message. The connection of a reader
 that has ended carries no series.
 """
 
+import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -28,6 +34,7 @@ from pyroaring import BitMap
 from wedgeline.errors import ProtocolError
 from wedgeline.formats.stream_v2 import SeriesKey, StartMessage
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImageQueue, create_image_queue
+from wedgeline.gateway.series_date import SeriesDate
 from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_OBJECT_SIZE
 from wedgeline.protocol.records import Payload
@@ -36,6 +43,7 @@ from wedgeline.units import format_duration
 MAX_OPEN_SERIES_COUNT = 512
 MAX_UNSAVED_SERIES_COUNT = 16_384  # An outage of 54 minutes at five series a second.
 LAGGING_START_TIMEOUT = 30.0  # Images stay unsaved while another connection may hold their start message.
+MAX_START_WAIT_OCCUPANCY = 0.75  # The rest of the buffer is for the images that arrive while the run is created.
 END_REASON = "the detector sent the end message"
 NEW_START_REASON = "another series started before the end message"
 STOP_REASON = "the gateway was stopped"
@@ -52,21 +60,26 @@ class DetectorSeries:
     is_independent: bool  # It continues no earlier run: it repeats ids, or its start message was dropped.
     queue: ImageQueue
     arrival_time: datetime = field(default_factory=datetime.now)
-    start: StartMessage | None = None
+    start: StartMessage | None = None  # It can be set after `is_ready`, and is set after `start_payload`.
     start_payload: Payload | None = None
+    date: SeriesDate = field(default_factory=SeriesDate)
     received_ids: BitMap = field(default_factory=BitMap)
     received_bytes: int = 0
     connections: set[int] = field(default_factory=set)
     started_connections: set[int] = field(default_factory=set)
     ended_connections: set[int] = field(default_factory=set)
+    departed_connections: set[int] = field(default_factory=set)  # They are in a later series with the same key.
+    successor: "DetectorSeries | None" = None  # While this one is open: the next series on one of its connections.
     interrupted_connections: set[int] = field(default_factory=set)  # Since their latest image of this series.
     next_ids: dict[int, int] = field(default_factory=dict)  # By connection: the id after that of its latest image.
     skipped_ids: BitMap = field(default_factory=BitMap)  # An id stays in it if its image arrives after all.
     skip_limit: int = 0  # The lowest id that any connection has awaited since `skip_limit_time`.
     skip_limit_time: float = 0.0
+    carrier_silence_time: float = -math.inf  # When a connection that may carry it was last silent.
     is_ready: bool = False  # It has a start message, or has stopped waiting for one.
     ending_reason: str | None = None
-    is_truncated: bool = False  # Images after the highest one may have been lost.
+    is_truncated: bool = False  # Images after the highest one may have been lost, and are gaps.
+    may_continue: bool = False  # Further images may follow, and go to a continuation.
     close_reason: str | None = None  # Set after the last change to any other field.
 
     @property
@@ -77,6 +90,18 @@ class DetectorSeries:
     def expected_count(self) -> int | None:
         count = self.start.number_of_images if self.start else None
         return count if count is not None and 0 < count <= MAX_FRAME_COUNT else None
+
+    @property
+    def may_lack_last_images(self) -> bool:
+        is_armed_for_none = self.start is not None and self.start.number_of_images == 0 and not self.received_ids
+        return not is_armed_for_none and self.extent < (self.expected_count or MAX_FRAME_COUNT)
+
+    def awaits_end(self, connection: int) -> bool:
+        return connection in self.started_connections - self.ended_connections or not self.ended_connections
+
+    def get_position(self, connection: int) -> int:
+        """Return a number that orders the connections by their latest start message or image of this series."""
+        return self.next_ids.get(connection, 0 if connection in self.started_connections else -1)
 
 
 class SeriesTracker:
@@ -120,77 +145,90 @@ class SeriesTracker:
     def list_open_series(self) -> list[DetectorSeries]:
         return [series for candidates in self._open.values() for series in candidates]
 
-    def add_images(self, connection: int, key: SeriesKey, batch: ImageBatch, now: float) -> None:
-        image_ids = BitMap(batch.numbers)
-        series = next((other for other in self._open.get(key, ()) if connection in other.connections), None)
-        if series and len(image_ids) == len(batch.numbers) and not series.received_ids.intersect(image_ids):
-            self._store_images(connection, series, batch, now)
-            return
+    def add_images(
+        self, connection: int, key: SeriesKey, batch: ImageBatch, now: float, date: str | None = None
+    ) -> None:
+        """`date` is the `series_date` of every image of `batch`."""
+        image_ids, candidates = BitMap(batch.numbers), self._open.get(key, [])
+        if len(candidates) == 1 and connection in (series := candidates[0]).connections:
+            is_new = len(image_ids) == len(batch.numbers) and not series.received_ids.intersect(image_ids)
+            if is_new and connection not in series.departed_connections and not series.date.contradicts(date):
+                self._store_images(connection, series, batch, date, now)
+                return
         refusal = None
         for image_id, payload in zip(*batch, strict=True):
             try:
-                series = self._find_series(connection, key, image_id, now)
+                series = self._find_series(connection, key, image_id, date, now)
             except ProtocolError as error:
                 refusal = str(error)
                 self.refused_frame_count += 1
             else:
-                self._store_images(connection, series, ImageBatch([image_id], [payload]), now)
+                self._store_images(connection, series, ImageBatch([image_id], [payload]), date, now)
         if refusal:
             raise ProtocolError(refusal)
 
     def add_start(self, connection: int, start: StartMessage, payload: Payload, now: float) -> None:
         self._interruption_times.pop(connection, None)
-        series = next(
-            (other for other in self._open.get(start.series, ()) if _is_start_of_series(other, connection, start)), None
-        )
-        for other in self.list_open_series():
-            if other is series or connection not in other.connections:
-                continue
-            if other.key == start.series:  # Its further images could not be told from those of the new series.
-                self._close_series(other, other.ending_reason or NEW_START_REASON)
-            elif other.ending_reason is None:
-                other.ending_reason, other.last_message_time = NEW_START_REASON, now
+        candidates = self._open.get(start.series, ())
+        series = next((other for other in candidates if self._is_start_of_series(other, connection, start, now)), None)
         series = series or self._create_series(start.series, now)
+        for other in self.list_open_series():
+            if other is series or connection not in other.connections or other is series.successor:
+                continue
+            other.successor = other.successor or series
+            if other.key == start.series:
+                other.departed_connections.add(connection)
+            if other.ending_reason is None:
+                other.ending_reason = END_REASON if other.ended_connections else NEW_START_REASON
+                other.last_message_time = now
         series.connections.add(connection)
         series.started_connections.add(connection)
         self._latest_series[connection] = series
         series.last_message_time = now
         series.ending_reason = END_REASON if len(series.ended_connections) >= len(series.started_connections) else None
-        if series.is_ready:
+        if series.start is not None:
             return
         is_stored = len(payload) <= MAX_OBJECT_SIZE and self._buffer.reserve_start(payload)
         if is_stored:
-            series.start, series.start_payload = start, payload
+            series.start_payload, series.start = payload, start
         else:
             series.is_independent = True
         self._mark_ready(series)
         if not is_stored:
-            raise ProtocolError(f"the start message of {len(payload)} bytes does not fit; raise --buffer")
+            remedy = "raise --buffer" if len(payload) <= MAX_OBJECT_SIZE else f"the limit is {MAX_OBJECT_SIZE} bytes"
+            raise ProtocolError(f"the start message of {len(payload)} bytes does not fit; {remedy}")
 
     def add_end(self, connection: int, key: SeriesKey, now: float) -> None:
-        candidates = self._open.get(key, [])
-        for series in [other for other in candidates if connection in other.connections] or [
-            self._find_other_series(connection, key, None, now)
-        ]:
+        candidates = self._list_candidates(connection, key)
+        unended = [series for series in candidates if series.awaits_end(connection)]
+        latest = self._latest_series.get(connection)
+        if latest and latest in unended:  # A series with another date has its end message on another connection.
+            unended = [series for series in unended if not series.date.contradicts(latest.date.text)]
+        joined = [series for series in unended if connection in series.connections]
+        for series in joined or unended[:1] or candidates[-1:] or [self._create_series(key, now)]:
+            series.connections.add(connection)
             series.ended_connections.add(connection)
             self._latest_series[connection] = series
             series.last_message_time = now
-            if len(series.ended_connections) >= len(series.started_connections):
+            if len(series.ended_connections) >= len(series.started_connections) or series.successor:
                 series.ending_reason = END_REASON
 
     def expire_timers(self, now: float, silent_connections: Collection[int] = ()) -> None:
         settings, self._silent_connections = self._settings, silent_connections
         for series in self.list_open_series():
             if not series.is_ready and (
-                now - series.first_message_time >= self._get_start_timeout(series)
-                or series.received_bytes > self._buffer.capacity // 4
+                now - series.first_message_time >= self._get_start_timeout(series) or self._fills_buffer(series)
             ):
                 self._mark_ready(series)
             extent, carriers = series.extent, self._list_carriers(series)
             awaited_id = min([extent, *(series.next_ids.get(other, 0) for other in carriers)])
             self._record_skipped_ids(series, awaited_id, now)
+            if self._has_silent_carrier(series):
+                series.carrier_silence_time = now
             is_lagging = series.received_ids.range_cardinality(awaited_id, extent) < extent - awaited_id
-            is_lagging |= self._has_silent_carrier(series) and extent < (series.expected_count or 0)
+            is_lagging |= self._awaits_start(series) or self._awaits_last_images(series)
+            if now - series.carrier_silence_time < settings.reorder_timeout:  # A backlog follows its first heartbeat.
+                is_lagging |= series.may_lack_last_images
             ending_timeout = settings.silence_timeout if is_lagging else settings.reorder_timeout
             silent_seconds = now - series.last_message_time
             if series.ending_reason is not None and silent_seconds >= ending_timeout:
@@ -212,10 +250,13 @@ class SeriesTracker:
         for connection in range(len(self.endpoints)):
             if connection in self._vacant_connections or connection in series.ended_connections:
                 continue
-            if latest := self._latest_series.get(connection):
+            if connection in series.departed_connections:
+                continue
+            if (latest := self._latest_series.get(connection)) and latest is not series:
                 has_higher_id = (latest.key.series_id or 0) > (series.key.series_id or 0)
                 is_later_series = has_higher_id and latest.first_message_time >= series.first_message_time
                 is_other_detector = latest.connections.isdisjoint(series.connections)
+                is_later_series |= latest is series.successor
                 if is_later_series or (is_other_detector and not self._shares_endpoint(connection, series)):
                     continue
             carriers.append(connection)
@@ -224,10 +265,51 @@ class SeriesTracker:
     def _has_silent_carrier(self, series: DetectorSeries) -> bool:
         return any(connection in self._silent_connections for connection in self._list_carriers(series))
 
+    def _awaits_start(self, series: DetectorSeries) -> bool:
+        """Tell whether a lagging connection may hold the start message. Two addresses can name one endpoint."""
+        return not series.started_connections and not series.connections.issuperset(self._list_carriers(series))
+
     def _get_start_timeout(self, series: DetectorSeries) -> float:
-        silent_carriers = set(self._list_carriers(series)) - series.connections
-        is_lagging = any(self._shares_endpoint(connection, series) for connection in silent_carriers)
-        return self._settings.reorder_timeout + (LAGGING_START_TIMEOUT if is_lagging else 0.0)
+        return self._settings.reorder_timeout + (LAGGING_START_TIMEOUT if self._awaits_start(series) else 0.0)
+
+    def _fills_buffer(self, series: DetectorSeries) -> bool:
+        is_large = series.received_bytes > self._buffer.capacity // 4
+        return is_large and self._buffer.get_occupancy() > MAX_START_WAIT_OCCUPANCY
+
+    def _awaits_last_images(self, series: DetectorSeries) -> bool:
+        """Tell whether a lagging connection may hold an end message, or an image after the highest one.
+
+        Between two messages of one connection, the detector deals one message to each other connection. So a connection
+        has delivered its share if it is ahead of the one with the end message, unless it owes an end message itself.
+        """
+        carriers = self._list_carriers(series)
+        if series.interrupted_connections and series.ended_connections:  # The last images are gaps in any case.
+            return False
+        if len(series.ended_connections) < max(len(series.started_connections), 1):
+            return bool(carriers)
+        if not series.may_lack_last_images:
+            return False
+        end_position = min(map(series.get_position, series.ended_connections))
+        return any(series.get_position(connection) <= end_position for connection in carriers)
+
+    def _is_start_of_series(self, series: DetectorSeries, connection: int, start: StartMessage, now: float) -> bool:
+        """Tell whether `start` is the one that `series` lacks, or its copy from another connection."""
+        if connection in series.started_connections | series.departed_connections:
+            return False
+        if series.start is not None:
+            is_same_detector = series.start.detector_serial_number == start.detector_serial_number
+            return is_same_detector and series.start.arm_date == start.arm_date
+        is_reordered = connection in series.connections
+        if connection in series.ended_connections or (
+            (is_reordered or series.is_ready) and series.date.precedes(start)
+        ):
+            return False
+        if not series.is_ready:
+            return True
+        if is_reordered:
+            return now - series.first_message_time < self._settings.reorder_timeout
+        # The rest of a series that an earlier gateway began has no lagging start message.
+        return self._awaits_start(series) and series.received_ids.range_cardinality(0, len(self.endpoints)) > 0
 
     def _record_skipped_ids(self, series: DetectorSeries, awaited_id: int, now: float) -> None:
         """The minimum over an interval counts, so that one image with a wrong, high id does not skip the others."""
@@ -236,7 +318,10 @@ class SeriesTracker:
             series.skipped_ids |= series.received_ids.flip(0, series.skip_limit) - series.received_ids
             series.skip_limit, series.skip_limit_time = awaited_id, now
 
-    def _store_images(self, connection: int, series: DetectorSeries, batch: ImageBatch, now: float) -> None:
+    def _store_images(
+        self, connection: int, series: DetectorSeries, batch: ImageBatch, date: str | None, now: float
+    ) -> None:
+        series.date.add_images(date, len(batch.numbers))
         self._latest_series[connection] = series
         self._interruption_times.pop(connection, None)
         series.interrupted_connections.discard(connection)
@@ -251,26 +336,45 @@ class SeriesTracker:
             self.orphan_frame_count += len(batch.numbers)
         self._buffer.add_images(series.queue, batch)
 
-    def _find_series(self, connection: int, key: SeriesKey, image_id: int, now: float) -> DetectorSeries:
-        for series in self._open.get(key, ()):
-            if connection in series.connections and image_id not in series.received_ids:
-                return series
-        return self._find_other_series(connection, key, image_id, now)
+    def _list_candidates(self, connection: int, key: SeriesKey) -> list[DetectorSeries]:
+        """Return the open series to which an image or end message with `key` on `connection` can belong."""
+        return [
+            series
+            for series in self._open.get(key, ())
+            if connection not in series.departed_connections
+            and (key.series_unique_id is not None or self._shares_endpoint(connection, series))
+        ]
 
-    def _find_other_series(self, connection: int, key: SeriesKey, image_id: int | None, now: float) -> DetectorSeries:
-        """Return a series that this connection joins, or a new one."""
-        for series in self._open.get(key, ()):
-            if connection in series.connections:
-                if series.is_independent and series.start is None:
-                    series.ending_reason = series.ending_reason or "an image id was repeated"
-            elif (key.series_unique_id is not None or self._shares_endpoint(connection, series)) and (
-                image_id is None or image_id not in series.received_ids
-            ):
-                break
-        else:
-            series = self._create_series(key, now)
+    def _find_series(
+        self, connection: int, key: SeriesKey, image_id: int, date: str | None, now: float
+    ) -> DetectorSeries:
+        """Return the open series of an image, or a new one."""
+        open_series = self._open.get(key, [])
+        candidates = [
+            series
+            for series in self._list_candidates(connection, key)
+            if image_id not in series.received_ids and not self._is_past_series(connection, series, image_id, date)
+        ]
+        candidates.sort(key=lambda series: (not series.date.matches(date), connection not in series.connections))
+        series = candidates[0] if candidates else self._create_series(key, now)
+        is_joining = connection not in series.connections
+        for other in open_series:
+            if other.successor is series:
+                other.departed_connections.add(connection)
+            elif is_joining and connection in other.connections and other.is_independent and other.start is None:
+                other.ending_reason = other.ending_reason or "an image id was repeated"
         series.connections.add(connection)
         return series
+
+    def _is_past_series(self, connection: int, series: DetectorSeries, image_id: int, date: str | None) -> bool:
+        """Tell whether an image that `series` lacks belongs to another series with the same key."""
+        has_successor = series.successor is not None and series.successor.key == series.key
+        is_out_of_order = image_id < series.get_position(connection) or connection in series.ended_connections
+        if series.date.contradicts(date):
+            return is_out_of_order or has_successor or any(other.date.matches(date) for other in self._open[series.key])
+        is_past_count = image_id >= (series.expected_count or MAX_FRAME_COUNT)
+        is_in_doubt = is_out_of_order and not series.date.matches(date) and connection not in series.started_connections
+        return has_successor and (is_past_count or is_in_doubt)
 
     def _create_series(self, key: SeriesKey, now: float) -> DetectorSeries:
         if sum(map(len, self._open.values())) >= MAX_OPEN_SERIES_COUNT:
@@ -298,24 +402,18 @@ class SeriesTracker:
     def _close_series(self, series: DetectorSeries, reason: str) -> None:
         has_only_end_message = series.start is None and not series.received_ids  # It follows a gateway's restart.
         is_interrupted = series.interrupted_connections or self._has_silent_carrier(series) or has_only_end_message
-        if is_interrupted and series.extent < (series.expected_count or MAX_FRAME_COUNT):
-            series.is_truncated = True
-            if reason != STOP_REASON:  # After a stop the detector goes on, and the next gateway saves further images.
+        is_end_lost = series.successor is not None and not series.ended_connections
+        series.may_continue = not series.ended_connections or bool(is_interrupted) or self._awaits_last_images(series)
+        if (is_interrupted or is_end_lost) and series.may_lack_last_images:
+            # After a stop the detector goes on, and the next gateway saves further images.
+            series.is_truncated = reason != STOP_REASON
+            if series.is_truncated:
                 series.skipped_ids.add_range(series.extent, series.expected_count or series.extent)
-            reason = f"{reason}; {TRUNCATION_REASON}"
+            if is_interrupted:
+                reason = f"{reason}; {TRUNCATION_REASON}"
+        series.successor = None  # A chain of references would keep every later series in memory.
         self._open[series.key].remove(series)
         if not self._open[series.key]:
             del self._open[series.key]
         self._mark_ready(series)
         series.close_reason = reason
-
-
-def _is_start_of_series(series: DetectorSeries, connection: int, start: StartMessage) -> bool:
-    """Tell whether `start` is the one that `series` waits for, or its copy from another connection."""
-    if series.start is None:
-        return not series.is_ready and connection not in series.ended_connections
-    return (
-        connection not in series.started_connections
-        and series.start.arm_date == start.arm_date
-        and series.start.detector_serial_number == start.detector_serial_number
-    )

@@ -173,7 +173,7 @@ class Gateway:
     def _handle_event(self, connection: int, event: Event, now: float) -> None:
         match event:
             case ImagesReceived():
-                self._tracker.add_images(connection, event.key, event.batch, now)
+                self._tracker.add_images(connection, event.key, event.batch, now, event.series_date)
             case StartReceived():
                 self._finisher.has_new_series.set()
                 self._tracker.add_start(connection, event.start, event.payload, now)

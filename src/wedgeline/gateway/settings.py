@@ -1,5 +1,6 @@
 """What the operator chooses, validated before the first message so that no series can fail on it."""
 
+import contextlib
 import re
 import string
 from collections.abc import Mapping, Sequence
@@ -68,12 +69,27 @@ class GatewaySettings:
         return name.encode()[: max_length - suffix_length].decode(errors="ignore")
 
 
+class _SeriesIdText(str):
+    """Formats as the integer where the format spec allows that, so that `04` pads on the left."""
+
+    def __format__(self, format_spec: str) -> str:
+        for value_type in (int, str):
+            with contextlib.suppress(ValueError, OverflowError):
+                return format(value_type(self), format_spec)
+        format(0, format_spec)  # Raises `ValueError` for a spec that suits neither type.
+        return str(self)
+
+
+def _format_template(template: str, texts: dict[str, str]) -> str:
+    return template.format_map(texts | {"series_id": _SeriesIdText(texts["series_id"])})
+
+
 def _validate_template(template: str) -> None:
     try:
         names = {name for _, name, _, _ in string.Formatter().parse(template) if name is not None}
         if unknown_names := names.difference(NAME_FIELDS):
             raise ValueError(f"{{{min(unknown_names)}}} is not one of the fields {', '.join(NAME_FIELDS)}")
-        example = template.format_map(dict.fromkeys(NAME_FIELDS, "1"))
+        example = _format_template(template, dict.fromkeys(NAME_FIELDS, "1"))
     except (ValueError, LookupError) as error:
         raise InvalidRequestError(f"the name template {template!r:.200} is invalid: {error}") from None
     validate_name("the run name from the template", example)
@@ -93,5 +109,5 @@ def format_run_name(template: str, key: SeriesKey, start: StartMessage | None, a
     texts = {
         name: "unknown" if value in (None, "") else str(value)[:MAX_BASE_NAME_LENGTH] for name, value in values.items()
     }
-    name = re.sub(r"^\W|[^\w.+-]", "_", template.format_map(texts))
+    name = re.sub(r"^\W|[^\w.+-]", "_", _format_template(template, texts))
     return name.encode()[:MAX_BASE_NAME_LENGTH].decode(errors="ignore")

@@ -6,7 +6,6 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future
 from typing import cast
 
 from pyroaring import BitMap
@@ -20,6 +19,7 @@ from wedgeline.errors import (
     UnavailableError,
     WedgelineError,
 )
+from wedgeline.gateway.attachments import AttachmentReads
 from wedgeline.gateway.buffer import HeldImage, ImageBatch, ImageBuffer
 from wedgeline.gateway.runs import SeriesRuns
 from wedgeline.gateway.series import DetectorSeries
@@ -49,7 +49,7 @@ class SeriesWriter:
         settings: GatewaySettings,
         buffer: ImageBuffer,
         series: DetectorSeries,
-        attachments: Future[dict[str, bytes]],
+        attachments: AttachmentReads,
         predecessors: Sequence["SeriesWriter"],
     ) -> None:
         self.series = series
@@ -183,6 +183,7 @@ class SeriesWriter:
         self._raise_failure()
         self._report_drops()
         self._report_skips()
+        self._runs.store_late_start()
 
     def _send_batch(self, batch: ImageBatch) -> None:
         image_ids, payloads = batch
@@ -234,13 +235,13 @@ class SeriesWriter:
         if len(self.series.skipped_ids) > len(self._reported_skips):
             image_ids = self.series.skipped_ids - self._reported_skips
             for part in self._runs.parts:
-                if part.frame_count is None:  # The gaps of a finished run are final, and keep their reasons.
+                if part.is_open:  # The gaps of a finished run are final, and keep their reasons.
                     _, sender = self._runs.open_part(part.first_image_id)
                     part.report_gaps(sender, image_ids - self.series.received_ids, SKIP_REASON)
             self._reported_skips |= image_ids
 
     def _recover_from_error(self, error: Exception) -> None:
-        """Take back the frames that failed. If the runs can no longer take them, start a new chain of runs."""
+        """Take back the frames that failed. If the runs can no longer take them, they go to new ones."""
         self.error = str(error)
         fields = {"event": "retry", "error": self.error, **self.get_log_fields()}
         logger.warning("saving failed and is retried", extra=fields, exc_info=not isinstance(error, WedgelineError))
@@ -255,7 +256,9 @@ class SeriesWriter:
             if not self._runs.is_fallback_due(self._partition_wait_start):
                 time.sleep(PARTITION_RETRY_DELAY)
                 return
-        if isinstance(error, RunNotFoundError | FrameConflictError | PartitionHeldError):
+            self._runs.bypass_held_run()
+            self._partition_wait_start = None
+        elif isinstance(error, RunNotFoundError | FrameConflictError):
             if isinstance(error, FrameConflictError):
                 with contextlib.suppress(WedgelineError):
                     self._runs.finish_runs("another series reused its ids")

@@ -129,6 +129,8 @@ class SenderDriver:
     def shed_frames(self, byte_count: int) -> bool:
         self.drain_intake()
         has_sheddable_frames = self.core.queue.sheddable_frame_count > 0
+        with self.core_lock:
+            self.core.queue.split_oldest_sheddable_batch()
         self.handle_event(events.SpaceRequested(byte_count, 0))
         return has_sheddable_frames
 

@@ -100,9 +100,14 @@ class SendQueue(Generic[_Batch]):
 
     def shed_frame(self) -> _Batch:
         """Remove and return the oldest sheddable frame alone. There must be one."""
-        batch = self._sheddable.popleft()
-        self._sheddable.extendleft(reversed(self._split_batch(batch, range(len(batch.numbers))).values()))
+        self.split_oldest_sheddable_batch()
         return self.shed_batches(0, 1)[0]
+
+    def split_oldest_sheddable_batch(self) -> None:
+        """Give each of its frames a batch of its own, so that `shed_batches` takes no more of them than it needs."""
+        if self._sheddable:
+            batch = self._sheddable.popleft()
+            self._sheddable.extendleft(reversed(self._split_batch(batch, range(len(batch.numbers))).values()))
 
     def remove_batches(self, is_selected: Callable[[_Batch], bool]) -> list[_Batch]:
         removed = self._extract_batches(is_selected)

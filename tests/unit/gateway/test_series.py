@@ -140,9 +140,9 @@ def test_lagging_connection_keeps_its_images_awaited_and_its_series_open(endpoin
     add_images(tracker, 1, [0, 2, 4], 8)
     run_timers(tracker, 8, 11)
     assert list(series.skipped_ids) == [3] and series.close_reason is None
-    add_images(tracker, 1, [6], 11)
+    add_images(tracker, 1, [6, 8], 11)
     run_timers(tracker, 11, 12)
-    assert (list(series.received_ids), series.close_reason) == ([0, 1, 2, 4, 5, 6, 7], END_REASON)
+    assert (list(series.received_ids), series.close_reason) == ([0, 1, 2, 4, 5, 6, 7, 8], END_REASON)
 
 
 def test_connection_to_another_detector_does_not_delay_skipped_images():
@@ -211,7 +211,7 @@ def test_series_count_is_bounded():
 
 
 def test_closed_series_do_not_count_against_the_limit_on_open_series():
-    tracker, ready_series, _ = create_tracker()
+    tracker, ready_series, _ = create_tracker(endpoints="a")
     for series_id in range(4 * MAX_OPEN_SERIES_COUNT):
         add_image(tracker, 0, SeriesKey("id", series_id), 0, b"image", series_id)
         tracker.add_end(0, SeriesKey("id", series_id), series_id)
@@ -296,8 +296,8 @@ def test_image_id_in_user_data_is_not_taken_for_the_real_one():
 
 def test_series_stops_waiting_for_its_start_message_before_the_buffer_overflows():
     tracker, ready_series, _ = create_tracker(capacity=1 << 20)
-    for image_id in range(30):
-        assert not ready_series or image_id > 26
+    for image_id in range(65):  # 61 images fill three quarters of the buffer.
+        assert bool(ready_series) == (image_id > 61)
         add_image(tracker, 0, KEY, image_id, bytes(10_000), 0)
         tracker.expire_timers(0)
     assert len(ready_series) == 1 and not ready_series[0].queue.missing_frames

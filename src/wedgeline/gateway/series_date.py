@@ -1,0 +1,45 @@
+"""`series_date` as evidence that two series with the same ids differ. No I/O.
+
+Some detector software omits the field, or sets it to the time of each image.
+"""
+
+from dataclasses import dataclass
+from datetime import datetime
+
+from wedgeline.formats.cbor import Tag
+from wedgeline.formats.stream_v2 import ImageMessage, StartMessage
+
+MAX_ARM_DELAY = 1.0  # Seconds by which `arm_date`, which is approximate, may follow the `series_date` of its series.
+
+
+def format_series_date(image: ImageMessage) -> str | None:
+    """Return a text that is equal for equal dates."""
+    date = image.fields.get("series_date")
+    return f"{date.value if isinstance(date, Tag) else date!s:.200}" if date else None
+
+
+@dataclass(slots=True)
+class SeriesDate:
+    """The dates of the images of one series."""
+
+    text: str | None = None  # None if the images have no date, or several.
+    image_count: int = 0
+
+    def add_images(self, date: str | None, image_count: int) -> None:
+        self.text = date if date == self.text or not self.image_count else None
+        self.image_count += image_count
+
+    def matches(self, date: str | None) -> bool:
+        return date is not None and date == self.text
+
+    def contradicts(self, date: str | None) -> bool:
+        return self.image_count > 1 and self.text is not None and date is not None and date != self.text
+
+    def precedes(self, start: StartMessage) -> bool:
+        """Tell whether the series began before the detector was armed for `start`."""
+        if self.text is None or start.arm_date is None:
+            return False
+        try:
+            return (start.arm_date - datetime.fromisoformat(self.text)).total_seconds() > MAX_ARM_DELAY
+        except (TypeError, ValueError):  # It has no time zone, or is no date.
+            return False

@@ -1,0 +1,137 @@
+"""The images of a series keep its start message through repeats, restarts and a late start message."""
+
+# ruff: noqa: F811
+
+import fcntl
+import secrets
+import signal
+from datetime import datetime, timedelta
+
+import h5py
+
+from tests.integration.test_gateway import detector, start_gateway, wait_for_saved_frames  # noqa: F401
+from tests.integration.test_gateway_writer import serve_gateway
+from tests.support import run_cli, wait_until
+from tests.support.gateway import Detector, assert_images, create_series, list_gaps
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.gateway.attachments import AttachmentReader
+
+
+def start_series_and_kill_gateway(start_gateway, detector, client, series, repeated_ids=()):
+    gateway = start_gateway()
+    detector.send_messages(series.encode_start(), *map(series.encode_image, [*range(10), *repeated_ids]))
+    run = wait_for_saved_frames(gateway, client, 10)
+    wait_until(
+        lambda: sum(run.get_status().saved_frame_count for run in gateway.list_runs(client)) == 10 + len(repeated_ids)
+    )
+    gateway.kill()
+    wait_until(lambda: not run.get_status().sender_count)
+    return run, gateway.prefix
+
+
+def test_end_message_after_a_restart_lists_the_unsaved_tail(start_gateway, detector, client):
+    run, prefix = start_series_and_kill_gateway(start_gateway, detector, client, series := create_series(30))
+    gateway = start_gateway(prefix=prefix)
+    detector.send_messages(series.encode_end())
+    gateway.wait_for_events("run_finished")
+    assert list_gaps(run) == [(10, 29)]
+
+
+def test_series_resumes_in_its_own_run_after_a_repeated_image(start_gateway, detector, client):
+    run, prefix = start_series_and_kill_gateway(start_gateway, detector, client, series := create_series(30), [5])
+    gateway = start_gateway(prefix=prefix)
+    detector.send_messages(*map(series.encode_image, range(10, 30)), series.encode_end())
+    gateway.wait_for_events("run_finished")
+    assert_images(run, series, range(30))
+
+
+def test_copy_of_a_run_does_not_take_its_images(start_gateway, detector, client):
+    run, prefix = start_series_and_kill_gateway(start_gateway, detector, client, series := create_series(30))
+    imported_run = client.create_run(f"imported-{run.name}", "other", metadata=run.metadata)
+    gateway = start_gateway(prefix=prefix)
+    detector.send_messages(*map(series.encode_image, range(10, 30)), series.encode_end())
+    gateway.wait_for_events("run_finished")
+    assert_images(run, series, range(30))
+    assert not imported_run.get_status().saved_frame_count
+
+
+def test_stage_of_a_deleted_run_is_not_continued(start_gateway, detector, client):
+    prefix, series = f"gateway-{secrets.token_hex(4)}", create_series(10)
+    gateway = start_gateway("--stage", f"index={prefix}.index", prefix=prefix)
+    detector.send_series(series, range(5))
+    gateway.wait_for_finished_runs(client, 1)["1"].delete(force=True)
+    client.get_run(f"{prefix}-1.index")
+    detector.send_messages(*map(series.encode_image, range(5, 10)), series.encode_end())
+    assert client.get_run(gateway.wait_for_events("run_finished", 2)[1]["run"]).processor == prefix
+
+
+def test_images_of_a_run_that_another_sender_holds_go_to_a_continuation(client, monkeypatch):
+    monkeypatch.setattr("wedgeline.gateway.runs.FALLBACK_TIMEOUT", 0)
+    series = create_series(30)
+    metadata = {"source": "stream-v2", "series_id": 1, "series_unique_id": series.series_unique_id}
+    metadata |= {"chain_id": secrets.token_hex(8), "part": 1, "first_image_id": 0, "number_of_images": 30}
+    attachments = {START_ATTACHMENT: series.encode_start()}
+    run = client.create_run(f"held-{secrets.token_hex(4)}", "unused", metadata=metadata, attachments=attachments)
+    with run.open_sender() as sender, serve_gateway(client) as (gateway, detector, _):
+        for image_id in range(10):
+            sender.send_frame(image_id, series.encode_image(image_id))
+        detector.send_messages(*map(series.encode_image, range(10, 30)), series.encode_end())
+        wait_until(lambda: gateway.get_metrics()["gateway_saved_frames_total"] == 20)
+    continuation = client.get_run(f"{run.name}-part2")
+    assert_images(continuation, series, range(10, 30))
+    assert (dict(continuation.attachments), list_gaps(continuation)) == (attachments, [])
+    assert_images(run, series, range(10))
+
+
+def test_start_message_that_arrives_after_the_run_was_created_is_not_lost(start_gateway, detector, client):
+    series = create_series(50, shape=(256, 256), compression=None)  # 131 kB each.
+    with Detector() as other:
+        gateway = start_gateway(other.endpoint, "--buffer", "4MiB")
+        detector.send_images(series, range(0, 50, 2))  # They take more than three quarters of the buffer.
+        run = wait_for_saved_frames(gateway, client, 25)
+        other.send_series(series, range(1, 50, 2))
+        gateway.wait_for_events("run_finished")
+    assert [run.name for run in gateway.list_runs(client)] == [run.name, f"{run.name}-with-start"]
+    run = client.get_run(f"{run.name}-with-start")
+    assert_images(run, series, range(50))
+    assert run.attachments[START_ATTACHMENT] == series.encode_start()
+    assert run.get_status().frame_count == 50
+
+
+def test_continuation_is_exported_with_its_own_angle_and_time(
+    start_gateway, detector, client, shared_cluster, tmp_path
+):
+    gateway, series = start_gateway(), create_series(20, frame_time=1.0)
+    start = series.encode_start(goniometer={"omega": {"start": 10.0, "increment": 0.5}})
+    detector.send_messages(start, *map(series.encode_image, range(10)))
+    run = wait_for_saved_frames(gateway, client, 10)
+    gateway.stop()
+    assert run.get_status().is_frame_count_uncertain
+    gateway = start_gateway(prefix=gateway.prefix)
+    detector.send_messages(*map(series.encode_image, range(10, 20)), series.encode_end())
+    name = gateway.wait_for_finished_runs(client, 1)["1-part2"].name
+    assert not run.get_status().is_frame_count_uncertain
+    run_cli("export", "frames", name, tmp_path / "export", cluster=shared_cluster)
+    paths = list((tmp_path / "export").glob("*.h5"))
+    assert len(paths) == 2
+    for path in paths:
+        with h5py.File(path) as file:
+            assert file["entry/sample/goniometer/omega_start"][()] == 15
+            assert datetime.fromisoformat(file["entry/start_time"].asstr()[()]) == series.date + timedelta(seconds=10)
+
+
+def test_blocked_attachment_file_does_not_block_another(tmp_path):
+    paths = {name: tmp_path / name for name in ("blocked", "readable")}
+    for name, path in paths.items():
+        path.write_text(name)
+    reader = AttachmentReader(paths)
+    previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
+    try:
+        with paths["blocked"].open("r+b") as file:
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # Every other `open` now blocks.
+            reads = [reader.start_read() for _ in range(2)]
+            assert [read["readable"].result(30) for read in reads] == [b"readable"] * 2
+            assert not reads[0]["blocked"].done()
+        assert reads[1]["blocked"].result(60) == b"blocked"
+    finally:
+        signal.signal(signal.SIGIO, previous_handler)

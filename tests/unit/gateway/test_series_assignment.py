@@ -1,0 +1,202 @@
+"""Which series a message belongs to, and when a series closes, while one connection lags behind another."""
+
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tests.support.gateway import create_series
+from tests.unit.gateway.test_series import KEY, START, add_images, create_tracker, list_images, run_timers
+from wedgeline.errors import InvalidRequestError
+from wedgeline.formats.stream_v2 import SeriesKey, parse_start
+from wedgeline.gateway.buffer import ImageBatch
+from wedgeline.gateway.messages import MessageParser
+from wedgeline.gateway.series import END_REASON, LAGGING_START_TIMEOUT
+from wedgeline.gateway.settings import GatewaySettings, format_run_name
+
+DATE = datetime(2026, 2, 10, tzinfo=UTC)
+
+
+def create_starts(image_count, unique_ids):
+    return [
+        parse_start(
+            create_series(image_count, series_unique_id=unique_id, date=DATE + timedelta(minutes=index)).encode_start()
+        )
+        for index, unique_id in enumerate(unique_ids)
+    ]
+
+
+def deliver_message(tracker, connection, start, message, now, has_dates=True):
+    """The payload of an image is the `arm_date` of its series."""
+    date = start.arm_date.isoformat()
+    if message == "start":
+        tracker.add_start(connection, start, b"start", now)
+    elif message == "end":
+        tracker.add_end(connection, start.series, now)
+    else:
+        tracker.add_images(connection, start.series, ImageBatch([message], [date]), now, date if has_dates else None)
+
+
+def deliver_in_any_order(tracker, queues, generator, has_dates=True):
+    now = 0
+    while any(queues):
+        connection = generator.choice([index for index, queue in enumerate(queues) if queue])
+        for _ in range(min(generator.choice([1, 1, 4, 30]), len(queues[connection]))):
+            deliver_message(tracker, connection, *queues[connection].pop(0), now, has_dates)
+        if now < LAGGING_START_TIMEOUT - 3:
+            run_timers(tracker, now, now := now + generator.choice([0, 0, 3]))
+    run_timers(tracker, now, now + 3)
+
+
+def assert_whole_series(ready_series, starts, image_count):
+    contents = [(series.start and series.start.arm_date, sorted(list_images(series))) for series in ready_series]
+    assert sorted(contents, key=str) == [
+        (start.arm_date, [(image_id, start.arm_date.isoformat()) for image_id in range(image_count)])
+        for start in starts
+    ]
+    assert [(series.close_reason, list(series.skipped_ids)) for series in ready_series] == [(END_REASON, [])] * len(
+        starts
+    )
+
+
+@settings(derandomize=True, deadline=None, max_examples=200)
+@given(
+    st.integers(2, 3), st.sampled_from(["xxx", "xyz"]), st.booleans(), st.booleans(), st.randoms(use_true_random=False)
+)
+def test_endpoints_with_any_delays_give_whole_series(endpoint_count, unique_ids, has_dates, has_blocks, generator):
+    tracker, ready_series, _ = create_tracker(endpoints="abc"[:endpoint_count], silence_timeout=1000)
+    starts, queues = create_starts(12, unique_ids), []
+    for index in range(endpoint_count):
+        share = 12 // endpoint_count
+        image_ids = range(index * share, (index + 1) * share) if has_blocks else range(index, 12, endpoint_count)
+        queues.append([(start, message) for start in starts for message in ("start", *image_ids, "end")])
+    deliver_in_any_order(tracker, queues, generator, has_dates)
+    assert_whole_series(ready_series, starts, 12)
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(st.integers(2, 3), st.sampled_from([1, 2, 11, 12]), st.randoms(use_true_random=False))
+def test_round_robin_with_any_delays_gives_whole_series(connection_count, image_count, generator):
+    tracker, ready_series, _ = create_tracker(endpoints="a" * connection_count, silence_timeout=1000)
+    starts = create_starts(image_count, "xyz")
+    messages = [(start, message) for start in starts for message in ("start", *range(image_count), "end")]
+    deliver_in_any_order(tracker, [messages[index::connection_count] for index in range(connection_count)], generator)
+    assert_whole_series(ready_series, starts, image_count)
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(st.integers(2, 3), st.sampled_from([11, 12, 13]), st.randoms(use_true_random=False))
+def test_round_robin_with_repeated_ids_and_any_delays_gives_whole_series(connection_count, image_count, generator):
+    tracker, ready_series, _ = create_tracker(endpoints="a" * connection_count, silence_timeout=1000)
+    starts = create_starts(image_count, "xxx")
+    messages = [(start, message) for start in starts for message in ("start", *range(image_count), "end")]
+    deliver_in_any_order(tracker, [messages[index::connection_count] for index in range(connection_count)], generator)
+    assert_whole_series(ready_series, starts, image_count)
+
+
+def test_date_of_each_image_does_not_split_a_series():
+    tracker, ready_series, _ = create_tracker(endpoints="aa")
+    tracker.add_start(0, START, b"start", 0)
+    for image_id in (0, 1, 2, 5, 3, 4, 6):
+        tracker.add_images(image_id % 2, KEY, ImageBatch([image_id], [b"image"]), 0, f"second {image_id // 2}")
+    tracker.close_all()
+    assert [list(series.received_ids) for series in ready_series] == [list(range(7))]
+
+
+def test_parser_separates_the_images_of_different_dates():
+    first, second = (create_series(3, series_unique_id="x", date=DATE + timedelta(days=days)) for days in (0, 1))
+    events = MessageParser().parse_messages([series.encode_image(n) for series in (first, second) for n in range(3)])
+    assert [(event.batch.numbers, datetime.fromisoformat(event.series_date)) for event in events] == [
+        ([0, 1, 2], first.date),
+        ([0, 1, 2], second.date),
+    ]
+
+
+def send_all_but_last_image(tracker):
+    """Connection 1 has yet to deliver image 9, which the detector dealt just before the end message."""
+    tracker.add_start(1, START, b"start", 0)
+    add_images(tracker, 0, range(0, 10, 2), 0)
+    add_images(tracker, 1, range(1, 9, 2), 0)
+    tracker.add_end(0, KEY, 0)
+    run_timers(tracker, 0, 5)
+
+
+def test_last_image_that_is_lost_after_a_stall_is_skipped():
+    tracker, ready_series, _ = create_tracker(endpoints="aa")
+    send_all_but_last_image(tracker)
+    tracker.record_interruption(1, 5)
+    run_timers(tracker, 5, 7)
+    assert (list(ready_series[0].skipped_ids), ready_series[0].is_truncated) == ([9], True)
+
+
+def test_stall_past_the_silence_timeout_leaves_the_count_uncertain():
+    tracker, ready_series, _ = create_tracker(endpoints="aa")
+    send_all_but_last_image(tracker)
+    run_timers(tracker, 5, 10)
+    assert ready_series[0].close_reason and ready_series[0].may_continue and not ready_series[0].skipped_ids
+
+
+@pytest.mark.parametrize("connection_count", [1, 2, 3])
+@pytest.mark.parametrize("image_count", [1, 2, 3, 7])
+def test_aborted_series_closes_after_the_reorder_timeout(connection_count, image_count):
+    tracker, ready_series, _ = create_tracker(endpoints="a" * connection_count)
+    for index, message in enumerate(["start", *range(image_count), "end"]):
+        deliver_message(tracker, index % connection_count, START, message, 0)
+    run_timers(tracker, 0, 1)
+    assert [(series.close_reason, series.may_continue) for series in ready_series] == [(END_REASON, False)]
+
+
+def test_backlog_may_follow_the_first_heartbeat_of_a_silent_reader():
+    tracker, ready_series, _ = create_tracker(endpoints="ab")
+    tracker.add_start(0, START, b"start", 0)
+    add_images(tracker, 1, [0], 0)
+    tracker.add_end(0, KEY, 0)
+    tracker.expire_timers(4, [1])
+    tracker.expire_timers(4.5)
+    assert ready_series[0].close_reason is None
+
+
+def test_malformed_last_image_is_skipped():
+    tracker, ready_series, _ = create_tracker(endpoints="a")
+    tracker.add_start(0, START, b"start", 0)
+    add_images(tracker, 0, range(9), 0)
+    tracker.record_interruption(0, 0)
+    tracker.add_end(0, KEY, 0)
+    run_timers(tracker, 0, 1)
+    assert list(ready_series[0].skipped_ids) == [9]
+
+
+def test_early_images_wait_for_their_start_message_while_they_fit():
+    tracker, ready_series, _ = create_tracker(capacity=1 << 20, endpoints="a")
+    tracker.add_images(0, KEY, ImageBatch(list(range(5)), [bytes(100_000)] * 5), 0)
+    tracker.expire_timers(0.5)
+    assert not ready_series
+    tracker.add_start(0, START, b"start", 0.5)
+    assert [(series.start, list(series.received_ids)) for series in ready_series] == [(START, list(range(5)))]
+
+
+@pytest.mark.parametrize(("first_image_id", "expected_starts"), [(0, [START]), (7, [None, START])])
+def test_lagging_start_message_joins_a_series_that_began_in_this_gateway(first_image_id, expected_starts):
+    tracker, ready_series, _ = create_tracker(endpoints="aa", silence_timeout=300)
+    add_images(tracker, 0, [first_image_id], 0)
+    run_timers(tracker, 0, 60)
+    assert [series.start for series in ready_series] == [None]
+    tracker.add_start(1, START, b"start", 60)
+    assert [series.start for series in ready_series] == expected_starts
+
+
+@pytest.mark.parametrize(
+    ("format_spec", "series_id", "expected_name"),
+    [("04", 1, "0001"), ("04d", 10, "0010"), ("0>4", 12, "0012"), (".2", 123, "12"), ("04d", None, "unknown")],
+)
+def test_series_id_is_formatted_as_an_integer(format_spec, series_id, expected_name):
+    template = GatewaySettings(
+        endpoints=["a"], processor="p", name_template=f"{{series_id:{format_spec}}}"
+    ).name_template
+    assert format_run_name(template, SeriesKey("id", series_id), None, DATE) == expected_name
+
+
+def test_invalid_format_of_the_series_id_is_refused():
+    with pytest.raises(InvalidRequestError, match="name template"):
+        GatewaySettings(endpoints=["a"], processor="p", name_template="{series_id:q}")
