@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model). With a limit of 1,024, a loop over one open `/entry/data/data` failed near image 1,005 of 1,100 wedges.
 
-**Cause.** HDF5's `H5Dvirtual.c` opens a source at its first read. Its only calls of `H5D_close` are for a source that is too small or is probed for
+**Cause.** HDF5's `H5Dvirtual.c` opens a source at its first read. Its only calls of `H5D_close` are for a source that has the wrong rank or is probed for
 an unlimited extent, and at the close or refresh of the virtual dataset. No property of the file limits the open sources, and nested virtual datasets
 stay open in the same way.
 

@@ -24,6 +24,7 @@ CORRUPTION_SIGNALS = (signal.SIGPROF, signal.SIGSEGV, signal.SIGBUS, signal.SIGA
 
 _lock = threading.Lock()
 _children: dict[int, subprocess.Popen[bytes]] = {}  # By the id of their parent, because a fork must start its own.
+os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release)
 
 
 def run_probe(read_file: Callable[[Path], None], path: Path) -> bool:
