@@ -1,6 +1,7 @@
 """Reports the inventory to the coordinator, and applies its directives."""
 
 import contextlib
+import itertools
 import logging
 import secrets
 import threading
@@ -9,11 +10,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import StorageError, WedgelineError
+from wedgeline.errors import PreconditionError, StorageError, WedgelineError
 from wedgeline.observability import LoggingExecutor
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.placement import ReceiverInfo
+from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import RecordTable
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver.context import ReceiverContext
@@ -28,7 +29,16 @@ MINIMUM_SYNC_INTERVAL = 0.02
 CALL_TIMEOUT = 10.0
 RETRY_DELAY = 1.0
 POSITION_SAVE_INTERVAL = 5.0
+MAX_RETIRED_NAMES_SIZE = 1024  # Bytes of JSON in the metadata block.
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+
+def select_retired_names(own_name: str, membership: Membership, stored_names: list[str]) -> list[str]:
+    """Return the retirements to store. If not all fit, `own_name` is kept, and then the receivers added last."""
+    names = [info.name for info in reversed(membership.receivers) if info.state == ReceiverState.RETIRED]
+    names = sorted(dict.fromkeys(names + stored_names), key=lambda name: name != own_name)
+    sizes = itertools.accumulate(len(name) + len('"",') for name in names)
+    return [name for name, size in zip(names, sizes, strict=True) if size <= MAX_RETIRED_NAMES_SIZE]
 
 
 class RegistryLink:
@@ -95,6 +105,7 @@ class RegistryLink:
                 boot_id=self._boot_id,
                 has_configured_domain=context.config.failure_domain is not None,
                 archive=context.store.archive,
+                retired_names=context.store.retired_names,
                 has_hung_disk=context.store.has_hung_disk,
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
@@ -116,11 +127,16 @@ class RegistryLink:
         context, registry_id = self._context, self._registry.registry_id
         position = self._registry.seen_position  # That of this directive: the connection carries no other call.
         assert registry_id is not None
+        retired_names = select_retired_names(self._info.name, directive.membership, context.store.retired_names)
+        if context.store.registry_id is None and self._info.name in retired_names:
+            raise PreconditionError(f"{self._info.name} is the name of a retired receiver; give this one a new name")
+        has_new_retirement = set(retired_names) != set(context.store.retired_names)
+        context.store.retired_names = retired_names
         is_new_archive = directive.archive not in (None, context.store.archive)
         context.store.archive = directive.archive or context.store.archive
         if context.store.registry_id is None:  # Before the first write, so that no other registry can delete it.
             context.store.save_registry_state(registry_id, position)
-        elif is_new_archive:  # Before the first `Drop` of a frame that is released to it.
+        elif is_new_archive or has_new_retirement:  # The first: before any `Drop` of a frame that is released to it.
             with contextlib.suppress(StorageError):  # A full disk needs that `Drop`. The periodic save is the retry.
                 context.store.save_registry_state(registry_id, position)
         elif position.epoch > self._applied_position.epoch or time.monotonic() > self._save_time:
@@ -128,7 +144,7 @@ class RegistryLink:
             self._disk_executor.submit(context.store.save_registry_state, registry_id, position)
         if not context.admission.is_serving:
             logger.info("serving", extra={"disk_ids": context.store.disk_ids})
-        context.admission.apply_directive(directive)
+        context.admission.apply_directive(directive, self._deleting_ids.copy())
         self._applied_position = position
         for collection_id in set(directive.deleted_collection_ids) - self._deleting_ids:
             self._deleting_ids.add(collection_id)

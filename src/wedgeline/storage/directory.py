@@ -40,6 +40,7 @@ class Metadata(msgspec.Struct, frozen=True):
     registry_id: str | None = None
     seen_position: Position = Position()
     archive: ArchiveRegistration | None = None
+    retired_names: list[str] = []
 
 
 class DataDirectory:

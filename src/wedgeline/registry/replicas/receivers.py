@@ -94,6 +94,7 @@ class Receivers:
             tasks=tasks or [],
             disk_refusal=receiver.disk_refusal,
             archive=self._state.copies.get_registration(),
+            recovery_epoch=self._state.head.recovery_epoch,
         )
 
     def _apply_message(self, call: PendingCall, request: control.SyncReceiver) -> tuple[bool, bool]:
@@ -107,6 +108,9 @@ class Receivers:
         self._sessions.record_receiver_contact(request.heard_session_ids)
         self._suspect_unreported_loss(request)
         receiver = self._register_receiver(request)
+        for name in request.retired_names if self._state.head.recovery_epoch else ():  # It may have been forgotten.
+            if name in self._locations.receivers:
+                self._retire_without_drain(self._locations.receivers[name])
         if receiver.health:
             written_bytes = max(request.health.written_bytes - receiver.health.written_bytes, 0)
             receiver.write_rate.add_amount(self._state.clock.monotonic, written_bytes)
@@ -326,10 +330,8 @@ class Receivers:
                 raise PreconditionError(f"{request.name} is already retired; add it again under a new name")
             if receiver.info.state == ReceiverState.DRAINING:
                 self._set_state(receiver, ReceiverState.ACTIVE)
-        elif request.is_dead and not receiver.is_retired:
-            if receiver.disk_ids is not None:
-                self._sessions.record_disk_loss(receiver.info.failure_domain)
-            self._set_state(receiver, ReceiverState.RETIRED)
+        elif request.is_dead:
+            self._retire_without_drain(receiver)
         elif receiver.info.state == ReceiverState.ACTIVE:
             if not self._locations.has_all_inventories():
                 return INVENTORY_TOPIC
@@ -337,6 +339,12 @@ class Receivers:
             receiver.drain_position = self._state.batches.position
             self._set_state(receiver, ReceiverState.DRAINING)
         return control.Done()
+
+    def _retire_without_drain(self, receiver: Receiver) -> None:
+        if not receiver.is_retired:
+            if receiver.disk_ids is not None:
+                self._sessions.record_disk_loss(receiver.info.failure_domain)
+            self._set_state(receiver, ReceiverState.RETIRED)
 
     def retire_drained_receivers(self) -> None:
         for receiver in self._locations.list_draining_receivers():

@@ -1,0 +1,111 @@
+"""What a restore must not undo, and what it must."""
+
+import signal
+
+import pytest
+
+import wedgeline
+from tests.support import run_cli, wait_until
+from tests.support.monitoring import start_command
+from wedgeline.cluster import probes
+from wedgeline.cluster.backup import dump_registry, restore_registry
+from wedgeline.cluster.preflight import check_cluster
+from wedgeline.storage.segment import SEGMENT_SUFFIX
+
+
+def get_states(client):
+    return {receiver.name: receiver.state for receiver in client.get_status(60).receivers}
+
+
+def wait_for_retirement(cluster, client, name):
+    client.drain_receiver(name)
+    node, credential = cluster.config.get_receiver(name), cluster.config.load_credential()
+    wait_until(lambda: probes.get_receiver_report(node, credential, timeout=30).health.problem == f"{name} is retired")
+
+
+def test_receivers_stay_retired_after_a_restore_and_a_restart(cluster, tmp_path):
+    path = tmp_path / "registry.dump"
+    dump_registry(cluster.config, path, force=False)
+    with wedgeline.connect(cluster.config_path) as client:
+        wait_for_retirement(cluster, client, "receiver-2")
+        for index in range(3):
+            cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
+        for index in range(3):
+            cluster.signal_node(f"receiver-{index}", signal.SIGKILL)
+            cluster.start_node(f"receiver-{index}")
+        cluster.start_node("coordinator-0")
+        restore_registry(cluster.config, path, force=True)
+        assert get_states(client) == {"receiver-0": "active", "receiver-1": "active", "receiver-2": "retired"}
+        with client.create_run("run", None).open_sender() as sender:
+            sender.send_frames(0, [bytes(200_000)] * 30)
+    assert not list(cluster.config.get_receiver("receiver-2").data_directories[0].glob(f"*{SEGMENT_SUFFIX}"))
+
+
+def test_deleted_run_that_a_restore_brings_back_completes(create_cluster, tmp_path):
+    def list_result_segments():
+        return list(cluster.directory.glob(f"receiver-*/{run.info.run_id:016x}*{SEGMENT_SUFFIX}"))
+
+    cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
+    with wedgeline.connect(cluster.config_path) as client:
+        original = client.create_run("original", None, wedge_size=1)
+        with original.open_sender() as sender:
+            sender.send_frame(0, b"frame")
+        run = original.reprocess("second", "processor")
+        dump_registry(cluster.config, path, force=False)
+        client.claim_wedge("processor", timeout=60).commit(b"first result")
+        assert list_result_segments()
+        run.delete(force=True)
+        wait_until(lambda: not list_result_segments())
+        restore_registry(cluster.config, path, force=True)
+        client.claim_wedge("processor", timeout=60).commit(b"second result")
+        assert client.get_run("second").get_result(0).payload == b"second result"
+
+
+def test_recovered_run_has_its_own_attachments_or_none(cluster, tmp_path):
+    path = tmp_path / "registry.dump"
+    with wedgeline.connect(cluster.config_path) as client:
+        first_run = client.create_run("first", "processor")
+        dump_registry(cluster.config, path, force=False)
+        first_run.reprocess("corrected", attachments={"geometry": b"corrected"})
+        for name, attachments in (("dark", {}), ("light", {"geometry": b"own"})):
+            with client.create_run(name, None, attachments=attachments).open_sender() as sender:
+                sender.send_frame(0, name.encode())
+        restore_registry(cluster.config, path, force=True)
+        runs = wait_until(lambda: len(runs := client.list_runs(timeout=60)) == 3 and runs)
+        runs = sorted((run for run in runs if run.name != "first"), key=lambda run: run.info.frame_set_id)
+        assert [dict(run.attachments) for run in runs] == [{}, {"attachment-1": b"own"}]
+
+
+def test_check_reports_a_new_receiver_with_a_retired_name(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        wait_for_retirement(cluster, client, "receiver-2")
+    cluster.signal_node("receiver-2", signal.SIGKILL)
+    for path in cluster.config.get_receiver("receiver-2").data_directories[0].iterdir():
+        path.unlink()
+    with start_command("receiver", "serve", "--name", "receiver-2", config_path=cluster.config_path):
+        wait_until(lambda: any("name of a retired receiver" in row.detail for row in check_cluster(cluster.config)))
+        run_cli("cluster", "check", cluster=cluster, expected_status=1)
+
+
+@pytest.mark.parametrize("is_forgotten", [True, False])
+def test_iterator_raises_only_if_a_restore_forgot_a_result_that_it_has_yielded(cluster, tmp_path, is_forgotten):
+    path = tmp_path / "registry.dump"
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", "processor", wedge_size=1)
+        with run.open_sender() as sender:
+            sender.send_frames(0, [b"first", b"second"])
+        run.finish()
+        dump_registry(cluster.config, path, force=False)
+        client.claim_wedge("processor", timeout=60).commit(b"before")
+        if not is_forgotten:
+            dump_registry(cluster.config, path, force=True)
+        results = run.iter_results(follow=True, timeout=120)
+        assert next(results).payload == b"before"
+        restore_registry(cluster.config, path, force=True)
+        for _ in range(1 + is_forgotten):
+            client.claim_wedge("processor", timeout=60).commit(b"after")
+        if is_forgotten:
+            with pytest.raises(wedgeline.PreconditionError, match="forgotten the result at cursor 1"):
+                next(results)
+        else:
+            assert [(result.wedge_index, result.payload) for result in results] == [(1, b"after")]
