@@ -5,9 +5,14 @@ import subprocess
 import sys
 import threading
 
+import msgspec
 import pytest
 
+import wedgeline
 from tests.support import wait_until
+from wedgeline.client import client as client_module
+from wedgeline.config import load_config
+from wedgeline.rpc.registry_client import RegistryClient
 from wedgeline.transport import resolver
 
 # Its lookups take longer than a probe's timeout, and that of the last registry node never ends.
@@ -57,3 +62,23 @@ def test_last_answer_serves_until_a_lookup_gives_another(monkeypatch):
     assert resolver.resolve_host("node.invalid") == ["127.0.0.2"]
     is_answering.set()
     wait_until(lambda: resolver.resolve_host("node.invalid") == ["127.0.0.3"])
+
+
+def test_timeout_of_connect_starts_after_the_first_lookup(shared_cluster, monkeypatch):
+    is_resolved, resolve = threading.Event(), socket.getaddrinfo
+
+    def resolve_slowly(host, *arguments, **options):
+        if not is_resolved.wait(1):
+            is_resolved.set()
+        return resolve("127.0.0.1", *arguments, **options)
+
+    config = load_config(shared_cluster.config_path)
+    for node in config.registry_nodes:
+        msgspec.structs.force_setattr(node, "host", "registry.invalid")
+    states = []
+    monkeypatch.setattr(resolver, "_lookups", {})
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_slowly)
+    monkeypatch.setattr(client_module, "load_config", lambda _: config)
+    monkeypatch.setattr(RegistryClient, "get_membership", lambda *_: states.append(is_resolved.is_set()))
+    wedgeline.connect().close()
+    assert states == [True]

@@ -24,6 +24,7 @@ from wedgeline.protocol.records import Payload
 from wedgeline.protocol.status import ClusterStatus
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
+from wedgeline.transport.resolver import wait_for_first_lookup
 
 if TYPE_CHECKING:
     from wedgeline.formats.image_format import ImageFormat
@@ -37,6 +38,7 @@ def connect(cluster_file: str | os.PathLike[str] | None = None, timeout: float =
     """Connect to the cluster that `cluster_file`, or `$WEDGELINE_CLUSTER`, describes."""
     client = Client(load_config(cluster_file))
     try:
+        wait_for_first_lookup(node.host for node in client.config.registry_nodes)  # It may take all of `timeout`.
         client.registry.get_membership(timeout)
     except BaseException:
         client.close()

@@ -13,6 +13,7 @@ import os
 import socket
 import threading
 import time
+from collections.abc import Iterable
 
 from wedgeline.backoff import compute_backoff
 
@@ -59,6 +60,13 @@ def _start_lookup(host: str) -> _Lookup | None:
     if lookup is None or not lookup.thread.is_alive():
         lookup = _lookups[host] = _Lookup(host, lookup.addresses if lookup else [])
     return lookup
+
+
+def wait_for_first_lookup(hosts: Iterable[str]) -> None:
+    """Return when one of `hosts` needs no further wait. The system's resolver limits that time."""
+    lookups = [_start_lookup(host) for host in hosts]
+    while lookups and all(lookup and lookup.is_awaited for lookup in lookups):
+        time.sleep(MIN_POLL_INTERVAL)
 
 
 def resolve_host(host: str) -> list[str]:
