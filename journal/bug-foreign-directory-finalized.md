@@ -1,0 +1,14 @@
+# A receiver finalizes the segments of another cluster's directory (open)
+
+**Found by** an independent reviewer (a model), by reading.
+
+**Symptom.** A receiver that starts on another cluster's directory stores and deletes no record there, but it first does what that
+directory's own receiver would do after a crash: it finalizes open segments and creates the filler file.
+
+**Cause.** Recovery runs before the first contact with the registry, whose id is the only identity of a cluster.
+
+**Not fixed.** Waiting for the registry would stop reads from a receiver that restarts in an outage. The other way is to recover
+without writing, and to recover the open segments again after the first directive. That changes every restart, for a fault that
+loses nothing, and was not attempted.
+
+**Test.** `tests/faults/test_foreign_directory.py`, expected to fail.

@@ -1,0 +1,26 @@
+import shutil
+import signal
+
+import pytest
+
+import wedgeline
+from tests.support import wait_until
+
+
+@pytest.mark.xfail(strict=True, reason="startup finalizes open segments before the registry's id is known")
+@pytest.mark.timeout(300)
+def test_receiver_changes_no_byte_of_a_directory_of_another_cluster(create_cluster):
+    first, second = create_cluster(receiver_count=2), create_cluster(receiver_count=2)
+    with wedgeline.connect(first.config_path) as client, client.create_run("run", None).open_sender() as sender:
+        sender.send_frame(0, b"frame")
+    for cluster in (first, second):
+        cluster.signal_node("receiver-0", signal.SIGKILL)
+    directory = second.directory / "receiver-0"
+    shutil.rmtree(directory)
+    shutil.copytree(first.directory / "receiver-0", directory)
+    for path in directory.glob("*.segment"):  # As a crash leaves it, also if the segment has been finalized.
+        path.write_bytes(path.read_bytes()[:4096])
+    contents = {path.name: path.read_bytes() for path in directory.iterdir()}
+    second.start_node("receiver-0")
+    wait_until(lambda: "cannot sync with the registry" in (second.directory / "logs/receiver-0.log").read_text())
+    assert [path.name for path in directory.iterdir() if path.read_bytes() != contents.get(path.name)] == []

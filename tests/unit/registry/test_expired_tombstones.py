@@ -1,0 +1,22 @@
+import copy
+
+import pytest
+
+from wedgeline.protocol import control
+from wedgeline.protocol.records import Series
+from wedgeline.registry.replicas import orphans
+
+
+@pytest.mark.xfail(strict=True, reason="without the tombstone, nothing proves that the frames were deleted")
+@pytest.mark.timeout(300)
+def test_deleted_frames_that_return_on_an_old_disk_are_deleted_again(harness, admin, run, monkeypatch):
+    monkeypatch.setattr(orphans, "TOMBSTONE_SECONDS", 1.0)
+    harness.restart_coordinator()
+    series, receiver = Series(run.frame_set_id, admin.save_frames(run, range(10))), harness.receivers[0]
+    old_rows = copy.deepcopy(receiver.rows)
+    admin.call(control.DeleteRun(run.run_id, force=True))
+    harness.wait_until(lambda: not harness.active_node.core.machine.state.tombstones)
+    receiver.rows = old_rows
+    receiver.start()
+    harness.advance_time(90)
+    assert harness.list_holders(series, 0) == []
