@@ -297,6 +297,26 @@ def test_restore_that_is_interrupted_on_empty_disks_creates_no_registry(create_c
         assert [run.name for run in client.list_runs(timeout=120)] == ["run"]
 
 
+def test_frames_return_after_every_registry_disk_is_lost_without_a_dump(create_cluster):
+    cluster = create_cluster(receiver_count=2)
+    members = EtcdMembers(cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        with client.create_run("run", None, attachments={"geometry": b"clen"}).open_sender() as sender:
+            sender.send_frames(0, [b"first", b"second"])
+        members.kill(0, 1, 2)
+        for index in range(3):
+            members.wipe(index)
+        members.start(0, 1, 2)
+        assert "either FILE or" in run_cli("registry", "restore", cluster=cluster, expected_status=2).stderr
+        run_cli("registry", "restore", "--without-dump", cluster=cluster)
+        (run,) = wait_until(lambda: client.list_runs(timeout=120))
+        run.finish(timeout=120)
+        assert [frame.payload for frame in run.iter_frames(range(2))] == [b"first", b"second"]
+        assert dict(run.attachments) == {"attachment-1": b"clen"}
+        result = run_cli("registry", "restore", "--without-dump", cluster=cluster, expected_status=1)
+        assert "--force" in result.stderr
+
+
 def test_restore_refuses_a_foreign_dump_and_one_that_lacks_a_record(cluster, shared_cluster, tmp_path):
     path = tmp_path / "registry.dump"
     with wedgeline.connect(cluster.config_path) as client:

@@ -109,3 +109,20 @@ def test_iterator_raises_only_if_a_restore_forgot_a_result_that_it_has_yielded(c
                 next(results)
         else:
             assert [(result.wedge_index, result.payload) for result in results] == [(1, b"after")]
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.xfail(strict=True, reason="attachment names are stored only in the registry")
+def test_recovered_run_keeps_its_image_format(cluster, tmp_path):
+    path = tmp_path / "registry.dump"
+    dump_registry(cluster.config, path, force=False)
+    with wedgeline.connect(cluster.config_path) as client:
+        with client.create_run(
+            "run", None, image_format=wedgeline.ImageFormat((4, 4), "uint16")
+        ).open_sender() as sender:
+            sender.send_frame(0, b"frame")
+        restore_registry(cluster.config, path, force=True)
+        (run,) = wait_until(lambda: client.list_runs(timeout=60))
+        start_attachment = {"start.cbor": run.attachments["attachment-1"]}
+        assert run.reprocess("again", "processor", attachments=start_attachment).image_format is not None
+        assert run.image_format is not None

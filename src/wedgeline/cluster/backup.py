@@ -12,6 +12,7 @@ from wedgeline.config import ClusterConfig
 from wedgeline.errors import PreconditionError
 from wedgeline.registry.dump import (
     count_runs,
+    create_empty_dump,
     decode_dump,
     describe_corruption,
     encode_dump,
@@ -39,10 +40,10 @@ def dump_registry(config: ClusterConfig, path: Path, force: bool) -> str:
     return summary
 
 
-def restore_registry(config: ClusterConfig, path: Path, force: bool, omit_damaged: bool = False) -> str:
-    """Return a sentence that says what was done."""
-    dump = decode_dump(path.read_bytes(), str(path))
-    if omit_damaged:
+def restore_registry(config: ClusterConfig, path: Path | None, force: bool, omit_damaged: bool = False) -> str:
+    """Return a sentence that says what was done. Without `path`, only the id of the registry is restored."""
+    dump = decode_dump(path.read_bytes(), str(path)) if path else None
+    if dump and omit_damaged:
         dump = omit_damaged_records(dump)
     seen_epoch, silent_receivers, registry_ids = evidence = collect_seen_epoch(config)
     if not evidence.is_conclusive:
@@ -50,6 +51,12 @@ def restore_registry(config: ClusterConfig, path: Path, force: bool, omit_damage
             f"{', '.join(receiver.name for receiver in silent_receivers)} do not answer, so the ids that were issued "
             "after the dump are unknown; start them, or remove those that are gone for good from the cluster file"
         )
+    if dump is None:
+        if len(distinct_ids := set(registry_ids.values())) != 1:
+            raise PreconditionError(
+                f"the receivers that answer belong to {len(distinct_ids)} registries, expected 1; check their disks"
+            )
+        dump = create_empty_dump(*distinct_ids)
     validate_dump(dump, str(path), registry_ids)
     credential, nodes = config.load_credential(), config.registry_nodes
     get_report = functools.partial(probes.get_guard_report, include_log=True, timeout=probes.COMMAND_TIMEOUT)
@@ -57,7 +64,7 @@ def restore_registry(config: ClusterConfig, path: Path, force: bool, omit_damage
     if len(reports) == len(nodes) and not any(report.state.log or report.is_rebuilding for report in reports.values()):
         probes.permit_bootstrap(nodes[0], credential, encode_marked_head(dump))
     epoch = asyncio.run(restore_dump(config, dump, seen_epoch, force))
-    summary = f"Restored {path} and raised the epoch to {epoch}. Runs: {count_runs(dump)}."
+    summary = f"Restored {path or 'an empty registry'} and raised the epoch to {epoch}. Runs: {count_runs(dump)}."
     if stale_names := _wait_for_receiver_epochs(config, epoch):
         return f"{summary} {', '.join(stale_names)} have not seen that epoch yet; check that the coordinators run."
     return summary

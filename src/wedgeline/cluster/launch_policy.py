@@ -25,7 +25,8 @@ MAX_FAILURE_COUNT = 3  # After this many launches, the database is taken to be c
 RECOVERY_HINT = "run `wedgeline registry recover`"
 LOST_REGISTRY_REASON = (
     "no registry node has a log, and this cluster was bootstrapped before; restore a data directory, "
-    "run `wedgeline registry restore` with a dump, or create a new cluster with `wedgeline cluster init`"
+    "run `wedgeline registry restore` with a dump or --without-dump, "
+    "or create a new cluster with `wedgeline cluster init`"
 )
 
 

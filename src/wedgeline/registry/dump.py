@@ -47,6 +47,11 @@ def decode_dump(content: bytes, file_name: str) -> Dump:
     return msgspec.msgpack.decode(body, type=Dump)
 
 
+def create_empty_dump(registry_id: str) -> Dump:
+    """Return a dump from before the first run. Its restore adopts all that the receivers and the archive hold."""
+    return {schema.HEAD_KEY: schema.encode_stored(schema.Head(registry_id, Position(), 0, "", None, digest=0))}
+
+
 def count_runs(dump: Dump) -> int:
     prefix = schema.RunRecord.format_key()
     return sum(key.startswith(prefix) for key in dump)
