@@ -7,7 +7,7 @@ pool entered the interpreter after its finalization.
 
 **Fix.** `transport/resolver.py` runs one lookup for each host on a daemon thread, which outlasts the probe. If a later lookup takes over
 0.2 s or fails, the last answer is used. The handshake names the node, so an outdated address cannot reach a wrong one.
-That left `wedgeline status` failing, because one lookup took all of its 5 s. The timeout of `connect` now starts after the first lookup.
+That left `wedgeline status` failing, because one lookup took all of its 5 s. A new client now waits for the first lookup before any timeout starts.
 
 **Cost.** One short-lived thread for each connection to a host name, and none for an address.
 

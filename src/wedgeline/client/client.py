@@ -38,7 +38,6 @@ def connect(cluster_file: str | os.PathLike[str] | None = None, timeout: float =
     """Connect to the cluster that `cluster_file`, or `$WEDGELINE_CLUSTER`, describes."""
     client = Client(load_config(cluster_file))
     try:
-        wait_for_first_lookup(node.host for node in client.config.registry_nodes)  # It may take all of `timeout`.
         client.registry.get_membership(timeout)
     except BaseException:
         client.close()
@@ -52,6 +51,7 @@ class Client:
     def __init__(self, config: ClusterConfig, archive_directory: Path | None = None) -> None:
         self.config = config
         credential = config.load_credential()
+        wait_for_first_lookup(node.host for node in config.registry_nodes)  # It could take all of a call's timeout.
         self.registry = RegistryClient(config.registry_nodes, credential)
         self.records = RecordClient(credential, self.registry.get_membership)
         self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
