@@ -17,3 +17,6 @@ replaced. The scrub also corrects a description that is readable, but has a chan
 
 **Tests.** `tests/integration/test_lost_descriptions.py`, and
 `test_released_frames_stay_readable_after_the_loss_of_the_description` in `tests/faults/test_whole_directories.py`.
+
+**Failed attempt.** The first version read the description even if a file had the name of the directory, and so never
+archived that run. `test_run_whose_directory_is_unusable_stops_no_other_run` showed it.

@@ -103,7 +103,7 @@ class ExportDirectory(ExportLayout):
                 self._write_description(description, staging)
 
         with name_path_in_errors("write to", self.path):
-            if self.has_foreign_files(description) and is_own_directory():
+            if self.path.is_dir() and self.has_foreign_files(description) and is_own_directory():
                 update_file(self.description_path, write_description)
 
     def validate_data_name(self, description: RunDescription) -> None:
