@@ -10,6 +10,7 @@ from collections import defaultdict
 
 from wedgeline.protocol.gaps import get_gap_frames
 
+FINISH_SEEDS = range(500_000_000, 600_000_000)  # These have the races of finishing_races.py.
 # After one of these, the registry may rightly take a sender for dead.
 CONNECTION_FAULT = re.compile("fault: .*(coordinator|partition|cut|connection|store|power|transaction)")
 

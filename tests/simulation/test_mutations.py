@@ -12,10 +12,12 @@ from tests.simulation import (
     replica_mutations,
     stage_mutations,
 )
+from tests.simulation.finishing import FINISH_SEEDS
 from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.world import SimulationError, World
 
 SEED_LIMIT = 2000  # Most mutations are caught within 50 seeds.
+FIRST_SEEDS = {stage_mutations.__name__: FIRST_STAGE_SEED, finishing_mutations.__name__: FINISH_SEEDS.start}
 
 
 @pytest.mark.parametrize(
@@ -81,7 +83,7 @@ def test_mutation_is_caught(monkeypatch, apply_mutation, expected_message):
     monkeypatch.setattr(coordinator, "check_invariants", lambda _: None)
     apply_mutation(monkeypatch)
     other_errors = []  # One bug can show in several ways.
-    first_seed = FIRST_STAGE_SEED if apply_mutation.__module__ == stage_mutations.__name__ else 0
+    first_seed = FIRST_SEEDS.get(apply_mutation.__module__, 0)
     for seed in range(first_seed, first_seed + SEED_LIMIT):
         try:
             world = World(seed)

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.simulation.finishing import FINISH_SEEDS
 from tests.simulation.restore import Operator
 from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.worker import Reader
@@ -85,6 +86,15 @@ def test_stages_keep_the_promises_and_their_rules_are_covered():
     for seed in range(FIRST_STAGE_SEED, FIRST_STAGE_SEED + 60):
         coverage.update(World(seed).run())
     assert [event for event in EXPECTED_STAGE_EVENTS if not coverage[event]] == []
+
+
+def test_runs_end_only_on_evidence():
+    coverage = Counter()
+    for seed in FINISH_SEEDS[:60]:
+        coverage.update(World(seed).run())
+    assert coverage["fault: race, lose record of complete run"]
+    assert coverage["fault: race, pause senders"]
+    assert coverage["fault: race, quarantine unreported frame"]
 
 
 def test_stage_that_returns_from_the_archive_first_is_blocked_by_a_gap_of_its_parent():

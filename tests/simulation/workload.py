@@ -4,6 +4,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from tests.simulation import records
+from tests.simulation.finishing import FINISH_SEEDS
 from tests.simulation.sender import Sender, create_row
 from tests.simulation.worker import PROCESSOR, Reader
 from wedgeline.errors import InvalidRequestError, PreconditionError, RunNotFoundError, UnavailableError
@@ -53,7 +54,7 @@ class User(Reader):
         self.is_done = True
 
     def _finish_run(self, run):
-        if self.scheduler.draw_chance(0.35):
+        if self.scheduler.draw_chance(0.7 if self.world.seed in FINISH_SEEDS else 0.35):
             yield self.random.uniform(0, 3)
             self.record_event("user: finish during ingest")
         else:

@@ -3,6 +3,8 @@
 from tests.simulation.archive import Archive
 from tests.simulation.audit import Auditor
 from tests.simulation.coordinator import Coordinator
+from tests.simulation.finishing import FINISH_SEEDS
+from tests.simulation.finishing_races import FinishRaceInjector
 from tests.simulation.history import History
 from tests.simulation.network import Network
 from tests.simulation.races import RaceInjector
@@ -67,7 +69,7 @@ class World:
         reader.start_task(reader.poll_runs())
         self.users = [User(self, f"user-{index}") for index in range(choose([1, 1, 1, 2]))]
         self.archive.start_archivers()
-        RaceInjector(self)
+        (FinishRaceInjector if seed in FINISH_SEEDS else RaceInjector)(self)
         Auditor(self, "auditor")
 
     def run(self):

@@ -319,6 +319,22 @@ def test_failed_frames_that_are_buffered_again_are_pending_and_not_excluded(harn
         admin.finish_run(run, 8)
 
 
+def test_repeated_finish_excludes_the_unsent_frames_of_a_later_partition(harness, admin):
+    run = admin.create_run(on_gap="exclude")
+    for index, excluded_frames in enumerate(([(2, 2)], [(2, 3)])):
+        sender, session_id = start_sender(harness, run, [index, index + 4], index + 5, Partition(index, 2))
+        sender.report_frames(session_id, is_final=True)
+        sender.finish_run(run, 6)
+        assert [(gap.first_frame, gap.last_frame) for gap in admin.get_status(run).excluded_frames] == excluded_frames
+
+
+def test_reported_gaps_concern_only_the_partition_of_their_sender(harness, admin):
+    run = admin.create_run(on_gap="exclude")
+    sender, session_id = start_sender(harness, run, [], 0, Partition(0, 2))
+    sender.report_frames(session_id, failures=create_failures(range(4)), is_final=True)
+    assert [(gap.first_frame, gap.last_frame) for gap in admin.get_status(run).excluded_frames] == [(0, 0), (2, 2)]
+
+
 def test_request_of_an_idle_sender_is_never_parked(harness, admin, run):
     sender, session_id = start_sender(harness, run, range(5), 5)
     with pytest.raises(UnavailableError, match="cannot open a sender session yet"):

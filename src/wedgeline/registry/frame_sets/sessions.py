@@ -261,12 +261,12 @@ class Sessions:
         frame_set = self._state.frame_sets.get(request.frame_set_id)
         if frame_set is None:
             return None
-        failures = self._normalize_failures(request.failures)
         records = [
             record
             for record in frame_set.sessions.values()
             if record.session_id == request.session_id or record.request_key == request.next_request_key
         ]
+        failures = self._normalize_failures(request.failures, records[0].partition) if records else []
         for record in records:
             if record.sender_state != SenderState.CLOSED:
                 self._seal_for_sender(record.session_id, request)
@@ -318,7 +318,7 @@ class Sessions:
         if reported_rows is None:
             return INVENTORY_TOPIC
         rows = self._select_new_rows(session, reported_rows)
-        failures = self._normalize_failures(request.failures)
+        failures = self._normalize_failures(request.failures, record.partition)
         retried_frames = decode_bitmap(request.retried_frames) if request.retried_frames else BitMap()
         self._fix_stripe_size(session.frame_set, request.stripe_size)
         if len(rows) < len(reported_rows):
@@ -408,10 +408,12 @@ class Sessions:
         return select_rows(rows, numbers - self._state.locations.required.get(session.series, BitMap()))
 
     @staticmethod
-    def _normalize_failures(failures: list[control.FailedFrames]) -> list[control.FailedFrames]:
+    def _normalize_failures(failures: list[control.FailedFrames], partition: Partition) -> list[control.FailedFrames]:
+        """A sender speaks only for its own `partition`. Another sender may still save the other frames."""
         normalized = []
         for failure in failures:
-            if frames := decode_bitmap(failure.frames) & bitmaps.create_range(0, limits.MAX_FRAME_COUNT):
+            frames = decode_bitmap(failure.frames) & bitmaps.create_range(0, limits.MAX_FRAME_COUNT)
+            if frames := bitmaps.select_partition(frames, partition):
                 normalized.append(control.FailedFrames(bitmaps.serialize_bitmap(frames), failure.reason))
         size = sum(len(failure.frames) + len(failure.reason.encode()) for failure in normalized)
         limits.validate_range("the size of the failures in a report", size, 0, MAX_REPORT_FAILURE_SIZE)

@@ -29,7 +29,7 @@ from wedgeline.registry.model.frame_set import MAX_REASON_COUNT, UNREPORTED_REAS
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.scheduler import Scheduler
-from wedgeline.registry.schema import ExclusionRecord, PendingFinish
+from wedgeline.registry.schema import ExclusionRecord
 from wedgeline.registry.state import State
 
 OTHER_REASON = "excluded"  # Replaces a new reason once a run has `MAX_REASON_COUNT` of them.
@@ -103,14 +103,14 @@ class Excluder:
             for reason, frames in frame_set.failures.items():
                 self._exclude_gaps(run, frames, reason)
 
-    def exclude_unsent_frames(self, frame_set: FrameSet, numbers: BitMap, finish: PendingFinish) -> None:
+    def exclude_unsent_frames(self, frame_set: FrameSet, numbers: BitMap, stopped_early: bool) -> None:
         """Call before the frame count is stored, so that a finished run never lacks these exclusions.
 
         `numbers` are those below the frame count, without the frames of which a receiver has a copy.
         """
         for run in self._list_excluding_runs(frame_set):
             frames = numbers - frame_set.select_pending_frames(numbers)
-            if not finish.stopped_early:
+            if not stopped_early:
                 first_session_id = self._state.head.recovery_epoch << ID_COUNTER_BITS
                 frames = partitions.select_closed_partitions(frame_set, frames, first_session_id)
             self._exclude_gaps(run, frames, UNREPORTED_REASON)

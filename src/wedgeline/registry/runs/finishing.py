@@ -75,6 +75,8 @@ class Finisher:
                 self._state.batches.put_record(record)
             if request.force:
                 self._abandon_frames(frame_set)
+            if not self._sessions.awaits_adoption(frame_set):  # Further senders may have closed since the first finish.
+                self._exclude_unsent_frames(frame_set, record.frame_count, request.stopped_early)
             return self._await_abandonment(frame_set, request)
         owner = self._state.runs[min(frame_set.run_ids)]
         if run is not owner:
@@ -182,6 +184,10 @@ class Finisher:
             self._sessions.start_sealing(self._sessions.active[record.session_id])
         return Topic(TopicKind.FINISH, frame_set.frame_set_id)
 
+    def _exclude_unsent_frames(self, frame_set: FrameSet, frame_count: int, stopped_early: bool) -> None:
+        numbers = bitmaps.create_range(0, frame_count) - self._find_stored_frames(frame_set)
+        self._excluder.exclude_unsent_frames(frame_set, numbers, stopped_early)
+
     def _fix_frame_count(
         self, frame_set: FrameSet, finish: PendingFinish, reason: str | None, abandons_partitions: bool
     ) -> None:
@@ -204,7 +210,7 @@ class Finisher:
                 or (record.abandoned_epoch > 0 and self._sessions.has_two_absent_domains())
             )
             record.is_frame_count_uncertain = may_lack_last_frames and not has_expected_count
-        self._excluder.exclude_unsent_frames(frame_set, bitmaps.create_range(0, frame_count) - stored_frames, finish)
+        self._exclude_unsent_frames(frame_set, frame_count, finish.stopped_early)
         has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
         record.expects_partitions = has_unclosed_partition and not abandons_partitions
         record.frame_count = frame_count
