@@ -88,7 +88,9 @@ class Sender(Process):
         if (
             archive.are_workers_absent and self is self.world.senders[0]
         ):  # Its next frame needs the space of the others.
-            while self._core.has_work or archive.has_stored_frames([self]):
+            # A wedge with a lost frame is released only after a repeat, which needs this sender's partition.
+            frame_set = self.history.frame_sets[self.run.frame_set_id]
+            while self._core.has_work or (archive.has_stored_frames([self]) and not frame_set.has_archive_loss):
                 yield IDLE_TICK_INTERVAL
             self.record_event("check: frames of an open sender released without a worker")
         self._intake.post_event(events.FlushRequested(None, is_final=True))
