@@ -9,6 +9,7 @@ still held the run after 30 s, it began a new chain at image 0.
 **Fix.** A chain without a start message that reaches no further than the one before may consist of repeats, so the earlier one is tried
 first. Only the oldest run of each part counts, and no stage. A held run gets a continuation at the first buffered image, and is finished at
 that image by whichever gateway finishes it.
+If the detectors of several endpoints each have an open run with those ids, the images join one only if they contradict the others.
 
 **Cost.** One more listing of the runs at a finish without an end message.
 

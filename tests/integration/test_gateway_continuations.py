@@ -8,6 +8,7 @@ import signal
 from datetime import datetime, timedelta
 
 import h5py
+import pytest
 
 from tests.integration.test_gateway import detector, start_gateway, wait_for_saved_frames  # noqa: F401
 from tests.integration.test_gateway_writer import serve_gateway
@@ -43,6 +44,29 @@ def test_series_resumes_in_its_own_run_after_a_repeated_image(start_gateway, det
     detector.send_messages(*map(series.encode_image, range(10, 30)), series.encode_end())
     gateway.wait_for_events("run_finished")
     assert_images(run, series, range(30))
+
+
+@pytest.mark.parametrize(("has_dates", "expected_counts"), [(True, [10, 5]), (False, [5, 5, 5])])
+def test_restart_does_not_mix_two_detectors_with_equal_ids(start_gateway, detector, client, has_dates, expected_counts):
+    series_id, overrides = secrets.randbits(40), {} if has_dates else {"series_date": None}
+    first, second = (create_series(10, series_id=series_id, series_unique_id=None, seed=seed) for seed in (1, 2))
+
+    def get_saved_counts():
+        return [run.get_status().saved_frame_count for run in gateway.list_runs(client)]
+
+    with Detector() as other:
+        gateway = start_gateway(other.endpoint)
+        for run_count, (source, series) in enumerate([(detector, first), (other, second)], 1):
+            source.send_messages(series.encode_start(), *(series.encode_image(n, **overrides) for n in range(5)))
+            wait_until(lambda run_count=run_count: get_saved_counts() == [5] * run_count)
+        gateway.kill()
+        wait_until(lambda: not any(run.get_status().sender_count for run in gateway.list_runs(client)))
+        gateway = start_gateway(other.endpoint, prefix=gateway.prefix)
+        detector.send_messages(*(first.encode_image(n, **overrides) for n in range(5, 10)), b"malformed")
+        gateway.wait_for_events("rejected_message")
+        gateway.stop()
+    wait_until(lambda: sum(get_saved_counts()) == 15)
+    assert get_saved_counts() == expected_counts
 
 
 def test_copy_of_a_run_does_not_take_its_images(start_gateway, detector, client):
@@ -84,18 +108,19 @@ def test_images_of_a_run_that_another_sender_holds_go_to_a_continuation(client, 
 
 
 def test_start_message_that_arrives_after_the_run_was_created_is_not_lost(start_gateway, detector, client):
-    series = create_series(50, shape=(256, 256), compression=None)  # 131 kB each.
+    series = create_series(28, shape=(256, 256), compression=None)  # 131 kB each, and all fit.
+    start = series.encode_start(pixel_mask=None)
     with Detector() as other:
         gateway = start_gateway(other.endpoint, "--buffer", "4MiB")
-        detector.send_images(series, range(0, 50, 2))  # They take more than three quarters of the buffer.
+        detector.send_images(series, range(25))  # They take more than three quarters of the buffer.
         run = wait_for_saved_frames(gateway, client, 25)
-        other.send_series(series, range(1, 50, 2))
+        other.send_messages(start, *map(series.encode_image, range(25, 28)), series.encode_end())
         gateway.wait_for_events("run_finished")
     assert [run.name for run in gateway.list_runs(client)] == [run.name, f"{run.name}-with-start"]
     run = client.get_run(f"{run.name}-with-start")
-    assert_images(run, series, range(50))
-    assert run.attachments[START_ATTACHMENT] == series.encode_start()
-    assert run.get_status().frame_count == 50
+    assert_images(run, series, range(28))
+    assert run.attachments[START_ATTACHMENT] == start
+    assert run.get_status().frame_count == 28
 
 
 def test_continuation_is_exported_with_its_own_angle_and_time(

@@ -62,7 +62,8 @@ def find_earlier_runs(
 ) -> list[Run]:
     """Return the chain of runs that the images continue, or no run if they contradict it or a part of it was deleted.
 
-    That is the newest chain with the ids `key`, unless it can consist of repeated images of the one before.
+    That is the newest chain with the ids `key`, unless it can consist of repeated images of the one before, or the
+    detectors of several endpoints each have an open one.
     """
     runs = [run for run in list_gateway_runs(client) if get_series_key(run) == key and run.info.parent_run_id is None]
     # Every detector counts `series_id` from 1, so only a unique id identifies a series on another endpoint.
@@ -70,9 +71,13 @@ def find_earlier_runs(
     chains: dict[object, list[Run]] = {}  # By their newest run, in descending order.
     for run in reversed(runs):
         chains.setdefault(run.metadata.get("chain_id"), []).insert(0, run)
+    if len(open_chains := _list_open_chains(list(chains.values())[: len(set(settings.endpoints))])) > 1:
+        images = list_images()
+        matches = [chain for chain in open_chains if images and all(is_same_series(run, images) for run in chain)]
+        return matches[0] if len(matches) == 1 else []
     candidates: list[list[Run]] = []  # Oldest first.
     for chain in chains.values():
-        if [run.metadata.get("part") for run in chain] != list(range(1, len(chain) + 1)):
+        if not _has_all_parts(chain):
             break
         if candidates and _get_image_extent(chain) < max(map(_get_image_extent, candidates)):
             break
@@ -81,6 +86,21 @@ def find_earlier_runs(
             break
     images = list_images() if candidates else []
     return next((chain for chain in candidates if not images or all(is_same_series(run, images) for run in chain)), [])
+
+
+def _has_all_parts(chain: list[Run]) -> bool:
+    return [run.metadata.get("part") for run in chain] == list(range(1, len(chain) + 1))
+
+
+def _list_open_chains(chains: list[list[Run]]) -> list[list[Run]]:
+    """Return those of `chains` that have a start message and an unfinished run."""
+    return [
+        chain
+        for chain in chains
+        if _has_all_parts(chain)
+        and chain[0].metadata.get("start_message") != "missing"
+        and not chain[-1].get_status(0, NO_TIMEOUT).is_finished
+    ]
 
 
 def _get_image_extent(chain: list[Run]) -> int:
