@@ -14,7 +14,7 @@ import wedgeline
 from tests.support import get_leader_name, wait_until
 from wedgeline.errors import RunNotFoundError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control
-from wedgeline.protocol.codec import encode_value
+from wedgeline.protocol.codec import PREFIX_SIZE, add_prefix, encode_value
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import ObjectPointer, pack_rows
@@ -221,7 +221,7 @@ def test_rollback_halts_every_coordinator_until_the_epoch_is_raised(cluster, reg
 def test_invalid_bytes_and_a_reader_that_never_reads_affect_nobody_else(cluster, registry):
     run_id = create_run(registry, 100_000)
     name = get_leader_name(cluster, "coordinator")
-    for data in (b"\xff\xff\xff\xff", b"\x03\x00\x00\x00\xc1\xc1\xc1"):
+    for data in (b"\xff" * PREFIX_SIZE, b"\xff" * 4 + bytes(PREFIX_SIZE - 4), add_prefix(b"\xc1\xc1\xc1")):
         with connect_to_coordinator(cluster, name) as connection, pytest.raises(ConnectionError):
             connection.socket.sendall(data)
             connection.receive_message(control.answer_decoder)
