@@ -148,7 +148,7 @@ def _format_finish_command(run: RunStatus) -> str:
 def check_sealing(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     if run.sealing_receivers is None or not storage.is_confirmed:
         return
-    remedy = f"some need a second copy; {describe_storage_remedy(storage)}"
+    remedy = f"some need a second readable copy; check the disks for read errors, or {describe_storage_remedy(storage)}"
     if names := run.sealing_receivers:
         remedy = (
             f"they may be on {format_list(names)}; restart the receiver, "

@@ -161,6 +161,9 @@ class FrameLedger:
     def create_report(
         self, session_id: int, stripe_size: int | None, is_final: bool, buffered_frames: BitMap | None = None
     ) -> control.ReportFrames:
+        if buffered_frames and self._unreported_gaps:  # A refused repeat is no gap while the original may be saved.
+            gaps = {reason: numbers - buffered_frames for reason, numbers in self._unreported_gaps.items()}
+            self._unreported_gaps = defaultdict(BitMap, {reason: gaps[reason] for reason in gaps if gaps[reason]})
         table = self.get_unreported_table()
         self._in_flight_change_count = self.change_count if len(table) == len(self._unreported_table) else None
         return control.ReportFrames(

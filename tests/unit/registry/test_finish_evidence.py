@@ -7,7 +7,7 @@ from pyroaring import BitMap
 from tests.unit.registry.harness import create_rows
 from tests.unit.registry.test_forgotten_frames import recover_from
 from wedgeline.cli.status import get_exit_status
-from wedgeline.errors import InvalidRequestError, SessionSealedError, UnavailableError
+from wedgeline.errors import InvalidRequestError, PreconditionError, SessionSealedError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import Series, decode_bitmap, pack_rows
@@ -333,6 +333,15 @@ def test_reported_gaps_concern_only_the_partition_of_their_sender(harness, admin
     sender, session_id = start_sender(harness, run, [], 0, Partition(0, 2))
     sender.report_frames(session_id, failures=create_failures(range(4)), is_final=True)
     assert [(gap.first_frame, gap.last_frame) for gap in admin.get_status(run).excluded_frames] == [(0, 0), (2, 2)]
+
+
+def test_run_whose_sender_has_buffered_frames_is_not_deleted_without_force(harness, admin):
+    run = admin.create_run(processor=None)
+    sender, session_id = start_sender(harness, run, [], 5)
+    finish_during_send(harness, admin, run, sender, session_id)
+    contents = control.RunContents(BitMap().serialize(), BitMap().serialize(), [])
+    with pytest.raises(PreconditionError, match="open sender"):
+        admin.wait_for_reply(control.DeleteRun(run.run_id, False, contents))
 
 
 def test_request_of_an_idle_sender_is_never_parked(harness, admin, run):

@@ -61,6 +61,14 @@ def test_abort_tells_the_registry_every_outcome():
     assert (request.frame_extent, [list(decode_bitmap(gaps.frames)) for gaps in request.failures]) == (6, [[5]])
 
 
+def test_refused_repeat_is_no_gap_while_its_original_is_in_flight():
+    harness = Harness()
+    harness.send_frame(4)
+    harness.handle_event(events.FramesFailed(BitMap([4, 5]), errors.FrameRefusedError("the buffer is full")))
+    harness.advance_time(1)
+    assert [list(decode_bitmap(gaps.frames)) for gaps in harness.requests[0].failures] == [[5]]
+
+
 def test_report_names_the_gaps_that_are_buffered_again():
     harness = Harness()
     harness.handle_event(events.GapsReported(BitMap([3, 4]), "late"))

@@ -68,7 +68,7 @@ class LastCopyGuard:
             return "its archive files await adoption since the registry was restored; start `wedgeline archive`"
         if frames := find_possible_conflicts(self._state, frame_set):
             return f"the receivers may hold a second version of frames {format_numbers(frames)}; see `wedgeline status`"
-        if frame_set.active_sessions:
+        if frame_set.active_sessions or (frame_set.awaited_sessions and not frame_set.is_closed):
             return "it has an open sender, whose frames may be unreported; close it"
         names = [receiver.info.name for receiver in self._state.locations.list_absent_receivers()]
         if names and self._sealer.may_have_unreported_frames(frame_set):

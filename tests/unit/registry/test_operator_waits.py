@@ -1,0 +1,82 @@
+"""Three waits that end only with an operator's command, because ending them unasked could break another promise.
+
+Each has a test of the conflict or of the command that status names, and an expected failure for the wait itself.
+"""
+
+import pytest
+
+from tests.unit.registry.test_finish_evidence import LONG_WAIT, complete_run, start_sender
+from wedgeline.protocol import control
+from wedgeline.protocol.placement import Partition
+from wedgeline.protocol.records import Series
+
+pytestmark = pytest.mark.timeout(120)
+
+
+def finish_with_crashed_partition(harness, admin, run):
+    start_sender(harness, run, [1, 3], 4, Partition(1, 2))[0].disconnect()
+    sender, session_id = start_sender(harness, run, [0, 2], 3, Partition(0, 2))
+    sender.report_frames(session_id, is_final=True)
+    admin.finish_run(run)
+    harness.advance_time(LONG_WAIT)
+
+
+def test_restarted_partition_can_save_frames_past_all_earlier_ones(harness, admin, run):
+    finish_with_crashed_partition(harness, admin, run)
+    sender, session_id = start_sender(harness, run, [5], 6, Partition(1, 2))
+    sender.report_frames(session_id, is_final=True)
+    harness.wait_until(lambda: admin.get_status(run).frame_count == 6)
+
+
+@pytest.mark.xfail(strict=True, reason="a crashed partition may be restarted with further frames")
+def test_short_last_wedge_of_a_crashed_partition_is_granted_without_an_operator(harness, admin, run):
+    finish_with_crashed_partition(harness, admin, run)
+    assert isinstance(admin.claim_wedge(), control.Grant)
+
+
+def finish_with_two_uncertain_domains(harness, admin, run, is_rolled_back):
+    """With `is_rolled_back`, frame 5 was acknowledged. The registry gets the same messages either way."""
+    sender, session_id = start_sender(harness, run, range(5), 5)
+    harness.advance_time(1)
+    harness.receivers[1].stop()
+    harness.receivers[2].stop()
+    if is_rolled_back:
+        harness.store_frames(run, session_id, [5], holders=[2])
+    harness.receivers[1].start()
+    sender.disconnect()
+    admin.send(control.FinishRun(run.run_id, None))
+    harness.advance_time(LONG_WAIT)
+
+
+def test_receiver_that_is_down_can_hold_the_last_copy_of_an_acknowledged_frame(harness, admin, run):
+    finish_with_two_uncertain_domains(harness, admin, run, is_rolled_back=True)
+    assert "`wedgeline drain receiver-2 --dead`" in admin.get_status(run).summary
+    harness.receivers[2].start()
+    harness.wait_until(lambda: admin.get_status(run).frame_count == 6)
+
+
+@pytest.mark.xfail(strict=True, reason="a restart cannot be told from a disk that was rolled back")
+def test_run_finishes_without_an_operator_while_one_receiver_is_down_and_another_has_restarted(harness, admin, run):
+    finish_with_two_uncertain_domains(harness, admin, run, is_rolled_back=False)
+    assert admin.get_status(run).is_finished
+
+
+def lose_result(harness, admin, run):
+    complete_run(admin, run)
+    for receiver in harness.receivers:
+        receiver.rows.pop(Series(run.run_id, run.run_id >> 32), None)
+    harness.wait_until(lambda: admin.get_status(run).lost_result_count)
+
+
+def test_reprocessed_run_replaces_a_lost_result(harness, admin, run):
+    lose_result(harness, admin, run)
+    assert "`wedgeline run reprocess run NEW`" in admin.get_status(run).summary
+    successor = admin.create_run("new", source=run)
+    admin.complete_wedges()
+    assert (admin.get_status(successor).is_complete, admin.get_status(run).is_complete) == (True, False)
+
+
+@pytest.mark.xfail(strict=True, reason="a second computation could differ from the result that readers have seen")
+def test_wedge_of_a_lost_result_is_granted_without_an_operator(harness, admin, run):
+    lose_result(harness, admin, run)
+    assert isinstance(admin.claim_wedge(wait_seconds=30), control.Grant)
