@@ -25,7 +25,7 @@ from wedgeline.gateway import link
 from wedgeline.gateway.buffer import ImagePayload
 from wedgeline.gateway.messages import Event, ImagesReceived, StartReceived, get_series_date
 from wedgeline.gateway.source import create_source, drain_sources
-from wedgeline.observability import configure_logging
+from wedgeline.observability import configure_logging, flush_log
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import Membership, ReceiverState
@@ -161,10 +161,10 @@ class Reader:
                         raise message.to_error()
         except CONNECTION_ERRORS as error:
             if self._is_stopping and not self._images:
-                os._exit(0)
+                _exit_process(0)
             fields = {"event": "leader_lost", "endpoint": self._source.endpoint, "error": describe_error(error)}
             logger.error("the link to the leading gateway ended", extra=fields | {"frame_count": len(self._images)})
-            os._exit(1)
+            _exit_process(1)
 
     def _offer_events(self, events: list[Event], may_wait: bool) -> bool:
         offer = link.Offer(list(map(self._convert_event, events)), may_wait)
@@ -195,9 +195,14 @@ class Reader:
         return link.ImageReference(key, len(payload), compute_checksum(payload), memory_size, get_series_date(payload))
 
 
+def _exit_process(status: int) -> NoReturn:
+    flush_log()
+    os._exit(status)
+
+
 def _exit_after_failure(failure: threading.ExceptHookArgs) -> NoReturn:
     logger.error("a thread of the reader failed", exc_info=failure.exc_value)
-    os._exit(1)
+    _exit_process(1)
 
 
 def _exit_with_parent() -> NoReturn:
@@ -213,4 +218,4 @@ if __name__ == "__main__":
     _reader = Reader(sys.argv[1], _credential, link.Link(socket.socket(fileno=int(sys.argv[2]))))
     signal.signal(signal.SIGTERM, _reader.stop)
     _reader.serve()
-    os._exit(0)
+    _exit_process(0)
