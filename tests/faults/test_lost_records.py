@@ -1,5 +1,6 @@
 """Damage stays local: whatever has a surviving copy is readable after other records have lost all of theirs."""
 
+import contextlib
 import re
 import signal
 
@@ -106,9 +107,9 @@ def test_archive_keeps_the_results_of_a_deleted_run_that_a_restore_brings_back(c
         assert not find_paths(tmp_path, "*.superseded-*")
 
 
-@pytest.mark.usefixtures("default_registry_timeout")
-@pytest.mark.parametrize("is_other_receiver_down", [False, True])
-def test_iterator_that_finds_a_loss_yields_the_intact_records_first(create_cluster, is_other_receiver_down):
+@contextlib.contextmanager
+def create_run_with_unnoticed_losses(create_cluster, is_other_receiver_down):
+    """Frame 1 and the result of wedge 1 are corrupt on both receivers."""
     cluster = create_cluster(receiver_count=2)
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", "processor", wedge_size=2)
@@ -127,16 +128,32 @@ def test_iterator_that_finds_a_loss_yields_the_intact_records_first(create_clust
         wait_until(lambda: sum(receiver.is_up for receiver in client.get_status().receivers) == 2)
         corrupt_every_copy(cluster, create_payload(1))
         corrupt_every_copy(cluster, b"<result 1>")
+        yield run
 
-        def list_records(iterator, message):
-            payloads = []
-            with pytest.raises(wedgeline.UnavailableError, match=message):
-                payloads.extend(record.payload for record in iterator)
-            return payloads
 
-        frames = list_records(run.iter_frames(range(8), timeout=8), "frame 1 of run")
+def list_payloads_before_error(iterator, message):
+    payloads = []
+    with pytest.raises(wedgeline.UnavailableError, match=message):
+        payloads.extend(record.payload for record in iterator)
+    return payloads
+
+
+@pytest.mark.usefixtures("default_registry_timeout")
+@pytest.mark.parametrize("is_other_receiver_down", [False, True])
+def test_iterator_that_finds_a_loss_yields_the_intact_records_first(create_cluster, is_other_receiver_down):
+    with create_run_with_unnoticed_losses(create_cluster, is_other_receiver_down) as run:
+        frames = list_payloads_before_error(run.iter_frames(range(8), timeout=8), "frame 1 of run")
         assert frames == [create_payload(number) for number in range(8) if number != 1]
         if is_other_receiver_down:  # It might return with the result, which a later cursor would then skip.
-            assert list_records(run.iter_results(after=0, timeout=8), "object") == [b"<result 0>"]
-        results = list_records(run.iter_results(None if is_other_receiver_down else 0, timeout=8), "wedges 1 ")
-        assert results == [b"<result 0>", b"<result 2>", b"<result 3>"]
+            assert list_payloads_before_error(run.iter_results(timeout=8), "object") == [b"<result 0>"]
+        else:
+            results = list_payloads_before_error(run.iter_results(timeout=8), "wedges 1 ")
+            assert results == [b"<result 0>", b"<result 2>", b"<result 3>"]
+
+
+@pytest.mark.xfail(strict=True, reason="the registry cannot prove that the receiver which is down lacks the result")
+@pytest.mark.timeout(180)
+@pytest.mark.usefixtures("default_registry_timeout")
+def test_results_after_a_lost_one_are_yielded_while_an_unrelated_receiver_is_down(create_cluster):
+    with create_run_with_unnoticed_losses(create_cluster, True) as run:
+        assert len(list_payloads_before_error(run.iter_results(timeout=4), None)) == 3

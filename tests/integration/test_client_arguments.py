@@ -1,5 +1,6 @@
 """A malformed argument raises `InvalidRequestError`, and NumPy integers work like Python's."""
 
+import ctypes
 import math
 import subprocess
 import sys
@@ -111,6 +112,13 @@ def test_numpy_integers_and_infinite_timeouts_work(client):
     assert run.wait_until_complete(math.inf).is_complete
     assert run.get_status(np.uint8(255), timeout=math.inf).is_complete
     assert [result.cursor for result in run.iter_results(np.uint8(1), timeout=math.inf)] == [2]
+
+
+def test_send_frames_takes_a_ctypes_array(client):
+    run = client.create_run("ctypes-frames", None)
+    with run.open_sender() as sender:
+        sender.send_frames(0, (ctypes.c_uint8 * 2 * 2)((1, 2), (3, 4)))
+    assert [frame.payload for frame in run.iter_frames(range(2))] == [b"\1\2", b"\3\4"]
 
 
 def test_stored_metadata_beyond_the_depth_limit_blocks_no_command(cluster):

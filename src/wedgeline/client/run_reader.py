@@ -172,12 +172,12 @@ class RunReader:
     ) -> Iterator[Result]:
         """Yield the results after the cursor `after`, in commit order. With `follow`, until the run is drained.
 
-        Lost results raise `UnavailableError` only after all the others. One that a receiver may still bring back
-        raises at once if `after` or `follow` is given, because a caller that resumed at a later cursor would miss it.
+        Results that are lost for good raise `UnavailableError` only after all the others. One that a receiver may
+        still bring back raises at once, because a caller that resumed at a later cursor would miss it.
         """
-        lost_count, archive_error, skipped_wedges = 0, None, BitMap()
+        lost_count, archive_error = 0, None
         for page in self._iter_result_pages(0 if after is None else after, follow, timeout):
-            readable_entries = [e for e in page.results if not e.is_lost and e.wedge_index not in skipped_wedges]
+            readable_entries = [entry for entry in page.results if not entry.is_lost]
             lost_count += page.lost_count + len(page.results) - len(readable_entries)
             while readable_entries:
                 read_count = 0
@@ -189,26 +189,22 @@ class RunReader:
                     if not error.directory_ids:  # The archive is not mounted here, so nothing is known to be lost.
                         raise
                     archive_error, read_count = archive_error or error, read_count + 1
-                except UnavailableError as error:
-                    wedge_index = readable_entries[read_count].wedge_index
-                    lost_wedges = BitMap(self._get_status_after(error, timeout).lost_result_wedges)
-                    if wedge_index not in lost_wedges:
+                except UnavailableError:
+                    if not self._is_result_lost(readable_entries[read_count].wedge_index, timeout):
                         raise
-                    if after is None and not follow:
-                        skipped_wedges |= lost_wedges
-                    elif any(entry.is_lost for entry in self._list_wedge_results(wedge_index, timeout)):
-                        skipped_wedges.add(wedge_index)
-                    else:
-                        raise
-                    remaining = [e for e in readable_entries[read_count:] if e.wedge_index not in skipped_wedges]
-                    lost_count += len(readable_entries) - read_count - len(remaining)
-                    readable_entries[read_count:] = remaining
+                    lost_count, read_count = lost_count + 1, read_count + 1
                 del readable_entries[:read_count]
         if archive_error:
             raise archive_error
         if lost_count:
-            lost_wedges = skipped_wedges | BitMap(self.get_status(100, timeout).lost_result_wedges)
-            raise UnavailableError(self._describe_lost_results(lost_wedges))
+            raise UnavailableError(self._describe_lost_results(self.get_status(100, timeout).lost_result_wedges))
+
+    def _is_result_lost(self, wedge_index: int, timeout: float) -> bool:
+        """The read that has just failed may have been the first to find the loss."""
+        with contextlib.suppress(UnavailableError):
+            entries = self._list_wedge_results(wedge_index, min(convert_timeout(timeout), LOSS_QUERY_TIMEOUT))
+            return any(entry.is_lost for entry in entries)
+        return False
 
     def _describe_lost_results(self, wedge_indexes: Iterable[int]) -> str:
         return (

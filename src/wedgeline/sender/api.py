@@ -147,7 +147,8 @@ class Sender:
     ) -> MutableSequence[Future[None]]:
         """Queue consecutive frames, and return their futures. A list of `bytes` costs no Python call for each frame."""
         first_frame = convert_to_integer("first_frame", first_frame)
-        validate_type("payloads", payloads, Iterable)
+        if not hasattr(payloads, "__getitem__"):  # A ctypes array is iterable only through that.
+            validate_type("payloads", payloads, Iterable)
         if not isinstance(payloads, list | tuple):  # An iterator may be slow, or may reuse one buffer.
             return [self.send_frame(number, payload, copy) for number, payload in enumerate(payloads, first_frame)]
         futures, index = FutureList(), 0
