@@ -111,8 +111,8 @@ def read_without_awaiting_reports(monkeypatch):
 def exclude_without_revoking(monkeypatch):
     reset_wedges = Scheduler.reset_wedges
 
-    def reset_unleased_wedges(self, run, wedge_indexes, skipped, reason):
-        reset_wedges(self, run, wedge_indexes - (run.leased - skipped), skipped, reason)
+    def reset_unleased_wedges(self, run, wedge_indexes, reason):
+        reset_wedges(self, run, wedge_indexes - run.leased, reason)
 
     monkeypatch.setattr(Scheduler, "reset_wedges", reset_unleased_wedges)
 

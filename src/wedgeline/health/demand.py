@@ -1,7 +1,9 @@
 """Whether the workers of a run keep up, and how many it needs."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable
+from functools import cached_property
+from typing import NamedTuple
 
 from wedgeline.health.history import OVERLOAD_FACTOR, RECENT_SECONDS, RunHistory
 from wedgeline.protocol.status import RunStatus, Trend
@@ -15,8 +17,38 @@ def is_read_bound(run: RunStatus) -> bool:
     return run.read_share is not None and run.read_share >= READ_BOUND_SHARE
 
 
-def estimate_demand(run: RunStatus, history: RunHistory, sharing_histories: Sequence[RunHistory]) -> None:
-    """Set the trend and the worker counts of `run`. `sharing_histories` are of all runs that share its workers."""
+class Load(NamedTuple):
+    arrival_load: float  # The workers that the arriving wedges occupy.
+    clearing_load: float  # The workers that would clear the queues in time.
+
+
+class SharedLoad:
+    """The load of all runs that share their workers. It is summed once, however many of them a status describes."""
+
+    def __init__(self, histories: Iterable[RunHistory]) -> None:
+        self._histories = list(histories)
+
+    @cached_property
+    def _measured_load(self) -> Load:
+        return _compute_load({other: other.wedge_cost for other in self._histories if other.wedge_cost})
+
+    @cached_property
+    def _unmeasured_unit_load(self) -> Load:
+        return _compute_load({other: 1.0 for other in self._histories if not other.wedge_cost})
+
+    @cached_property
+    def processing_load(self) -> Load:
+        """The load without the time for reads."""
+        return _compute_load({other: other.compute_processing_cost() or 0.0 for other in self._histories})
+
+    def estimate_load(self, default_cost: float) -> Load:
+        """`default_cost` is the worker-seconds for a wedge of a run whose own cost is unknown."""
+        pairs = zip(self._measured_load, self._unmeasured_unit_load, strict=True)
+        return Load(*(measured + unmeasured * default_cost for measured, unmeasured in pairs))
+
+
+def estimate_demand(run: RunStatus, history: RunHistory, shared_load: SharedLoad) -> None:
+    """Set the trend and the worker counts of `run`."""
     run.read_share = history.compute_read_share()
     run.is_cost_measured = history.is_cost_measured
     is_arriving = run.sender_count > 0 and run.ingest_frames_per_second > 0
@@ -26,8 +58,7 @@ def estimate_demand(run: RunStatus, history: RunHistory, sharing_histories: Sequ
     )
     if history.latest_sample.ready_wedge_count and (is_arriving if history.trend == Trend.GROWING else is_completing):
         run.backlog_trend = history.trend
-    costs = {other: other.wedge_cost or history.wedge_cost or 0.0 for other in sharing_histories}
-    load, _ = _compute_load(costs)
+    load, clearing_load = shared_load.estimate_load(history.wedge_cost or 0.0)
     if history.wedge_cost is not None:
         run.needed_worker_count = math.ceil(load)
     run.is_at_capacity = load * OVERLOAD_FACTOR > run.worker_count and history.has_recent_queue()
@@ -42,9 +73,8 @@ def estimate_demand(run: RunStatus, history: RunHistory, sharing_histories: Sequ
         return
     if is_read_bound(run):
         # Each further worker would lengthen the reads of the others, so the time for reads is no demand for workers.
-        costs = {other: other.compute_processing_cost() or 0.0 for other in sharing_histories}
+        load, clearing_load = shared_load.processing_load
         insufficient_count = 0
-    load, clearing_load = _compute_load(costs)
     run.needed_worker_count = max(math.ceil(load), insufficient_count + 1)
     if is_read_bound(run) and run.needed_worker_count <= run.busy_worker_count:
         return
@@ -53,8 +83,7 @@ def estimate_demand(run: RunStatus, history: RunHistory, sharing_histories: Sequ
     run.additional_worker_count = max(target_count - run.busy_worker_count, 0)
 
 
-def _compute_load(costs: dict[RunHistory, float]) -> tuple[float, float]:
-    """Return the workers that the arriving wedges occupy, and those that would clear the queues in time."""
+def _compute_load(costs: dict[RunHistory, float]) -> Load:
     load = sum(history.latest_sample.wedge_rate * cost for history, cost in costs.items())
     queued_seconds = sum(history.latest_sample.ready_wedge_count * cost for history, cost in costs.items())
-    return load, queued_seconds / BACKLOG_CLEARING_SECONDS
+    return Load(load, queued_seconds / BACKLOG_CLEARING_SECONDS)

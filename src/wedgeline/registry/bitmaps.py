@@ -13,6 +13,8 @@ from wedgeline.protocol.records import iter_ranges
 
 _Key = TypeVar("_Key")
 
+MAX_EXPANDED_RANGE_LENGTH = 16  # A longer range is added in one operation, and never becomes an array.
+
 
 def create_range(start: int, stop: int) -> BitMap:
     numbers = BitMap()
@@ -53,10 +55,41 @@ def find_range_bounds(numbers: BitMap) -> tuple[BitMap, BitMap]:
 
 
 def select_partition(numbers: BitMap, partition: Partition) -> BitMap:
-    if partition.count == 1 or not numbers:
-        return numbers.copy()
-    size = partition.block_size
-    return _select_periodic(numbers, partition.count * size, partition.index * size, size)
+    return select_partitions(numbers, [partition])
+
+
+def select_partitions(numbers: BitMap, partitions: Iterable[Partition]) -> BitMap:
+    """Return the `numbers` in any of `partitions`. Those with the same period share one pass over `numbers`."""
+    if not numbers:
+        return BitMap()
+    masks: dict[int, BitMap] = {}  # The first repetition that can hold one of `numbers`, by period.
+    first, stop = numbers.min(), numbers.max() + 1
+    for partition in partitions:
+        if partition.count == 1:
+            return numbers.copy()
+        period = partition.count * partition.block_size
+        start = first // period * period + partition.index * partition.block_size
+        if start < stop:
+            masks.setdefault(period, BitMap()).add_range(start, min(start + partition.block_size, stop))
+    return compute_union(numbers & _repeat_mask(mask, period, stop) for period, mask in masks.items())
+
+
+def _repeat_mask(mask: BitMap, period: int, stop: int) -> BitMap:
+    while mask.min() + period < stop:
+        mask |= mask.shift(period)
+        period *= 2
+    return mask
+
+
+def find_occupied_indexes(numbers: BitMap, partition_count: int, block_size: int) -> BitMap:
+    """Return the index of each partition with this count and block size that holds one of `numbers`."""
+    if partition_count == 1:
+        return BitMap([0] if numbers else [])
+    indexes = find_overlapping_blocks(numbers, block_size)
+    while indexes and indexes.max() >= partition_count:
+        offset = max(indexes.max() // partition_count // 2, 1) * partition_count
+        indexes = (indexes & create_range(0, offset)) | indexes.shift(-offset)
+    return indexes
 
 
 def find_full_blocks(numbers: BitMap, block_size: int) -> BitMap:
@@ -67,15 +100,26 @@ def find_full_blocks(numbers: BitMap, block_size: int) -> BitMap:
     while starts and length < block_size:
         step = min(length, block_size - length)
         starts, length = starts & starts.shift(-step), length + step
-    if not starts:
-        return BitMap()
-    return convert_to_bitmap(convert_to_array(_select_periodic(starts, block_size, 0, 1)) // block_size)
+    if not starts or block_size == 1:
+        return starts.copy()
+    firsts, lasts = map(convert_to_array, find_range_bounds(starts))
+    return _create_ranges(-(-firsts // block_size), lasts // block_size + 1)
+
+
+def _create_ranges(starts: NDArray[np.int64], stops: NDArray[np.int64]) -> BitMap:
+    """Return the union of the half-open ranges. The cost depends on their count, and not on their lengths."""
+    is_long = stops - starts > MAX_EXPANDED_RANGE_LENGTH
+    lengths = np.where(is_long, 0, stops - starts)
+    numbers = convert_to_bitmap(np.repeat(stops - np.cumsum(lengths), lengths) + np.arange(lengths.sum()))
+    for start, stop in zip(starts[is_long].tolist(), stops[is_long].tolist(), strict=True):
+        numbers.add_range(start, stop)
+    return numbers
 
 
 def find_overlapping_blocks(numbers: BitMap, block_size: int) -> BitMap:
     """Return `number // block_size` for each of `numbers`."""
-    if not numbers:
-        return BitMap()
+    if not numbers or block_size == 1:
+        return numbers.copy()
     start, stop = numbers.min() // block_size, numbers.max() // block_size + 1
     absent_numbers = create_range(start * block_size, stop * block_size) - numbers
     return create_range(start, stop) - find_full_blocks(absent_numbers, block_size)
@@ -87,16 +131,6 @@ def expand_blocks(indexes: BitMap, block_size: int) -> BitMap:
     for index_range in iter_ranges(indexes):
         numbers.add_range(index_range.start * block_size, index_range.stop * block_size)
     return numbers
-
-
-def _select_periodic(numbers: BitMap, period: int, offset: int, length: int) -> BitMap:
-    """Return the `numbers` whose remainder modulo `period` is among the `length` values from `offset` on."""
-    start, stop = numbers.min() // period * period + offset, numbers.max() + 1
-    mask = create_range(start, min(start + length, stop))
-    while start + period < stop:
-        mask |= mask.shift(period)
-        period *= 2
-    return numbers & mask
 
 
 def add_numbers(bitmaps: dict[_Key, BitMap], key: _Key, numbers: BitMap) -> None:

@@ -37,11 +37,8 @@ def list_lost_sessions(frame_set: FrameSet) -> list[SessionRecord]:
 
 def select_closed_partitions(frame_set: FrameSet, numbers: BitMap, first_session_id: int = 0) -> BitMap:
     """Return the `numbers` whose latest sender has closed, and has a session id of at least `first_session_id`."""
-    return bitmaps.compute_union(
-        bitmaps.select_partition(numbers, record.partition)
-        for record in list_latest_sessions(frame_set)
-        if record.session_id >= first_session_id and is_sender_closed(record)
-    )
+    records = (record for record in list_latest_sessions(frame_set) if record.session_id >= first_session_id)
+    return bitmaps.select_partitions(numbers, (record.partition for record in records if is_sender_closed(record)))
 
 
 def has_unclosed_partition(frame_set: FrameSet) -> bool:

@@ -10,6 +10,7 @@ repeated reports and across takeovers, because positions only rise.
 """
 
 from collections.abc import Iterable
+from functools import cache, partial
 
 import msgspec
 from pyroaring import BitMap
@@ -72,10 +73,15 @@ def request_reports(call: PendingCall, frame_set: FrameSet, sessions: Iterable[S
 
 def request_frame_reports(call: PendingCall, frame_set: FrameSet, numbers: BitMap) -> list[SessionRecord]:
     """Return the sessions that may have had an acknowledgment for one of `numbers` before `call`, unreported."""
-    sessions = frame_set.active_sessions.values() if numbers else ()
-    return request_reports(
-        call, frame_set, (record for record in sessions if bitmaps.select_partition(numbers, record.partition))
+    if not numbers:
+        return []
+    find_indexes = cache(partial(bitmaps.find_occupied_indexes, numbers))
+    sessions = (
+        record
+        for record in frame_set.active_sessions.values()
+        if record.partition.index in find_indexes(record.partition.count, record.partition.block_size)
     )
+    return request_reports(call, frame_set, sessions)
 
 
 def find_unconfirmed_frames(state: State, call: PendingCall, frame_set: FrameSet) -> BitMap:
@@ -96,8 +102,8 @@ def find_unconfirmed_frames(state: State, call: PendingCall, frame_set: FrameSet
         is_responsive |= state.clock.service - progress.report_time < STATUS_REPORT_TIMEOUT
     if is_responsive:
         raise NotReadyError(Topic(TopicKind.REPORT, frame_set.frame_set_id))
-    late_frames = (bitmaps.select_partition(frames, record.partition) for record in late_sessions)
-    return bitmaps.compute_union(late_frames) | (frames & frame_set.find_retried_frames())
+    late_frames = bitmaps.select_partitions(frames, (record.partition for record in late_sessions))
+    return late_frames | (frames & frame_set.find_retried_frames())
 
 
 def mark_pending_gaps(unconfirmed_frames: BitMap, *gap_lists: list[Gap]) -> None:

@@ -73,12 +73,13 @@ class Sealer:
         if not self._is_adoptable(series):
             return BitMap(), BitMap()
         frame_set = self._state.frame_sets[series.collection_id]
-        frame_count = frame_set.record.frame_count
-        unsaved = bitmaps.create_range(0, MAX_FRAME_COUNT if frame_count is None else frame_count) - frame_set.saved
-        once, twice = find_copies(series, unsaved, self._list_readable_receivers())
-        for session_id, record in frame_set.active_sessions.items():
-            if session_id > series.origin:
-                once -= bitmaps.select_partition(once, record.partition)
+        frame_count, receivers = frame_set.record.frame_count, self._list_readable_receivers()
+        unsaved = bitmaps.compute_union(other.inventory.get(series, BitMap()) for other in receivers) - frame_set.saved
+        unsaved.remove_range(MAX_FRAME_COUNT if frame_count is None else frame_count, 1 << 32)
+        once, twice = find_copies(series, unsaved, receivers)
+        if series.origin not in frame_set.active_sessions:  # Active sessions have disjoint partitions.
+            later_records = (record for key, record in frame_set.active_sessions.items() if key > series.origin)
+            once -= bitmaps.select_partitions(once, (record.partition for record in later_records))
         return once - twice, once & twice
 
     def _find_superseded_frames(self, series: Series) -> BitMap:

@@ -75,7 +75,8 @@ class Sessions:
         self._state = state
         self.records: dict[int, SessionRecord] = {}
         self.active: dict[int, ActiveSession] = {}
-        self.adoption_series: dict[Series, None] = {}  # Series that may have frames to adopt.
+        self._adoption_series: dict[Series, None] = {}
+        self._freed_frame_set_ids: set[int] = set()  # A session has ended, so earlier ones may adopt in its partition.
         self._forgotten_frames_deadline = 0.0
         self._connection_times: dict[int, float] = {}  # When each awaited sender was last connected, by session id.
         self._request_times: dict[int, float] = {}  # Of the senders that are active, by session id.
@@ -440,12 +441,22 @@ class Sessions:
         self._state.batches.put_record(record)
         self._state.batches.end_group()
         self._state.notify_frame_set_waiters(frame_set)
-        # The partition is free now, so frames of earlier sessions in it can be adopted.
-        for receiver in self._state.locations.receivers.values():
-            if frame_set.frame_set_id in receiver.collection_ids:
-                self.adoption_series.update(
-                    (series, None) for series in receiver.inventory if series.collection_id == frame_set.frame_set_id
+        self._freed_frame_set_ids.add(frame_set.frame_set_id)
+
+    @property
+    def adoption_series(self) -> dict[Series, None]:
+        """The series that may have frames to adopt. One scan of the inventories serves all sessions that have ended."""
+        frame_set_ids, self._freed_frame_set_ids = self._freed_frame_set_ids, set()
+        for receiver in self._state.locations.receivers.values() if frame_set_ids else ():
+            if not frame_set_ids.isdisjoint(receiver.collection_ids):
+                self._adoption_series.update(
+                    (series, None) for series in receiver.inventory if series.collection_id in frame_set_ids
                 )
+        return self._adoption_series
+
+    @adoption_series.setter
+    def adoption_series(self, series: dict[Series, None]) -> None:
+        self._adoption_series = series
 
     def record_disk_loss(self, failure_domain: str) -> None:
         for session in self.active.values():

@@ -200,7 +200,7 @@ class FrameSet:
     def select_pending_frames(self, numbers: BitMap) -> BitMap:
         """Return the `numbers` in the partitions of the active sessions and of the awaited senders."""
         records = (self.active_sessions | self.awaited_sessions).values()
-        return bitmaps.compute_union(bitmaps.select_partition(numbers, record.partition) for record in records)
+        return bitmaps.select_partitions(numbers, (record.partition for record in records))
 
     @property
     def extent(self) -> int:
@@ -280,14 +280,14 @@ class FrameSet:
 
     def find_retried_frames(self) -> BitMap:
         """Return the failed frames that a live sender holds again. An awaited one that has not said so may hold any."""
-        failed_frames, retried_frames = self.find_failed_frames(), BitMap()
+        failed_frames, retried_frames, partitions = self.find_failed_frames(), BitMap(), []
         for session_id, record in (self.active_sessions | self.awaited_sessions).items():
             progress = self.report_progress.get(session_id)
             if progress and progress.report_time is not None:
                 retried_frames |= failed_frames & progress.retried_frames
             elif session_id in self.awaited_sessions:
-                retried_frames |= bitmaps.select_partition(failed_frames, record.partition)
-        return retried_frames
+                partitions.append(record.partition)
+        return retried_frames | bitmaps.select_partitions(failed_frames, partitions)
 
     def find_conflicting_frames(self) -> BitMap:
         return bitmaps.compute_union(rows.numbers for rows in self.conflicts.values())

@@ -3,6 +3,7 @@
 The frames of a wedge are its numbers less the excluded ones. A wedge is *full* when it has frames, and all are saved.
 In a run that has a processor, a full wedge is in exactly one of `ready`, `waiting` (for a retry), `leased` and
 `completed`, or for a stage in `awaiting_parent`. Its record is in `wedges` until it has a result and is packed.
+A wedge whose frames are all excluded is in none of those states, but keeps its record, which holds its history.
 """
 
 import bisect
@@ -26,7 +27,7 @@ from wedgeline.registry.schema import PackedPart, RunRecord, StoredResult, Wedge
 
 RESULT_PAGE_SIZE = 1000
 GROUPED_RESULT_PAGE_SIZE = 100  # The groups of one result take up to 250 kB.
-WATERMARK_WINDOW_SIZE = 1024  # Wedges that one bitmap operation searches for a hole.
+WATERMARK_WINDOW_SIZE = 1024  # Wedges that the first bitmap operation searches for a hole. Each further one doubles it.
 MAX_SUMMED_COUNTER_COUNT = 1024
 COUNTER_LIMIT = 2**63 - 1
 
@@ -159,6 +160,9 @@ class Run:
     def find_empty_wedges(self, excluded: BitMap) -> BitMap:
         return self.frame_set.find_covered_wedges(excluded, self.info.wedge_size)
 
+    def is_wedge_empty(self, wedge_index: int) -> bool:
+        return wedge_index in self._empty[1]
+
     def _update_skipped_wedges(self) -> None:
         """An empty wedge after the last saved frame is not skipped yet, because the run may end before it."""
         frame_count, saved = self.frame_set.record.frame_count, self.frame_set.saved
@@ -186,8 +190,9 @@ class Run:
     def advance_watermark(self) -> None:
         if self.watermark in self.completed:  # Results that arrive in order need no bitmap operation.
             self.watermark += 1
+        window_size = WATERMARK_WINDOW_SIZE
         while self.watermark in self.completed or self.watermark in self.skipped:
-            stop = self.watermark + WATERMARK_WINDOW_SIZE
+            stop, window_size = self.watermark + window_size, 2 * window_size
             holes = bitmaps.create_range(self.watermark, stop) - self.completed - self.skipped
             self.watermark = holes.min() if holes else stop
 

@@ -38,11 +38,6 @@ BLOCK_COUNT = limits.MAX_FRAME_COUNT // BLOCK_SIZE
 REOPEN_TIMEOUT = 3.0  # Seconds after its last report within which a running sender has responded to a seal.
 
 
-def split_into_blocks(frames: BitMap) -> dict[int, BitMap]:
-    indexes = bitmaps.find_overlapping_blocks(frames, BLOCK_SIZE)
-    return {index: frames & bitmaps.create_range(index * BLOCK_SIZE, (index + 1) * BLOCK_SIZE) for index in indexes}
-
-
 class Excluder:
     def __init__(self, state: State, scheduler: Scheduler, sessions: Sessions) -> None:
         self._state = state
@@ -123,8 +118,8 @@ class Excluder:
         gaps = frames - run.frame_set.saved - run.excluded
         if (frame_count := run.frame_set.record.frame_count) is not None:
             gaps &= bitmaps.create_range(0, frame_count)
-        for block in split_into_blocks(gaps).values():
-            self._store_exclusion(run, block, reason, is_gap=True)
+        if gaps:
+            self._store_exclusion(run, gaps, reason, is_gap=True)
 
     def add_exclusion(self, run: Run, frames: BitMap, reason: str) -> None:
         """Frames that are excluded already keep their reason."""
@@ -138,31 +133,29 @@ class Excluder:
                 f"no frame was excluded, because wedges {format_numbers(completed)} of run {run.info.name} "
                 "already have a result; use `wedgeline run reprocess`, and exclude the frames from the new run"
             )
-        self._store_exclusion(run, frames, reason, is_gap=False)
+        self._store_exclusion(run, frames, reason, is_gap=False, is_atomic=True)
 
-    def _store_exclusion(self, run: Run, frames: BitMap, reason: str, is_gap: bool) -> None:
+    def _store_exclusion(self, run: Run, frames: BitMap, reason: str, is_gap: bool, is_atomic: bool = False) -> None:
+        """Only with `is_atomic` can the size be refused. Otherwise a takeover may find some of the blocks stored."""
         if reason not in run.exclusions and len(run.exclusions) >= MAX_REASON_COUNT:
             reason = OTHER_REASON
         first_index = ([*run.exclusions, reason].index(reason) + 1) * BLOCK_COUNT
         gaps = frames if is_gap else BitMap()
-        blocks = split_into_blocks(frames | run.exclusions.get(reason, BitMap()))
-        records = [
-            ExclusionRecord(
-                run.run_id,
-                first_index + index,
-                reason,
-                bitmaps.serialize_bitmap(blocks[index]),
-                bitmaps.serialize_bitmap(blocks[index] & (run.excluded_gaps | gaps)),
-            )
-            for index in split_into_blocks(frames)
-        ]
-        size = sum(len(record.frames) + len(record.gaps or b"") + len(reason.encode()) for record in records)
-        limits.validate_range("the size of the bitmap of excluded frames", size, 0, MAX_GROUP_SIZE)
+        reason_frames, all_gaps = frames | run.exclusions.get(reason, BitMap()), run.excluded_gaps | gaps
+        records = []
+        for index in bitmaps.find_overlapping_blocks(frames, BLOCK_SIZE):
+            block = reason_frames & bitmaps.create_range(index * BLOCK_SIZE, (index + 1) * BLOCK_SIZE)
+            data = bitmaps.serialize_bitmap(block), bitmaps.serialize_bitmap(block & all_gaps)
+            records.append(ExclusionRecord(run.run_id, first_index + index, reason, *data))
+        if is_atomic:
+            size = sum(len(record.frames) + len(record.gaps or b"") + len(reason.encode()) for record in records)
+            limits.validate_range("the size of the bitmap of excluded frames", size, 0, MAX_GROUP_SIZE)
         wedge_indexes = bitmaps.find_overlapping_blocks(frames, run.info.wedge_size)
-        skipped = run.find_empty_wedges(run.excluded | frames)
-        self._scheduler.reset_wedges(run, wedge_indexes, skipped, f"frames were excluded: {reason}")
+        self._scheduler.reset_wedges(run, wedge_indexes, f"frames were excluded: {reason}")
         for record in records:
             self._state.batches.put_record(record)
+            if not is_atomic:
+                self._state.batches.end_group()
         self._state.batches.end_group()
         if not run.backlog_wedge_count:
             run.idle_start_time = self._state.clock.service
@@ -181,14 +174,13 @@ class Excluder:
                     self._copy_exclusion(parent, stage, frames, reason)
 
     def _copy_exclusion(self, parent: Run, stage: Run, frames: BitMap, reason: str) -> None:
-        """Each call of `_store_exclusion` has one block, so that none is refused for its size."""
-        for block in split_into_blocks(frames - stage.excluded).values():
-            wedge_indexes = bitmaps.find_overlapping_blocks(block, stage.info.wedge_size)
-            block -= bitmaps.expand_blocks(wedge_indexes & stage.completed, stage.info.wedge_size)
-            if gaps := block & parent.excluded_gaps:
-                self._store_exclusion(stage, gaps, reason, is_gap=True)
-            if others := block - gaps:
-                self._store_exclusion(stage, others, reason, is_gap=False)
+        frames = frames - stage.excluded
+        wedge_indexes = bitmaps.find_overlapping_blocks(frames, stage.info.wedge_size)
+        frames -= bitmaps.expand_blocks(wedge_indexes & stage.completed, stage.info.wedge_size)
+        if gaps := frames & parent.excluded_gaps:
+            self._store_exclusion(stage, gaps, reason, is_gap=True)
+        if others := frames - gaps:
+            self._store_exclusion(stage, others, reason, is_gap=False)
 
     @staticmethod
     def _validate_frame_number(run: Run, number: int) -> None:

@@ -52,6 +52,7 @@ FIRST_EVENT_COUNT = 4
 MAX_EVENT_COUNT = 24
 MAX_EVENT_DETAIL_LENGTH = 1000
 TABLE_WAIT_SECONDS = 5.0  # How long past its deadline a claim waits for the packed rows of a ready wedge.
+GRANT_CREDIT = 1 << 40  # The credit that one grant is worth.
 FINISHED_RUNS = 0  # The key under which the finished runs compete.
 
 
@@ -67,11 +68,15 @@ class Lease:
 
 
 def select_weighted(weights: dict[int, int], credits: dict[int, int]) -> int:
-    """Smooth weighted round robin: over time, each key is selected in proportion to its weight."""
+    """Smooth weighted round robin: over time, each key is selected in proportion to its weight.
+
+    Credits are fractions of a grant. A debt therefore lasts about one round, whichever weights it arose under.
+    """
+    unit = GRANT_CREDIT // (total_weight := sum(weights.values()))
     for key, weight in weights.items():
-        credits[key] = credits.get(key, 0) + weight
+        credits[key] = credits.get(key, 0) + weight * unit
     selected_key = max(weights, key=credits.__getitem__)
-    credits[selected_key] -= sum(weights.values())
+    credits[selected_key] -= total_weight * unit
     return selected_key
 
 
@@ -116,7 +121,8 @@ class Scheduler:
         runs, now = self._state.runs, self._state.clock.service
         wedge_indexes = {}
         for run in self._state.list_undrained_runs(request.processor):
-            if matches_pin(request.fingerprint, run.record.fingerprint) and not run.record.is_paused:
+            has_work = (run.ready or run.waiting) and not run.record.is_paused
+            if has_work and matches_pin(request.fingerprint, run.record.fingerprint):
                 omitted_wedges = self._find_unreadable_wedges(request, run)
                 if request.writes_drafts and run.archiving:
                     archiving_wedges = BitMap(index for index, deadline in run.archiving.items() if deadline > now)
@@ -323,7 +329,7 @@ class Scheduler:
         self._close_lease(lease)
         self._requeue_wedge(lease, "revoked", reason)
 
-    def reset_wedges(self, run: Run, wedge_indexes: BitMap, skipped: BitMap, reason: str) -> None:
+    def reset_wedges(self, run: Run, wedge_indexes: BitMap, reason: str) -> None:
         """Revoke the leases and forget the failures of wedges whose frames are about to change."""
         for lease in self.list_leases(run, wedge_indexes):
             self.revoke_lease(lease, reason)
@@ -332,13 +338,9 @@ class Scheduler:
             run.waiting.pop(index, None)
             run.failing.discard(index)
             run.ready.add(index)
-            if index in skipped:
-                del run.wedges[index]
-                self._state.batches.delete_key(wedge.key)
-            else:
-                wedge.failure_count = wedge.healthy_failure_count = 0
-                wedge.failure_reason = ""
-                self._state.batches.put_record(wedge)
+            wedge.failure_count = wedge.healthy_failure_count = 0
+            wedge.failure_reason = ""
+            self._state.batches.put_record(wedge)
             self._state.batches.end_group()
 
     def _find_lease(self, run_id: int, wedge_index: int, token: int) -> Lease | None:
@@ -432,7 +434,7 @@ class Scheduler:
             self._open_lease(run, wedge, wedge.lease)
             if wedge.failure_count:
                 run.failing.add(wedge.wedge_index)
-        else:
+        elif not run.is_wedge_empty(wedge.wedge_index):
             self._queue_wedge(run, wedge)
 
     def expire_leases(self) -> None:

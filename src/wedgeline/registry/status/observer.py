@@ -2,14 +2,19 @@
 
 After a takeover or an outage, clients reconnect and deliver at once what they had queued. For `RECOVERY_SECONDS`,
 a node that does not answer is therefore not known to be down, and no rate or trend is reported.
+
+One sample covers at most `MAX_SAMPLED_RUN_COUNT` busy runs and as many idle ones. Any further runs take turns.
 """
 
+import heapq
+import math
 from collections import defaultdict
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from wedgeline.health.demand import estimate_demand
+from wedgeline.health.demand import SharedLoad, estimate_demand
 from wedgeline.health.findings import LIST_LIMIT, StorageStatus, report_defects
 from wedgeline.health.history import RECENT_SECONDS, SAMPLE_INTERVAL, RunHistory, Sample
 from wedgeline.health.space import SpaceHistory
@@ -32,8 +37,17 @@ from wedgeline.registry.state import State, StoreStatus
 RECOVERY_SECONDS = 5.0
 REMEASUREMENT_SECONDS = 2.0  # The end of a recovery, in which rates are measured again.
 SLOW_SEALING_SECONDS = 5.0
+MAX_SAMPLED_RUN_COUNT = 500
 UNADOPTED_REASON = "it may have been acknowledged, but lacks two readable copies"
 COPY_COUNT_SECONDS = 3.5  # From a takeover, how long status waits for the inventories. A receiver times out after 3.
+
+
+class WorkerPool(NamedTuple):
+    """The workers of one processor, and the load of its runs."""
+
+    worker_count: int
+    busy_worker_count: int
+    shared_load: SharedLoad
 
 
 def list_busy_worker_ids(state: State, runs: Iterable[Run]) -> set[str]:
@@ -43,6 +57,11 @@ def list_busy_worker_ids(state: State, runs: Iterable[Run]) -> set[str]:
         failures = run.activity.failures.items()
         worker_ids.update(run.lease_counts, (key for key, (client, _) in failures if client in state.connection_counts))
     return worker_ids
+
+
+def count_workers(state: State, busy_worker_ids: set[str], processor: str | None) -> int:
+    """Count worker ids, because a slot claims its next wedge while it commits the last. None: of all processors."""
+    return len(busy_worker_ids.union(claim.worker_id for claim in state.parked.list_claims(processor)))
 
 
 def estimate_expected_bytes(run: Run) -> float | None:
@@ -139,8 +158,19 @@ class Observer:
         self.defects = []
         with report_defects(self.defects):
             self._space_history.add_sample(now, storage)
-            for run in runs.values():
+            for run in self._select_sampled_runs(runs.values()):
                 self._sample_run(run)
+
+    def _select_sampled_runs(self, runs: Iterable[Run]) -> list[Run]:
+        def get_sample_time(run: Run) -> float:
+            return history.latest_sample.sample_time if (history := self._histories.get(run.run_id)) else -math.inf
+
+        groups: tuple[list[Run], list[Run]] = ([], [])  # By whether the run is busy.
+        for run in runs:
+            history = self._histories.get(run.run_id)
+            was_arriving = history and history.latest_sample.wedge_rate
+            groups[bool(run.leased or run.frame_set.active_sessions or was_arriving)].append(run)
+        return [run for group in groups for run in heapq.nsmallest(MAX_SAMPLED_RUN_COUNT, group, get_sample_time)]
 
     def _sample_run(self, run: Run) -> None:
         run.activity.expire_failures(self._state.clock.service)
@@ -263,7 +293,17 @@ class Observer:
         overdue_frames = required_frames & bitmaps.create_range(0, overdue_extent)
         return select_gaps(gap_classes, False, required_frames), select_gaps(gap_classes, True, overdue_frames)
 
-    def add_observations(self, run: Run, status: RunStatus) -> None:
+    def measure_pool(self, processor: str | None) -> WorkerPool:
+        """The cost is that of all undrained runs of `processor`. A run that awaits its first sample adds no load."""
+        if processor is None:
+            return WorkerPool(0, 0, SharedLoad([]))
+        runs = self._state.list_undrained_runs(processor)
+        worker_ids = list_busy_worker_ids(self._state, runs)
+        histories = (self._histories.get(run.run_id) for run in runs if not run.record.is_paused)
+        shared_load = SharedLoad(filter(None, histories))
+        return WorkerPool(count_workers(self._state, worker_ids, processor), len(worker_ids), shared_load)
+
+    def add_observations(self, run: Run, status: RunStatus, pool: WorkerPool) -> None:
         """Fill in the fields of `status` that depend on time, on leases, on sessions or on other runs."""
         now = self._state.clock.service
         final_classes, overdue_classes = self.classify_missing_frames(run)
@@ -301,12 +341,9 @@ class Observer:
         if status.is_recovering:
             status.eta_seconds = None
         elif run.info.processor:
-            runs = self._state.list_undrained_runs(run.info.processor)
-            status.busy_worker_count = len(list_busy_worker_ids(self._state, runs))
+            status.busy_worker_count = pool.busy_worker_count
             with report_defects(status.findings):
-                estimate_demand(
-                    status, history, [self._get_history(other) for other in runs if not other.record.is_paused]
-                )
+                estimate_demand(status, history, pool.shared_load)
 
     def _find_oldest_lease(self, run: Run) -> LeaseStatus | None:
         tokens = [lease.token for index in run.leased if (lease := run.wedges[index].lease)]

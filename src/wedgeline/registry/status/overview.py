@@ -15,7 +15,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.replicas.reconciler import Reconciler
 from wedgeline.registry.state import State, StoreStatus
-from wedgeline.registry.status.observer import Observer
+from wedgeline.registry.status.observer import Observer, count_workers, list_busy_worker_ids
 from wedgeline.registry.status.run_status import RunReporter
 
 NEWEST_RUN_COUNT = 5
@@ -55,7 +55,7 @@ class Overview:
         if request.is_sorted_by_hit_rate:
             runs.sort(key=_compute_hit_rate, reverse=True)
         page = runs[request.offset : request.offset + request.limit]
-        return control.RunSearchResult([self._summarize_run(run) for run in page], len(runs))
+        return control.RunSearchResult(self._summarize_runs(page), len(runs))
 
     def describe_cluster(self) -> ClusterStatus:
         state, locations = self._state, self._state.locations
@@ -81,7 +81,7 @@ class Overview:
             unconfirmed_nodes=self._observer.list_unconfirmed_nodes(),
             etcd_size_bytes=self._store_status.size_bytes,
             receivers=[self._describe_receiver(receiver) for receiver in locations.receivers.values()],
-            worker_count=self._reporter.count_workers(None),
+            worker_count=count_workers(state, list_busy_worker_ids(state, state.runs.values()), None),
             run_count=len(state.runs),
             runs=self._describe_runs(),
             free_frame_bytes=storage.free_frame_bytes,
@@ -134,12 +134,13 @@ class Overview:
         ]
         for candidate_ids in (active_ids, undrained_ids, damaged_run_ids):
             run_ids.update(heapq.nlargest(MAX_RUN_COUNT - len(run_ids), candidate_ids))
-        return [self._summarize_run(runs[run_id]) for run_id in sorted(run_ids)]
+        return self._summarize_runs([runs[run_id] for run_id in sorted(run_ids)])
 
-    def _summarize_run(self, run: Run) -> RunStatus:
-        status = self._reporter.describe_run(run, GAP_LIMIT)
-        del status.failing_wedges[FAILING_WEDGE_LIMIT:]
-        return status
+    def _summarize_runs(self, runs: list[Run]) -> list[RunStatus]:
+        statuses = self._reporter.describe_runs(runs, GAP_LIMIT)
+        for status in statuses:
+            del status.failing_wedges[FAILING_WEDGE_LIMIT:]
+        return statuses
 
 
 def _compute_hit_rate(run: Run) -> float:

@@ -101,7 +101,7 @@ class RunQueries:
         unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
         if request.gap_limit and self._state.lost_results.is_awaited(run):
             return Topic(TopicKind.PACKED_PART)
-        status = self._reporter.describe_run(run, request.gap_limit)
+        [status] = self._reporter.describe_runs([run], request.gap_limit)
         mark_pending_gaps(unconfirmed_frames, status.gaps, status.lost_frames)
         return control.RunStatusReply(status)
 

@@ -1,11 +1,13 @@
 """The status of one run: counts, rates and the time left."""
 
 import itertools
+from collections.abc import Sequence
 
+from wedgeline.health.findings import StorageStatus
 from wedgeline.health.run_rules import assess_run, has_unreadable_data
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import sort_groups
-from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, FailingWedge, RunStatus
+from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, FailingWedge, Finding, RunStatus
 from wedgeline.registry.archive.generations import is_archived, is_exported
 from wedgeline.registry.model.frame_set import GapClass, list_gaps
 from wedgeline.registry.model.replica_policy import Inventory
@@ -13,7 +15,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.schema import SessionState, WedgeRecord
 from wedgeline.registry.state import State
-from wedgeline.registry.status.observer import Observer, list_busy_worker_ids
+from wedgeline.registry.status.observer import Observer, WorkerPool
 
 MAX_FAILING_WEDGE_COUNT = 100
 CONFLICT_LIMIT = 100  # Ranges in a status.
@@ -47,12 +49,6 @@ class RunReporter:
         is_finished = run.frame_set.record.frame_count is not None
         return is_finished and self._observer.is_counting_copies and not self._observer.are_copies_counted(run)
 
-    def count_workers(self, processor: str | None) -> int:
-        """Count worker ids, because a slot claims its next wedge while it commits the last. None: of all processors."""
-        runs = self._state.runs.values() if processor is None else self._state.list_undrained_runs(processor)
-        holder_ids = list_busy_worker_ids(self._state, runs)
-        return len(holder_ids.union(claim.worker_id for claim in self._state.parked.list_claims(processor)))
-
     def list_faults(self, run: Run, first_frame: int, limit: int) -> control.FaultList:
         final_classes, overdue_classes = self._observer.classify_missing_frames(run)
         return control.FaultList(
@@ -74,7 +70,17 @@ class RunReporter:
             for index in itertools.islice(run.failing.iter_equal_or_larger(first_index), limit)
         ]
 
-    def describe_run(self, run: Run, gap_limit: int) -> RunStatus:
+    def describe_runs(self, runs: Sequence[Run], gap_limit: int) -> list[RunStatus]:
+        """The figures that depend on other runs are computed once for all of `runs`."""
+        defects = list(self._observer.defects)
+        storage = self._observer.describe_storage(defects)
+        processors = dict.fromkeys(run.info.processor for run in runs)
+        pools = {processor: self._observer.measure_pool(processor) for processor in processors}
+        return [self.describe_run(run, gap_limit, pools[run.info.processor], storage, defects) for run in runs]
+
+    def describe_run(
+        self, run: Run, gap_limit: int, pool: WorkerPool, storage: StorageStatus, defects: list[Finding]
+    ) -> RunStatus:
         frame_set, info, locations = run.frame_set, run.info, self._state.locations
         now = self._state.clock.monotonic
         are_copies_counted = self._observer.are_copies_counted(run)
@@ -138,7 +144,7 @@ class RunReporter:
             failing_wedge_count=len(run.failing),
             failing_wedges=self._list_failing_wedges(run, 0, MAX_FAILING_WEDGE_COUNT),
             sender_count=sum(record.state == SessionState.OPEN for record in frame_set.active_sessions.values()),
-            worker_count=0 if info.processor is None else self.count_workers(info.processor),
+            worker_count=pool.worker_count,
             lost_result_count=lost_result_count,
             lost_result_wedges=list(itertools.islice(lost_result_wedges, gap_limit)),
             parent=run.parent.info.name if run.parent else None,
@@ -170,9 +176,9 @@ class RunReporter:
             uncounted_record_count=sum(len(locations.unsettled.get(series, ())) for series in series_list),
         )
         status.is_complete = run.is_drained and not blocking_frames and not has_unreadable_data(status)
-        self._observer.add_observations(run, status)
-        status.findings += self._observer.defects
-        assess_run(status, self._observer.describe_storage(status.findings))
+        self._observer.add_observations(run, status, pool)
+        status.findings += defects
+        assess_run(status, storage)
         return status
 
 

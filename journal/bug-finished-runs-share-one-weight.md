@@ -1,0 +1,10 @@
+# Finished runs share one weight against open runs (open)
+
+**Found by** reading. `run priority --help` says that runs with a backlog get grants in proportion to their weights. That holds among open
+runs, and among finished runs. Against open runs, all finished ones count as one, with the highest of their weights: beside two finished runs,
+an open run gets 50% and not 33%. Higher priorities for finished runs still work, and no run starves.
+
+**Not fixed.** It conflicts with `docs/scale.md`, by which an open run gets 50% beside 200 finished runs. Strict proportions would give the
+run that is being measured 0.5%, and its results are the ones that steer the experiment. No rule satisfies both statements.
+
+**Test.** `test_open_and_finished_runs_get_grants_in_proportion_to_their_priorities`, expected to fail.
