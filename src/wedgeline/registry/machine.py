@@ -13,7 +13,7 @@ import itertools
 import logging
 import math
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
@@ -24,6 +24,7 @@ from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, Series, d
 from wedgeline.registry import migration, schema
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
+from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.frame_sets.conflicts import resolve_conflicts
 from wedgeline.registry.frame_sets.forgotten import redirect_sender_request, validate_run_id
 from wedgeline.registry.frame_sets.sealing import Sealer
@@ -74,6 +75,11 @@ QueryRequest = (
 )
 
 
+class GracePeriod(NamedTuple):
+    deadline: float
+    restart_count: int = 0  # How often outages have postponed `deadline`.
+
+
 class HandlerError(Exception):
     """A handler may have made half of a change. The call gets `failure` at once, and the machine is discarded."""
 
@@ -98,7 +104,7 @@ class StateMachine:
         self._epochs: dict[int, schema.EpochRecord] = {}
         self._old_records: list[schema.Record] = []
         self._client_ids: dict[int, str] = {}  # By connection id.
-        self._grace_deadlines: dict[str, float] = {}  # Of disconnected clients.
+        self._grace_periods: dict[str, GracePeriod] = {}  # Of disconnected clients.
         self._proof_cache = (Position(), b"")
         self._shared_position = Position()
         self._shared_outcomes: dict[control.Request, control.Reply] = {}
@@ -215,6 +221,7 @@ class StateMachine:
                 self._epochs[record.epoch] = record
             case schema.MembershipRecord():
                 self._receivers.restore_membership(record)
+                state.deleted_id_bound = record.deleted_id_bound
             case schema.OrphanRecord():
                 self.reconciler.orphans.restore_record(record)
             case schema.ReleasedObjectsRecord():
@@ -262,6 +269,9 @@ class StateMachine:
         for token, lease in list(self.scheduler.leases.items()):
             if token >> ID_COUNTER_BITS < state.head.recovery_epoch:  # Its revocation may be among the lost writes.
                 self.scheduler.revoke_client_leases(lease.terms.client_id)
+        # Each holder has lost its connection, which only the previous coordinator could have seen.
+        holder_ids = (lease.terms.client_id for lease in self.scheduler.leases.values())
+        self._grace_periods = dict.fromkeys(holder_ids, GracePeriod(state.clock.service))
         self.restart_timers()
 
     def _finish_run_restore(self, run: Run) -> None:
@@ -299,7 +309,7 @@ class StateMachine:
     def open_connection(self, connection_id: int, client_id: str) -> None:
         self._client_ids[connection_id] = client_id
         self.state.connection_counts[client_id] += 1
-        self._grace_deadlines.pop(client_id, None)
+        self._grace_periods.pop(client_id, None)
 
     def close_connection(self, connection_id: int, is_closed_by_peer: bool) -> None:
         state = self.state
@@ -312,7 +322,7 @@ class StateMachine:
         state.connection_counts[client_id] -= 1
         if not state.connection_counts[client_id]:
             del state.connection_counts[client_id]
-            self._grace_deadlines[client_id] = state.clock.service + RECONNECT_GRACE
+            self._grace_periods[client_id] = GracePeriod(state.clock.service + RECONNECT_GRACE)
 
     def receive_request(self, connection_id: int, call_id: int, request: control.Request) -> None:
         state, client_id = self.state, self._client_ids[connection_id]
@@ -339,7 +349,9 @@ class StateMachine:
     def restart_timers(self) -> None:
         """Give every lease, session and receiver a full term, because the registry could not be reached."""
         deadline = self.state.clock.service + OUTAGE_RECONNECT_GRACE + self.scheduler.reconnect_seconds
-        self._grace_deadlines = dict.fromkeys(self._grace_deadlines, deadline)
+        for client_id, period in self._grace_periods.items():
+            if period.restart_count < MAX_RESTART_COUNT:
+                self._grace_periods[client_id] = GracePeriod(deadline, period.restart_count + 1)
         self.scheduler.restart_timers()
         self._archive.restart_timers()
         self.sessions.restart_timers()
@@ -361,9 +373,9 @@ class StateMachine:
             self._run_handler(call)
 
     def _expire_clients(self) -> None:
-        for client_id, deadline in list(self._grace_deadlines.items()):
-            if deadline <= self.state.clock.service:
-                del self._grace_deadlines[client_id]
+        for client_id, period in list(self._grace_periods.items()):
+            if period.deadline <= self.state.clock.service:
+                del self._grace_periods[client_id]
                 self.scheduler.revoke_client_leases(client_id)
                 self.sessions.record_disconnect(client_id)
 

@@ -32,6 +32,7 @@ from wedgeline.registry.state import State
 MAX_JOB_COUNT = 4
 MAX_LOG_KEY_COUNT = 1000  # Deleted by one job.
 FREE_SMALL_PART_COUNT = 4  # Parts under half their full size that a collection gets after the plain `pack_delay`.
+MAX_MERGED_FAILURE_SIZE = 1 << 20  # Bytes in one summary.
 RETRY_DELAY = 10.0
 LOSS_SCAN_INTERVAL = 1.0
 
@@ -41,6 +42,22 @@ class Job:
     part: schema.PackedPart
     payload: bytes
     save_summary: Callable[[list[schema.PackedPart]], None]
+
+
+def summarize_failures(frame_set: FrameSet, sections: list[LogSection]) -> list[FailedFrames]:
+    """Return the failed frames of `sections` by their present reasons, or as reported if that is too large.
+
+    Later reports can split one range into any number of bytes. The size of the reports themselves is bounded.
+    """
+    failed_frames = bitmaps.compute_union(section.failed_frames for section in sections)
+    failures = [
+        FailedFrames(bitmaps.serialize_bitmap(numbers & failed_frames), reason)
+        for reason, numbers in frame_set.failures.items()
+        if numbers.intersect(failed_frames)
+    ]
+    if sum(len(failure.frames) + len(failure.reason.encode()) for failure in failures) <= MAX_MERGED_FAILURE_SIZE:
+        return failures
+    return [failure for section in sections for failure in section.failures]
 
 
 class Packer:
@@ -230,7 +247,6 @@ class Packer:
         """The summary has the present addresses and reasons. Loading repeats the later records that changed them."""
         frame_set_id, locations = frame_set.frame_set_id, self._state.locations
         frames = bitmaps.compute_union(section.frames for section in sections)
-        failed_frames = bitmaps.compute_union(section.failed_frames for section in sections)
         summary = schema.FrameSummaryRecord(
             frame_set_id,
             parts,
@@ -240,11 +256,7 @@ class Packer:
                 if series.holds_frames and (numbers := frames & locations.required[series])
             ],
             sum(section.saved_bytes for section in sections),
-            [
-                FailedFrames(bitmaps.serialize_bitmap(numbers & failed_frames), reason)
-                for reason, numbers in frame_set.failures.items()
-                if numbers.intersect(failed_frames)
-            ],
+            summarize_failures(frame_set, sections),
             self._state.allocate_id(),
             bitmaps.serialize_bitmap(frames),
         )

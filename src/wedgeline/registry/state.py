@@ -72,6 +72,7 @@ class State:
         self._undrained_runs: dict[str | None, dict[int, Run]] = {}  # By processor. May still hold drained ones.
         self.frame_sets: dict[int, FrameSet] = {}
         self.tombstones: set[int] = set()
+        self.deleted_id_bound = 0  # The highest id whose tombstone was removed.
         self.damaged_records = DamagedRecords()
         self.membership = Membership(0, [])
         self.locations = Locations(head.recovery_epoch)
@@ -274,6 +275,14 @@ class State:
     def save_membership(self) -> None:
         receivers = self.locations.receivers.values()
         self.membership = Membership(self.membership.version + 1, [receiver.info for receiver in receivers])
+        self._put_membership_record()
+
+    def raise_deleted_id_bound(self, collection_id: int) -> None:
+        self.deleted_id_bound = max(self.deleted_id_bound, collection_id)
+        self._put_membership_record()
+
+    def _put_membership_record(self) -> None:
+        receivers = self.locations.receivers.values()
         entries = [(receiver.info, receiver.disk_ids) for receiver in receivers]
         identities = {receiver.info.name: (receiver.boot_id, receiver.known_disks) for receiver in receivers}
-        self.batches.put_record(MembershipRecord(self.membership.version, entries, identities))
+        self.batches.put_record(MembershipRecord(self.membership.version, entries, identities, self.deleted_id_bound))

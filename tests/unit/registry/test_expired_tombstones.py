@@ -1,14 +1,10 @@
 import copy
 
-import pytest
-
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Series
 from wedgeline.registry.replicas import orphans
 
 
-@pytest.mark.xfail(strict=True, reason="without the tombstone, nothing proves that the frames were deleted")
-@pytest.mark.timeout(300)
 def test_deleted_frames_that_return_on_an_old_disk_are_deleted_again(harness, admin, run, monkeypatch):
     monkeypatch.setattr(orphans, "TOMBSTONE_SECONDS", 1.0)
     harness.restart_coordinator()

@@ -24,6 +24,7 @@ class LogSection:
     sequences: list[int] = field(default_factory=list)
     frames: BitMap = field(default_factory=BitMap)
     failed_frames: BitMap = field(default_factory=BitMap)
+    failures: list[FailedFrames] = field(default_factory=list)  # As reported, in order.
     saved_bytes: int = 0  # Of the frames that were not saved before.
     size: int = 0  # Of its tables and failures.
 
@@ -32,6 +33,7 @@ class LogSection:
         self.frames |= frames
         self.saved_bytes += saved_bytes
         self.size += sum(map(len, record.tables.values()))
+        self.failures += record.failures
         for failure in record.failures:
             self.failed_frames |= decode_bitmap(failure.frames)
             self.size += len(failure.frames) + len(failure.reason)

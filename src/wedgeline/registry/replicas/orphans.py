@@ -10,6 +10,10 @@ The decision is persisted, and a `Drop` follows only from the persisted record. 
 A tombstone is removed once it has outlasted every late request, and every receiver has shown that it holds nothing of
 the collection. The archives keep the files of a deleted run, so each records the highest such id. Every lower id was
 issued `TOMBSTONE_SECONDS` earlier, so a restore of any later state forgets no run that has one.
+
+An old disk can return the frames of a collection after that. The registry therefore records that highest id too. It has
+forgotten no id from its last recovery up to that one, and frames are written only to a frame set that is stored. So an
+unknown frame set in that range was deleted, and gets its tombstone again.
 """
 
 from pyroaring import BitMap
@@ -47,6 +51,7 @@ class OrphanCollector:
         self._forget_dropped_orphans()
         self._remove_tombstones()
         issued_ids = range(max(state.head.recovery_epoch, 1) << ID_COUNTER_BITS, state.next_id)
+        self._renew_tombstones(range(issued_ids.start, state.deleted_id_bound + 1))
         attachment_counts: dict[int, int] = {}
         for series in [series for series in locations.unclaimed if not series.holds_frames]:
             collection_id = series.collection_id
@@ -104,11 +109,27 @@ class OrphanCollector:
             if archive.scanned_epoch >= state.head.recovery_epoch:
                 archive.deleted_id_bound = max(archive.deleted_id_bound, collection_ids[-1])
                 state.batches.put_record(archive)
+        if collection_ids:
+            state.raise_deleted_id_bound(collection_ids[-1])
         for collection_id in collection_ids:
             state.tombstones.remove(collection_id)
             state.batches.delete_key(TombstoneRecord.format_key(collection_id))
             state.batches.end_group()
         self._scanned_tombstones = state.tombstones.copy()
+
+    def _renew_tombstones(self, remembered_ids: range) -> None:
+        state = self._state
+        known_ids = (state.frame_sets, state.runs, state.tombstones, state.damaged_records.collection_ids)
+        for collection_id in sorted(
+            {series.collection_id for series in state.locations.unclaimed if series.holds_frames}
+        ):
+            if collection_id in remembered_ids and not any(collection_id in ids for ids in known_ids):
+                self._add_tombstone(collection_id)
+
+    def _add_tombstone(self, collection_id: int) -> None:
+        self._state.tombstones.add(collection_id)
+        self._state.batches.put_record(TombstoneRecord(collection_id))
+        self._state.batches.end_group()
 
     def _expire_reservations(self, attachment_counts: dict[int, int]) -> None:
         state, now = self._state, self._state.clock.service
@@ -120,6 +141,4 @@ class OrphanCollector:
             elif now < deadline or any(series.holds_frames for series in state.locations.list_unclaimed_series(run_id)):
                 self._reservations[run_id] = previous[run_id]
             else:
-                state.tombstones.add(run_id)
-                state.batches.put_record(TombstoneRecord(run_id))
-                state.batches.end_group()
+                self._add_tombstone(run_id)
