@@ -130,3 +130,14 @@ def test_interrupt_at_each_step_of_send_image_leaves_a_sender_that_closes(client
         sender.close()
     assert run.read_frame(number) is not None
     assert sender.get_status().buffered_bytes == 0
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.parametrize("method_name", ["close", "flush"])
+def test_signal_handler_that_interrupts_a_send_cannot_wait_for_the_sender(client, monkeypatch, method_name):
+    run = client.create_run(f"handler-{method_name}", None)
+    with pytest.raises(wedgeline.InvalidRequestError, match="signal handler"), run.open_sender() as sender:
+        sender.send_frame(0, b"frame")
+        monkeypatch.setattr(sender._intake, "_can_admit", lambda *_: getattr(sender, method_name)())  # Under its lock.
+        sender.send_frame(5, b"frame")
+    assert run.read_frame(0) == b"frame"

@@ -190,6 +190,13 @@ def _format_group_row(label: str, own: GroupStatus, hit_rate: str, indexing: Gro
     return [*row, f"{indexing.indexed_count:,}", f"{indexing.crystal_count:,}", rate]
 
 
+def _count_stage_hits(parent: RunStatus, name: str, group: GroupStatus) -> int:
+    """Each frame of a stage is a hit, whatever its own program decides, unless the parent passed on a whole wedge."""
+    if not parent.unmarked_wedge_count:
+        return group.frame_count
+    return max(group.hit_count, min(group.frame_count, parent.groups.get(name, GroupStatus()).hit_count))
+
+
 def create_group_table(run: RunStatus, indexing_run: RunStatus | None) -> GroupTable | None:
     """Join the frames and hits of `run` with the crystals of `indexing_run`, which is `run` or one of its stages."""
     if run.group_by is None:
@@ -199,11 +206,10 @@ def create_group_table(run: RunStatus, indexing_run: RunStatus | None) -> GroupT
     is_joinable = indexing_run is not None
     if indexing_run is not None and indexing_run is not run:
         notes.append(f"indexing by {indexing_run.name}, as a share of the hits that it has processed")
-        if not run.unmarked_wedge_count:  # Then each frame of the stage is a hit, whatever its own program decides.
-            indexing_groups = {
-                name: msgspec.structs.replace(group, hit_count=group.frame_count)
-                for name, group in indexing_groups.items()
-            }
+        indexing_groups = {
+            name: msgspec.structs.replace(group, hit_count=_count_stage_hits(run, name, group))
+            for name, group in indexing_groups.items()
+        }
         # After an overflow, the two runs can name different values. Only their totals are then comparable.
         is_joinable = OVERFLOW_GROUP not in {*run.groups, *indexing_groups}
     if OVERFLOW_GROUP in run.groups:

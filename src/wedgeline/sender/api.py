@@ -216,7 +216,7 @@ class Sender:
 
     def flush(self) -> None:
         """Wait until each frame sent so far is acknowledged or has failed, and the registry knows it."""
-        self._driver.loop.check_caller("flush")
+        self._check_caller("flush")
         self._wait_for_report(is_final=False)
 
     def close(self) -> None:
@@ -225,7 +225,7 @@ class Sender:
 
     def _close(self, interrupt_count: int) -> None:
         """Every caller waits for the outcome. The first interrupt is raised after the flush, and the second ends it."""
-        self._driver.loop.check_caller("close")
+        self._check_caller("close")
         cause: BaseException | None = None
         while True:
             try:
@@ -249,6 +249,14 @@ class Sender:
             raise cause from unsaved_error
         if failure := unsaved_error or cause:
             raise failure
+
+    def _check_caller(self, method_name: str) -> None:
+        self._driver.loop.check_caller(method_name)
+        if self._intake.is_locked_by_caller:
+            raise InvalidRequestError(
+                f"a signal handler called {method_name} inside another call of this sender, which would wait for ever; "
+                "raise an exception in the handler, and close the sender with `with` or in `finally`"
+            )
 
     def _create_unsaved_error(self) -> UnsavedFramesError | None:
         with self._driver.core_lock:

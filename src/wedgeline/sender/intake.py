@@ -202,6 +202,10 @@ class Intake:
             self._events.append(event)
         self._wake_driver()
 
+    @property
+    def is_locked_by_caller(self) -> bool:
+        return bool(self._lock._is_owned())  # type: ignore[attr-defined]
+
     def require_open(self) -> None:
         if self.is_closed:
             raise InvalidRequestError("the sender is closed")

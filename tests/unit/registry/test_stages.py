@@ -401,3 +401,18 @@ def test_blanks_of_a_wedge_that_the_parent_passes_on_whole_are_not_hits(admin, p
     assert admin.get_status(stage).groups == {"a": GroupStatus(10, hit_count, 2, 2)}
     total_row = create_group_table(admin.get_status(parent), admin.get_status(stage)).rows[0]
     assert total_row[-1] == ("100.0%" if parent_hits else NO_VALUE)
+
+
+def test_unmarked_wedge_does_not_change_the_indexing_rate_of_the_others(admin):
+    parent = admin.call(admin.format_staged_run(group_by="key"))
+    admin.save_frames(parent, range(20))
+    for first_frame, parent_hits, own_hits in ((0, [1, 2, 3, 4], [1, 2]), (10, None, [])):
+        groups = {"a": FrameGroup(BitMap(range(first_frame, first_frame + 10)).serialize())}
+        admin.wait_for_reply(replace(format_hit_commit(admin, parent_hits), groups=groups))
+        grant = claim_stage_wedge(admin)
+        groups = {"a": FrameGroup(BitMap(list_frames(grant)).serialize(), len(own_hits), len(own_hits))}
+        admin.wait_for_reply(
+            replace(admin.format_commit(grant), groups=groups, hit_frames=BitMap(own_hits).serialize())
+        )
+    table = create_group_table(admin.get_status(parent), admin.get_status(admin.call(control.GetRun("run.index"))))
+    assert [row[-1] for row in table.rows] == ["50.0%", "50.0%"]
