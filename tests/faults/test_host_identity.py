@@ -8,6 +8,7 @@ import pytest
 import wedgeline
 from tests.support import run_cli, wait_until
 from wedgeline.cluster.layout import format_config
+from wedgeline.config import ReceiverConfig
 
 NAMES = ["receiver-0", "receiver-1", "receiver-2"]
 
@@ -52,3 +53,9 @@ def test_addresses_of_one_machine_are_one_failure_domain(create_cluster):
                 cluster.start_node(name)
         wait_until(lambda: len({entry.failure_domain for entry in client.get_status().receivers}) == 1)
     assert "one failure domain" in run_cli("cluster", "check", cluster=cluster, expected_status=1).stdout
+
+
+def test_spellings_of_one_host_name_are_one_failure_domain(tmp_path):
+    hosts = ["storage.example", "STORAGE.example", "storage.example."]
+    domains = [ReceiverConfig(name="receiver", host=host, port=1, data_directories=[tmp_path]).domain for host in hosts]
+    assert domains == ["storage.example"] * 3

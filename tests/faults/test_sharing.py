@@ -41,3 +41,8 @@ def test_repair_ends_while_a_sender_sends_bursts(cluster):
         finally:
             is_stopping.set()
         sending.result()
+        cluster.signal_node("receiver-1", signal.SIGKILL)
+        for run in map(client.get_run, ("earlier", "live")):
+            frame_count = run.get_status().saved_frame_count
+            assert sum(frame.payload == FRAME for frame in run.iter_frames(range(frame_count))) == frame_count
+        assert client.get_run("earlier").get_status().saved_frame_count == 4000
