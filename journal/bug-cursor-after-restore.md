@@ -9,3 +9,6 @@ registry checks that it still has that cursor, and otherwise raises `Preconditio
 proves all earlier results. Other requests cost nothing more. A number that a caller passes as `after` carries no token, and is not checked.
 
 Test: `test_iterator_raises_only_if_a_restore_forgot_a_result_that_it_has_yielded`.
+
+**Open** for a saved cursor. The manual defines it as the commit order from 1, so an epoch inside the number would break programs that
+count with it. Expected to fail: `test_saved_cursor_is_refused_after_a_restore_that_forgot_its_result`.

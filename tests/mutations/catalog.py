@@ -29,7 +29,11 @@ MUTATIONS = {
     "ignore-unreported-single-copies": Mutation(
         "unreported-losses",
         "promise 1: .*acknowledged frames .* are lost",
-        [Replacement("registry/replicas/reconciler.py", "self._unreported.scan_sessions()", "pass")],
+        [
+            Replacement(
+                "registry/replicas/unreported.py", '"""Update `Locations.unreported_single_copies`."""', "return"
+            )
+        ],
     ),
     "skip-sync": Mutation(
         "tests/faults/test_receiver_protocol.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",

@@ -26,7 +26,6 @@ logger = logging.getLogger(__name__)
 METADATA_NAME = "metadata"
 FILLER_FILE_NAME = "ballast"  # Part of the disk format.
 FILLER_FILE_SIZE = 4 << 20  # Holds the list of dropped records of any one segment, twice over.
-_METADATA_OFFSETS = (0, layout.ALIGNMENT)  # Two copies, so that one bad block does not cost the directory.
 _STATVFS_CACHE_SECONDS = 0.1
 _PREALLOCATION_HEADROOM = 8  # Preallocate at most this fraction (1/n) of the free space.
 
@@ -150,10 +149,8 @@ class DataDirectory:
                 raise
             raise ConfigurationError("the file system does not support O_DIRECT: use ext4 or XFS") from None
         data = files.read_file(path)
-        bodies = [
-            layout.decode_block(layout.METADATA_MAGIC, data[offset : offset + layout.ALIGNMENT], 0, offset)
-            for offset in _METADATA_OFFSETS
-        ]
+        size = layout.align_up(len(data) // 2)
+        bodies = [layout.decode_block(layout.METADATA_MAGIC, data[at : at + size], 0, at) for at in (0, size)]
         body = next(filter(None, bodies), None)
         if body is None:
             raise OSError(errno.EIO, f"both copies in the file {METADATA_NAME!r} are corrupt")
@@ -163,8 +160,11 @@ class DataDirectory:
 
     def save_metadata(self, metadata: Metadata) -> None:
         self.check_attached()
-        body = msgspec.json.encode(metadata).ljust(layout.ALIGNMENT - layout.BLOCK_PREFIX_SIZE)
-        blocks = [memoryview(layout.encode_block(layout.METADATA_MAGIC, body, 0, at)) for at in _METADATA_OFFSETS]
+        text = msgspec.json.encode(metadata)
+        size = layout.align_up(layout.BLOCK_PREFIX_SIZE + len(text))
+        body = text.ljust(size - layout.BLOCK_PREFIX_SIZE)
+        # Two copies, so that one bad block does not cost the directory.
+        blocks = [memoryview(layout.encode_block(layout.METADATA_MAGIC, body, 0, at)) for at in (0, size)]
         temporary_path = self.path / f"{METADATA_NAME}.new"
         with files.open_descriptor(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as descriptor:
             files.write_all(descriptor, blocks, 0)

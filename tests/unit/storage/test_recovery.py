@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import pytest
 
 from tests.unit.storage.harness import (
@@ -182,3 +183,13 @@ def test_fuzzed_segment_keeps_intact_entries_and_yields_no_wrong_bytes(tmp_path,
 if __name__ == "__main__":
     resource.setrlimit(resource.RLIMIT_DATA, (FUZZ_MEMORY_LIMIT, FUZZ_MEMORY_LIMIT))
     fuzz_recovery(Path(sys.argv[1]))
+
+
+def test_metadata_larger_than_one_block_survives_one_corrupt_copy(tmp_path):
+    names = [f"receiver-{index}" for index in range(512)]
+    with RecordingStore(tmp_path) as store:
+        (directory,) = store._directories
+        directory.save_metadata(msgspec.structs.replace(directory.metadata, retired_names=names))
+    flip_bit(tmp_path / "metadata", 100)
+    with RecordingStore(tmp_path) as store:
+        assert (store.get_space().problem, store._directories[0].metadata.retired_names) == (None, names)
