@@ -16,6 +16,7 @@ values. The same fuzzer crashed HDF5 in the fill value of an old file, which the
 wall-clock timeout: a slow disk would pass for corruption.
 
 **Cost.** Each open reads the file's metadata once more. An old file costs a probe, and its verification decompresses its images. A file that a user
-edits counts as damaged. The clock times of an old file cannot be verified.
+edits counts as damaged.
+In an old file, the clock times, the run's name and the length of `frames/bytes` are not verified.
 
 **Tests.** `tests/unit/formats/test_damaged_files.py` and `tests/integration/test_deletion_evidence.py`.

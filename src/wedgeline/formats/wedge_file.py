@@ -317,6 +317,7 @@ def _read_all_metadata(path: Path) -> None:
         attributes = file[FRAMES_PATH].attrs
         if "registry_id" in attributes or "has_start_message" in attributes or attributes.get("format_version", 1) != 1:
             raise ValueError(f"{path} has lost its checksum")
+        file.visititems_links(lambda *_: None)  # Only this visit decodes the names.
         file.visititems(read_object)
 
 

@@ -110,6 +110,12 @@ def test_old_file_is_compared_with_its_frames_and_start_message(old_file, target
     assert not is_verified(path, start)
 
 
+def test_old_file_with_a_name_that_is_not_text_is_damaged(old_file):
+    path, start = old_file
+    flip_bit(path, path.read_bytes().index(b"incident_wavelength") + 18, 0x80)
+    assert not is_verified(path, start)
+
+
 @pytest.mark.parametrize("origin", [None, FileOrigin("registry", 1)])
 def test_file_without_the_start_message_is_incomplete(path, origin):
     write_wedge_file(path, "run", range(2), FRAMES[:2], None, origin)
