@@ -12,6 +12,7 @@ a standby took over and did the same.
 | A gap was excluded block by block, and each block went over all earlier ones | One pass. Each block is still its own atomic group |
 | The watermark passed skipped wedges 1,024 at a time | The window doubles |
 | Each session took its own pass over the missing frames, and sealing compared each session with every other one | Partitions with one period share a pass. The inventories are scanned once for all sessions that have ended |
+| One message of a receiver adopted the frames of every lost session | A directive asks for 256 series at most |
 
 Earlier changes had made two of the testers' scripts pass, but only for their exact input. Exclusions far apart still made the array,
 and lost partitions that had frames still blocked the coordinator while they were sealed.

@@ -13,6 +13,7 @@ from tests.unit.registry import harness as harness_module
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 from wedgeline.registry import bitmaps
+from wedgeline.registry.frame_sets.sealing import MAX_DESCRIBED_SERIES_COUNT
 from wedgeline.registry.status import observer
 from wedgeline.registry.status.observer import Observer
 
@@ -120,6 +121,7 @@ def test_lost_partitions_are_sealed_and_described_in_linear_work(harness, admin,
     sessions = harness.active_node.core.machine.sessions
     while sessions.active:
         count_calls(lambda: harness.advance_time(harness_module.STEP), 1000 * count)
+        assert len(harness.receivers[0].directive.describe) <= MAX_DESCRIBED_SERIES_COUNT < count
     count_calls(admin.get_cluster_status, 100 * count)
     status = admin.get_status(run)
     assert (status.lost_sender_count, status.saved_frame_count) == (count, 3 * count)

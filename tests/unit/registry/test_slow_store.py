@@ -1,5 +1,6 @@
 """Each slow transaction restarts the timers. That must not keep a silent client alive for ever."""
 
+from tests.unit.registry.model_archiver import ModelArchiver
 from wedgeline.protocol import control
 
 
@@ -28,3 +29,16 @@ def test_session_of_a_silent_sender_is_sealed(harness, admin, run):
     harness.create_client().open_session(run)
     delay_transactions(harness, admin, lambda: None)
     assert admin.get_status(run).sender_count == 0
+
+
+def test_silent_receiver_is_marked_down_and_the_others_are_not(harness, admin):
+    harness.receivers[0].is_running = False  # Its connection stays open.
+    delay_transactions(harness, admin, lambda: None)
+    assert [receiver.is_up for receiver in admin.get_cluster_status().receivers] == [False, True, True]
+
+
+def test_slot_of_a_paused_archiver_expires(harness, admin):
+    ModelArchiver(harness).claim_job()
+    assert admin.get_cluster_status().archive.slot_count == 1
+    delay_transactions(harness, admin, lambda: None)
+    assert admin.get_cluster_status().archive.slot_count == 0

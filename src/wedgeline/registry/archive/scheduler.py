@@ -36,6 +36,7 @@ from wedgeline.registry.archive.adoption import Adopter
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.jobs import Job, Jobs
 from wedgeline.registry.archive.planning import SCAN_KEY, JobKey, Planner
+from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.frame_sets.conflicts import adopt_archived_versions
 from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
@@ -61,6 +62,7 @@ class Slot:
     options: control.OpenArchive | None  # None for a slot of an export.
     deadline: float
     job: Job | None = None
+    restart_count: int = 0  # How often outages have postponed `deadline` since its last request.
 
 
 class MarkerConflict(NamedTuple):
@@ -259,7 +261,7 @@ class ArchiveScheduler:
         if self._has_other_owner(key := slot.job.key):
             self._end_job(slot, key)
             raise StaleTokenError(f"token {token} of an archive job is stale: its run no longer owns the wedge")
-        slot.deadline = self._state.clock.service + ARCHIVE_LEASE_DURATION
+        slot.deadline, slot.restart_count = self._state.clock.service + ARCHIVE_LEASE_DURATION, 0
         return slot, slot.job
 
     def _has_other_owner(self, key: JobKey) -> bool:
@@ -365,7 +367,8 @@ class ArchiveScheduler:
     def restart_timers(self) -> None:
         deadline = self._state.clock.service + ARCHIVE_LEASE_DURATION
         for slot in self._slots.values():
-            slot.deadline = deadline
+            if slot.restart_count < MAX_RESTART_COUNT:
+                slot.deadline, slot.restart_count = deadline, slot.restart_count + 1
         if reason := self._get_marker_conflict():
             self._marker_conflicts[""] = MarkerConflict(reason, deadline)
 

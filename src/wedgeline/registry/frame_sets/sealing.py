@@ -40,6 +40,7 @@ from wedgeline.registry.state import State
 LAST_DOMAIN_TIMEOUT = 2.0  # How long sealing waits for a last failure domain that seems to be up.
 SECOND_COPY_TIMEOUT = 10.0  # How long it waits for second copies of frames that cannot have been acknowledged.
 REPEAT_COPY_TIMEOUT = 30.0  # How long the restoration of an archived frame waits for its second copy.
+MAX_DESCRIBED_SERIES_COUNT = 256  # In one directive. The reply is adopted in one step.
 COMPARISON_INTERVAL = 30.0  # A conflicting frame is compared again, because its saved row may have been unreadable.
 
 
@@ -316,6 +317,8 @@ class Sealer:
             if held := bitmaps.take_lowest(held, remaining_count):
                 record_sets.append(RecordSet.create(series, held))
                 remaining_count -= len(held)
+                if len(record_sets) == MAX_DESCRIBED_SERIES_COUNT:
+                    break
         return record_sets
 
     def adopt_frames(self, descriptions: list[RecordTable]) -> None:

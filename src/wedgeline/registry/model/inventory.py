@@ -59,6 +59,7 @@ class Receiver:
     client_id: str = ""  # Of the process that sent the last message.
     liveness: Liveness = Liveness.DOWN
     deadline: float = 0.0  # The service time at which `liveness` expires, unless it is DOWN.
+    restart_count: int = 0  # How often outages have postponed `deadline` since its last message.
     up_time: float = 0.0  # The service time at which `liveness` last became UP.
     drain_position: Position = field(default_factory=Position)
     health: ReceiverHealth | None = None

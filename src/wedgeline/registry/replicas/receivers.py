@@ -12,6 +12,7 @@ from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Membership, ReceiverState
 from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.registry import bitmaps
+from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.frame_sets.conflicts import compare_frames, list_frames_to_compare
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -122,6 +123,7 @@ class Receivers:
         receiver.connection_id, receiver.client_id = call.connection_id, call.client_id
         if receiver.is_awaited:
             receiver.deadline = max(receiver.deadline, self._state.clock.service + RECEIVER_SILENCE_TIMEOUT)
+            receiver.restart_count = 0
         if request.sequence == 0 and request.stream_key != receiver.stream_key:
             if receiver.is_up:
                 self._mark_down(receiver)
@@ -289,6 +291,7 @@ class Receivers:
             self._locations.mark_receiver_dirty(receiver)
             self._sessions.adoption_series.update(dict.fromkeys(receiver.inventory))
         receiver.deadline = self._state.clock.service + RECEIVER_SILENCE_TIMEOUT
+        receiver.restart_count = 0
 
     def _mark_down(self, receiver: Receiver) -> None:
         receiver.liveness = Liveness.SUSPECTED if receiver.info.state == ReceiverState.ACTIVE else Liveness.DOWN
@@ -303,7 +306,8 @@ class Receivers:
 
     def restart_timers(self) -> None:
         for receiver in self._locations.receivers.values():
-            if receiver.is_up or receiver.is_awaited:
+            if (receiver.is_up or receiver.is_awaited) and receiver.restart_count < MAX_RESTART_COUNT:
+                receiver.restart_count += 1
                 receiver.deadline = self._state.clock.service + RECONNECT_TIMEOUT
 
     def expire_receivers(self) -> None:
