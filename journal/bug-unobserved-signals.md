@@ -7,15 +7,15 @@ So did SIGTERM to a Python processor whose native library installs a handler for
 with `--no-trace-signals`, `sigwait` or a host without ptrace. The slot looked for native handlers only after the processor had returned.
 
 **Fix.** The supervisor handles each terminating signal that it inherits as ignored. It keeps running, as `nohup` intends, and releases every
-result that waits for the commit delay. For the native handler, the supervisor traces the slot's main thread, to which the kernel gives a
-signal for the process. If the trace saw more signals than the slot's own handler absorbed, the attempt fails. Without a trace, an
+result that waits for the commit delay. For the native handler, the supervisor traces the slot's
+threads. If the trace saw more signals than the slot's own handler absorbed, the attempt fails. Without a trace, an
 undeclared result is released if the supervisor got a signal during the attempt and the slot absorbed none.
 
 **Rejected.** Nothing in the process records a handler that was restored, and a sampling thread needs the GIL. Blocking the signals in the
 slot passes the mask to subprocesses, so `terminate` would hang. The untraced rule alone misses a signal that reaches the slot
 first, and wastes the wedge after a `kill` of the supervisor alone.
 
-**Cost.** A debugger cannot attach to a slot without `--no-trace-signals`. Each signal to a slot's main thread waits for the supervisor.
+**Cost.** A debugger cannot attach to a slot without `--no-trace-signals`. Each signal to a slot waits for the supervisor.
 Untraced, a signal that a restored handler takes before the supervisor gets one is still missed, unless the processor declares its frames.
 
 **Tests.** `tests/faults/test_worker_evidence.py`: `test_worker_under_nohup_survives_sighup_and_discards_the_interrupted_result`,

@@ -180,3 +180,68 @@ def test_sigkill_to_the_slot_and_then_the_supervisor_kills_the_program(pool):
     wait_until(lambda: not is_running(slot_pid))
     worker.kill()
     wait_until(lambda: not is_running(program_pid))
+
+
+@pytest.mark.parametrize("thread_start", ["import", "attempt"])
+def test_signal_to_a_native_handler_on_another_thread_fails_the_attempt(pool, thread_start):
+    """The kernel passes over a main thread that blocks the signal, as it does over one that SIGCONT has stopped."""
+    start_thread = "threading.Thread(target=threading.Event().wait, daemon=True).start()"
+    source = f"""
+import threading
+{start_thread if thread_start == "import" else ""}
+
+def truncate_on_another_thread(wedge, argument):
+    {start_thread if thread_start == "attempt" else ""}
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    return truncate_in_scoped_handler(wedge, argument)
+"""
+    append_to_processor(pool, SCOPED_HANDLER_SOURCE + source)
+    run = pool.create_run(1, {0: "truncate_on_another_thread"})
+    worker = pool.start_worker()
+    (slot_pid,) = pool.wait_for_processor_pids()
+    pool.fix_processor()
+    os.kill(slot_pid, signal.SIGCONT)
+    os.kill(slot_pid, signal.SIGTERM)
+    assert_results_are_correct(run)
+    assert "received SIGTERM" in worker.list_events("failed")[0]["reason"]
+
+
+def test_slot_that_prints_much_at_import_blocks_no_other_slot(pool):
+    source = """
+print("compiling\\n" * 20_000)
+Path(f"imported-{os.getpid()}").touch()
+while len(list(Path().glob("imported-*"))) < 2:
+    time.sleep(0.02)
+"""
+    append_to_processor(pool, source)
+    run = pool.create_run(1)
+    pool.start_worker("--slots", 2)
+    assert_results_are_correct(run)
+
+
+def test_program_may_rewrite_a_parameter_file_with_the_same_content(pool):
+    (pool.directory / "lyso.cell").write_text("cell")
+    (pool.directory / "step.sh").write_text('echo >> starts; printf cell > new; mv new "$1"; cat "$1"')
+    run = pool.create_run(3)
+    worker = start_script(pool, "sh step.sh lyso.cell", "--slots", 1)
+    run.wait_until_complete(120)
+    assert [bytes(result.payload) for result in run.iter_results()] == [b"cell"] * 3
+    assert not worker.list_events("failed")
+    assert (pool.directory / "starts").read_text() == "\n" * 4
+
+
+def test_reverted_edit_of_a_parameter_file_reaches_no_result(pool):
+    cell_path = pool.directory / "lyso.cell"
+    cell_path.write_text("original")
+    run = pool.create_run(1)
+    wait_for_files = "for name in fixed reverted; do until [ -e $name ]; do sleep 0.02; done"
+    start_script(pool, f"{RECORD_PIDS}; {wait_for_files}; cat lyso.cell; touch read; done")
+    pool.wait_for_processor_pids()
+    cell_path.write_text("edited")
+    pool.fix_processor()
+    wait_until((pool.directory / "read").exists)
+    (pool.directory / "replacement").write_text("original")
+    (pool.directory / "replacement").replace(cell_path)
+    (pool.directory / "reverted").touch()
+    run.wait_until_complete(120)
+    assert bytes(run.get_result(0).payload) == b"original" * 2

@@ -225,6 +225,7 @@ class JobServer:
         self._connection, self._setup, self._monitor = connection, setup, monitor
         self._is_command = isinstance(setup.processor, messages.CommandProcessor)
         self._code_files = CodeFiles()
+        self._generated_paths: set[Path] = set()  # The parameter files that the program itself writes again.
         processor, fingerprint = load_processor(setup, self._code_files)
         if path := self._code_files.find_changed_file(checks_imported=True):
             raise ConfigurationError(f"{path} changed while it was loaded; if it is generated, pass --no-hash-code")
@@ -238,6 +239,7 @@ class JobServer:
         poller = select.poll()
         poller.register(self._connection.socket, select.POLLIN)
         while self._is_command and not poller.poll(IDLE_CHECK_INTERVAL * 1000):
+            self._code_files.refresh_signatures()
             if self._find_restart_reason(has_subprocesses=True):
                 return False
         return True
@@ -245,7 +247,7 @@ class JobServer:
     def answer_job(self, job: messages.Job) -> None:
         reply: messages.Completed | messages.Failed
         try:
-            reply, result = self._runner.run_job(job)
+            reply, result = self._run_job(job)
         except BaseException as error:
             reply = describe_failure(error)
             if isinstance(error, ArchiveReadError):
@@ -266,11 +268,26 @@ class JobServer:
                 replace(reply, is_interruptible=is_interruptible, is_complete=is_complete), [result]
             )
 
+    def _run_job(self, job: messages.Job) -> tuple[messages.Completed, memoryview]:
+        """Runs the job again after a rewrite that may be a reverted edit. A rewrite that recurs is the program's."""
+        self._code_files.refresh_signatures()
+        rewritten_paths: set[Path] = set()
+        while True:
+            output = self._runner.run_job(job)
+            paths = self._code_files.refresh_signatures()
+            self._generated_paths |= paths & rewritten_paths
+            if paths <= self._generated_paths:
+                return output
+            rewritten_paths |= paths
+
     def _find_restart_reason(self, has_subprocesses: bool) -> str | None:
         if (directory := self._setup.scratch_directory) and not os.path.isdir(directory):
             return f"the scratch directory {os.fsdecode(directory)} was removed; the worker creates a new one"
         if path := self._code_files.find_changed_file(has_subprocesses):
-            return f"{path} has changed, so the result may be from other code and is discarded"
+            return (
+                f"{path} has changed, so the result may be from other code and is discarded; "
+                "if the processor writes that file, pass --no-hash-code"
+            )
         return None
 
 

@@ -4,10 +4,11 @@ Rules:
 - A Python file brings every file that its `import` statements name below the same root directory, whether or not the
   statement has run yet. Other installed packages are left out, because they may differ between hosts.
 - A command line brings the scripts, parameter files and executables that it names. Executables that come from PATH or
-  from the system, and Python itself, are left out for the same reason.
+  from the system, and Python itself, are left out for the same reason. So is a file that the command line itself
+  writes. A relative path is looked up in the working directory, and in each directory that the command changes to.
 - The digest covers contents only, so it is the same in each copy of a directory.
 - A file's signature is taken before it is read, and compared after each use. A result thus never has an older digest
-  than its code.
+  than its code. Equal contents do not prove that, because an edit may have been reverted.
 """
 
 import ast
@@ -23,11 +24,18 @@ import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".jl", ".R", ".awk", ".phil", ".geom", ".cell")
+PARAMETER_SUFFIXES = (".phil", ".geom", ".cell")
+CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".jl", ".R", ".awk", *PARAMETER_SUFFIXES)
+DIRECTORY_CHANGE_WORDS = ("cd", "pushd", "-C", "--chdir")
 EXECUTABLE_HEADERS = (b"#!", b"\x7fELF")
 SYSTEM_DIRECTORIES = ("/usr", "/bin", "/sbin")
 PACKAGE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
 _WORD_SEPARATOR = re.compile(r"""[\s=;|&<>()'"]+""")  # An argument may be an option or the script of `sh -c`.
+_INTERPRETER = re.compile(r"(?:.*/)?(?:(?:\w+\.)?python[\d.]*|(?:ba|c|tc|z)?sh|perl|julia|Rscript|source)")
+# Group 1 is the target of a redirection, and group 2 the last argument of a program that writes it.
+_OUTPUT_PATH = re.compile(
+    r""">\s*([^\s;|&<>()]+)|(?<![\w.-])(?:cp|mv|tee)\s(?!-t)[^;|&<>()\n]*?([^\s;|&<>()]+)\s*(?:\d?>|[;|&<)\n]|$)"""
+)
 
 _Signature = tuple[int, int, int] | None
 
@@ -35,7 +43,7 @@ _Signature = tuple[int, int, int] | None
 class CodeFiles:
     def __init__(self) -> None:
         self._signatures: dict[Path, _Signature] = {}
-        self._digests: list[bytes] = []
+        self._digests: dict[Path, bytes] = {}
         self._unimported_modules: dict[Path, str] = {}  # The name of each module that was not seen in memory yet.
 
     def add_module(self, module_name: str) -> None:
@@ -48,18 +56,36 @@ class CodeFiles:
 
     def add_command(self, arguments: Sequence[str]) -> None:
         words = [word for argument in arguments for word in _WORD_SEPARATOR.split(argument)]
-        paths = [*arguments, *words]
+        word_pairs = list(itertools.pairwise(words))
+        names = [*arguments, *words]
         if arguments[0].endswith(CODE_SUFFIXES):
-            paths.append(shutil.which(arguments[0]) or "")
-        for path in (Path(text).absolute() for text in paths if os.path.isfile(text)):
-            with contextlib.suppress(PermissionError):
-                if path.suffix in CODE_SUFFIXES or _is_own_executable(path):
-                    self._add_imports(path.resolve().parent, self._add_file(path, []))
-        module_names = (word for option, word in itertools.pairwise(words) if option == "-m")
-        self._add_imports(Path.cwd(), [[*name.split("."), "__main__"] for name in module_names if "/" not in name])
+            names.append(shutil.which(arguments[0]) or "")
+        script_names = {word for program, word in word_pairs if _INTERPRETER.fullmatch(program)}
+        matches = (match for argument in arguments for match in _OUTPUT_PATH.finditer(argument))
+        output_paths = {Path((match[1] or match[2]).strip("'\"")) for match in matches}
+        module_names = [word for option, word in word_pairs if option == "-m" and "/" not in word]
+        for directory in _list_working_directories(word_pairs):
+            for name in names:
+                if not os.path.isfile(path := _expand_path(directory, name)) or Path(name) in output_paths:
+                    continue
+                with contextlib.suppress(PermissionError):
+                    if path.suffix in CODE_SUFFIXES or name in script_names or _is_own_executable(path):
+                        self._add_imports(path.resolve().parent, self._add_file(path, []))
+            self._add_imports(directory, [[*name.split("."), "__main__"] for name in module_names])
 
     def compute_digest(self) -> bytes | None:
-        return hashlib.sha256(b"".join(sorted(self._digests))).digest() if self._digests else None
+        return hashlib.sha256(b"".join(sorted(self._digests.values()))).digest() if self._digests else None
+
+    def refresh_signatures(self) -> set[Path]:
+        """Accept each parameter file that was written again with its original content, and return those files."""
+        paths = set()
+        for path in self._signatures:
+            if path.suffix in PARAMETER_SUFFIXES and (signature := _read_signature(path)) != self._signatures[path]:
+                with contextlib.suppress(OSError):
+                    if hashlib.sha256(path.read_bytes()).digest() == self._digests[path]:
+                        self._signatures[path] = signature
+                        paths.add(path)
+        return paths
 
     def find_changed_file(self, checks_imported: bool) -> Path | None:
         """An edit of a module that is in memory has no effect, except on a subprocess: pass `checks_imported` then."""
@@ -94,12 +120,26 @@ class CodeFiles:
             return []
         signature, content = _read_signature(path), path.read_bytes()
         self._signatures[path] = signature
-        self._digests.append(hashlib.sha256(content).digest())
-        return list(_iter_imported_names(content, package)) if path.suffix == ".py" else []
+        self._digests[path] = hashlib.sha256(content).digest()
+        may_be_python = path.suffix == ".py" or (path.suffix not in CODE_SUFFIXES and b"\0" not in content)
+        return list(_iter_imported_names(content, package)) if may_be_python else []
+
+
+def _list_working_directories(word_pairs: list[tuple[str, str]]) -> list[Path]:
+    """A `cd` in a subshell has no lasting effect, so each may start from any earlier directory."""
+    directories = [Path.cwd()]
+    for name in (word for previous_word, word in word_pairs if previous_word in DIRECTORY_CHANGE_WORDS):
+        paths = {_expand_path(directory, name) for directory in directories}
+        directories += {path.resolve() for path in paths if os.path.isdir(path)} - set(directories)
+    return directories
+
+
+def _expand_path(directory: Path, name: str) -> Path:
+    return directory / os.path.expanduser(os.path.expandvars(name))
 
 
 def _iter_imported_names(source: bytes, package: list[str]) -> Iterator[list[str]]:
-    with contextlib.suppress(SyntaxError, ValueError):  # The file may be for another version of Python.
+    with contextlib.suppress(SyntaxError, ValueError, RecursionError, MemoryError):  # Another language or version.
         for node in ast.walk(ast.parse(source)):
             if isinstance(node, ast.Import):
                 yield from (alias.name.split(".") for alias in node.names)

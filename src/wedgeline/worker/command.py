@@ -3,7 +3,6 @@
 When an attempt is killed, the supervisor kills the processes of the slot and removes its scratch directory.
 """
 
-import contextlib
 import re
 import shlex
 import shutil
@@ -26,7 +25,15 @@ from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_name, validate_r
 from wedgeline.protocol.records import format_numbers
 from wedgeline.worker.program_input import has_several_panels, rewrite_images
 from wedgeline.worker.program_output import apply_report, convert_dials_output, convert_stream
-from wedgeline.worker.program_run import CommandError, OutputMode, ProgramStreams, UntraceableProgramError, run_program
+from wedgeline.worker.program_run import (
+    STDOUT_PATH_PATTERN,
+    CommandError,
+    OutputMode,
+    ProgramStreams,
+    UnseekableOutputError,
+    UntraceableProgramError,
+    run_program,
+)
 from wedgeline.worker.signal_tracer import can_call_ptrace
 from wedgeline.worker.transform import Transform, describe_transformed_images, iter_transformed_frames
 from wedgeline.worker.wedge import Processor, Wedge
@@ -48,6 +55,7 @@ ATTACHMENT_PREFIX = "attachment:"
 GEOMETRY_REMEDY = "; correct it with the options of `run reprocess`, or with `reprocess(geometry=...)`"
 # Group 1 is a literal, written {{word}}. Group 2 is a placeholder. ${word} is neither.
 _PLACEHOLDER = re.compile(r"\{(\{[A-Za-z_][\w:.+-]*\})\}|(?<!\$)\{([A-Za-z_][\w:.+-]*)\}")
+_REDIRECTION = re.compile(r">\s*/\S+")  # Each `> /dev/stdout` of a shell would truncate a file, but not a pipe.
 
 
 def create_command_processor(
@@ -80,7 +88,8 @@ def create_command_processor(
         raise InvalidRequestError("--format dials needs output.output_dir={output} in --command")
     is_always_declared = output_format is not None and "report" not in _list_placeholders(template)
     is_traced = traces_signals and not is_always_declared and can_call_ptrace()
-    return _Command(template, output_format, scratch_directory, transform, is_traced)
+    needs_stdout_file = bool(STDOUT_PATH_PATTERN.search(_REDIRECTION.sub("", command)))
+    return _Command(template, output_format, scratch_directory, transform, is_traced, needs_stdout_file)
 
 
 def _list_placeholders(template: list[str]) -> set[str]:
@@ -94,12 +103,16 @@ class _Command:
     scratch_directory: Path | None
     transform: Transform | None
     is_traced: bool
+    needs_stdout_file: bool
 
     def __call__(self, wedge: Wedge) -> bytes:
-        with contextlib.suppress(UntraceableProgramError):
-            return self._run_attempt(wedge)
-        self.is_traced = False
-        return self._run_attempt(wedge)
+        while True:  # Each error occurs at most once.
+            try:
+                return self._run_attempt(wedge)
+            except UntraceableProgramError:
+                self.is_traced = False
+            except UnseekableOutputError:
+                self.needs_stdout_file = True
 
     def _run_attempt(self, wedge: Wedge) -> bytes:
         placeholders = _list_placeholders(self.template)
@@ -118,7 +131,8 @@ class _Command:
             if is_dials:
                 (directory / "output").mkdir()
             keeps_stdout = not is_dials and "output" not in placeholders
-            mode = OutputMode(keeps_stdout, not keeps_stdout or "report" in placeholders, merges_streams=is_dials)
+            stdout_path = directory.resolve() / "output" if keeps_stdout and self.needs_stdout_file else None
+            mode = OutputMode(keeps_stdout, not keeps_stdout or "report" in placeholders, is_dials, stdout_path)
             streams = run_program(arguments, directory, mode, self.is_traced)
             try:
                 result = self._read_result(wedge, input_path, streams)
@@ -136,7 +150,8 @@ class _Command:
         if self.output_format == "dials":
             name = "output" if has_output_path else "scratch"
             return convert_dials_output(input_path.with_name(name), wedge, input_path)
-        output = self._read_file(input_path.with_name("output"), streams) if has_output_path else bytes(streams.stdout)
+        is_file = has_output_path or self.needs_stdout_file
+        output = self._read_file(input_path.with_name("output"), streams) if is_file else bytes(streams.stdout)
         return convert_stream(output, wedge, input_path) if self.output_format == "crystfel" else output
 
     def _read_file(self, path: Path, streams: ProgramStreams) -> bytes:

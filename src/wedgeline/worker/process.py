@@ -163,12 +163,16 @@ class ChildProcess:
         except OSError:
             self._connection.shutdown()  # The next receive reports the failure.
 
-    def wait_for_reply(self, is_cancelled: Callable[[], bool]) -> bool:
-        """Return True when a receive will not wait for the processor. A reply that is ready wins over cancellation."""
-        if not self._is_output_forwarded:  # Not at construction, because no thread may precede the last fork.
+    def start_output_forwarding(self) -> None:
+        """Not part of the construction, because no thread may precede the last fork. Safe to repeat."""
+        if not self._is_output_forwarded:
             self._is_output_forwarded = True
             self._output.pop_all()
             self._output.enter_context(forward_output(self._output_descriptor))
+
+    def wait_for_reply(self, is_cancelled: Callable[[], bool]) -> bool:
+        """Return True when a receive will not wait for the processor. A reply that is ready wins over cancellation."""
+        self.start_output_forwarding()
         poller = select.poll()
         poller.register(self._connection.socket, select.POLLIN)
         while not poller.poll(POLL_INTERVAL * 1000):

@@ -6,10 +6,14 @@ Rules:
   of the program can add to it.
 - Files are read only after the end of both pipes, which a background process inherits unless it is a daemon. A result
   on the standard output needs only the end of that.
+- A program that needs a regular file as its standard output, as HDF5 does, gets one. That file is read like any other,
+  and only when no process of the slot has it open.
 """
 
 import contextlib
+import glob
 import os
+import re
 import select
 import signal
 import subprocess
@@ -20,6 +24,7 @@ from pathlib import Path
 
 from wedgeline.errors import WedgelineError
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE
+from wedgeline.worker.process_tree import find_process_tree
 from wedgeline.worker.shared_memory import SharedMemoryTracker, remove_shared_memory
 from wedgeline.worker.signal_tracer import SignalTracer
 
@@ -29,6 +34,8 @@ OPEN_STREAM_WARNING_DELAY = 10.0
 READ_SIZE = 1 << 20
 STDERR_TAIL_SIZE = 800  # The history of a wedge keeps 1,000 characters of a failure.
 MIN_FREE_BYTES = 64 << 10
+STDOUT_PATH_PATTERN = re.compile(r"/dev/stdout\b|/(?:dev|proc/self)/fd/1\b")
+PIPE_ERROR_PATTERN = re.compile(rf"seek|espipe|real path|{STDOUT_PATH_PATTERN.pattern}", re.IGNORECASE)
 
 
 class CommandError(WedgelineError):
@@ -39,11 +46,16 @@ class UntraceableProgramError(Exception):
     """The program cannot run under a `SignalTracer`."""
 
 
+class UnseekableOutputError(Exception):
+    """The program failed with an error that a pipe as its standard output may have caused."""
+
+
 @dataclass(frozen=True)
 class OutputMode:
     keeps_stdout: bool  # The standard output is the result.
     writes_files: bool  # The worker reads {output} or {report}.
     merges_streams: bool  # The program prints its errors to the standard output, as DIALS does.
+    stdout_path: Path | None = None  # The file that is the standard output. Default: a pipe.
 
 
 class ProgramStreams:
@@ -69,6 +81,8 @@ class ProgramStreams:
                 self._pipes.pop(descriptor).close()
 
     def has_ended(self) -> bool:
+        if self._mode.stdout_path:
+            return not self._pipes and not _is_file_open(self._mode.stdout_path)
         return not any(self._mode.writes_files or pipe is self._stdout for pipe in self._pipes.values())
 
     def format_tail(self) -> str:
@@ -82,15 +96,18 @@ def run_program(arguments: list[str], directory: Path, mode: OutputMode, is_trac
     tracker, program = SharedMemoryTracker(directory), arguments[0]
     with (
         contextlib.closing(SignalTracer()) if is_traced else contextlib.nullcontext() as tracer,
+        mode.stdout_path.open("ab") if mode.stdout_path else contextlib.nullcontext() as stdout_file,
         subprocess.Popen(
             arguments,
             stdin=subprocess.DEVNULL,
-            stdout=subprocess.PIPE,
+            stdout=stdout_file or subprocess.PIPE,
             stderr=subprocess.STDOUT if mode.merges_streams else subprocess.PIPE,
             env=environment,
             preexec_fn=tracer.wait_until_attached if tracer else None,
         ) as process,
     ):
+        if stdout_file:
+            stdout_file.close()
         streams = ProgramStreams(process, mode)
         try:
             was_disk_full = _wait_for_end(process, tracer, streams, tracker, directory)
@@ -105,6 +122,8 @@ def run_program(arguments: list[str], directory: Path, mode: OutputMode, is_trac
     # A process has only one tracer, so strace, gdb, PRoot and LeakSanitizer fail. Each names ptrace in its error.
     if tracer and (tracer.needs_privileges or (status != 0 and "ptrace" in tail.lower())):
         raise UntraceableProgramError
+    if status != 0 and mode.keeps_stdout and not mode.stdout_path and PIPE_ERROR_PATTERN.search(tail):
+        raise UnseekableOutputError
     if status > 0:
         raise CommandError(f"{program} exited with status {status}{tail}")
     if status < 0:
@@ -152,6 +171,15 @@ def _poll_status(process: "subprocess.Popen[bytes]", tracer: SignalTracer | None
         pid, status = os.waitpid(process.pid, os.WNOHANG)
         process.returncode = os.waitstatus_to_exitcode(status) if pid else None
     return process.returncode
+
+
+def _is_file_open(path: Path) -> bool:
+    for pid in find_process_tree(os.getsid(0)):
+        for link in glob.glob(f"/proc/{pid}/fd/*"):
+            with contextlib.suppress(OSError):  # The descriptor was closed.
+                if os.readlink(link) == str(path):
+                    return True
+    return False
 
 
 def _is_disk_full(directory: Path) -> bool:

@@ -137,8 +137,8 @@ class SlotTracer:
     """Lets the supervisor count the signals to a slot's process, whichever handler takes them.
 
     A native library can install a handler for one call, and restore the previous one before anything in the process can
-    see it. Only the main thread is traced, which the kernel prefers for a signal to the process. The trace does not
-    follow forks and reaps nothing.
+    see it. Every thread is traced, because the kernel passes over the main thread if that blocks the signal or is in a
+    stop, as after SIGCONT. The trace does not follow forks, and leaves the exit status of the process to its parent.
     """
 
     def __init__(self, pid: int) -> None:
@@ -153,13 +153,29 @@ class SlotTracer:
         return [self._signals.get() for _ in range(self._signals.qsize())]
 
     def _trace_slot(self, outcome: "queue.SimpleQueue[bool]") -> None:
-        outcome.put(is_attached := _ptrace(PTRACE_SEIZE, self._pid, None, None) == 0)
-        with contextlib.suppress(ChildProcessError):  # The process has exited.
-            while is_attached and (stop := os.waitid(os.P_PID, self._pid, os.WSTOPPED | WAIT_FLAGS)):
-                event, signal_number = divmod(stop.si_status, 256)
-                if not event and _is_interruption(self._pid, signal_number, self._is_in_session):
-                    self._signals.put(signal.Signals(signal_number))
-                _resume_thread(self._pid, event, signal_number)
+        outcome.put(is_attached := self._seize_threads())
+        with contextlib.suppress(ChildProcessError):  # The process was reaped.
+            while is_attached and (state := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | WAIT_FLAGS)):
+                if state.si_code == os.CLD_TRAPPED:  # The stop of a tracee needs no WSTOPPED.
+                    event, signal_number = divmod(state.si_status, 256)
+                    if not event and _is_interruption(state.si_pid, signal_number, self._is_in_session):
+                        self._signals.put(signal.Signals(signal_number))
+                    _resume_thread(state.si_pid, event, signal_number)
+                elif state.si_pid == self._pid:
+                    return
+                else:
+                    os.waitpid(state.si_pid, WAIT_FLAGS)  # The process cannot be reaped before its traced threads.
+
+    def _seize_threads(self) -> bool:
+        if _ptrace(PTRACE_SEIZE, self._pid, None, 1 << EVENT_CLONE):
+            return False
+        thread_ids = {self._pid}
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The process has exited.
+            while new_thread_ids := set(map(int, os.listdir(f"/proc/{self._pid}/task"))) - thread_ids:
+                thread_ids |= new_thread_ids
+                for thread_id in new_thread_ids:  # Fails if the thread has exited, or is traced as its creator is.
+                    _ptrace(PTRACE_SEIZE, thread_id, None, 1 << EVENT_CLONE)
+        return True
 
     def _is_in_session(self, pid: int) -> bool:
         with contextlib.suppress(OSError):

@@ -62,6 +62,8 @@ def _wait_for_registry(client: Client, timeout: float | None) -> None:
 
 
 def _receive_fingerprint(children: list[ChildProcess]) -> str:
+    for child in children:
+        child.start_output_forwarding()  # A child that blocks on its pipe may hold a lock that another one waits for.
     fingerprints = set()
     for child in children:
         child.wait_for_reply(lambda: False)

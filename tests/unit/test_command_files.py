@@ -1,0 +1,91 @@
+"""The files that a command line reads and writes: those in the digest, and a standard output that must be a file."""
+
+import io
+import shlex
+import sys
+from pathlib import Path
+
+import h5py
+import pytest
+
+from tests.unit.test_program_run import WAIT_FOR_EXIT, run_script
+from wedgeline.worker.code_files import CodeFiles
+from wedgeline.worker.command import CommandError
+
+PYTHON = shlex.quote(sys.executable)
+FILES = {
+    "index": "#!/usr/bin/env dials.python\nimport thresholds\n",
+    "step": "import thresholds\n",
+    "thresholds.py": "",
+    "pipeline/main.py": "import helper\n",
+    "pipeline/helper.py": "",
+    "pipeline/inner/refine.sh": "",
+    "base.cell": "",
+    "lyso.cell": "",
+}
+PIPELINE_FILES = {"pipeline/main.py", "pipeline/helper.py"}
+
+
+@pytest.fixture(autouse=True)
+def create_files(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    for name, text in FILES.items():
+        Path(name).parent.mkdir(parents=True, exist_ok=True)
+        Path(name).write_text(text)
+
+
+def load_files(script):
+    code_files = CodeFiles()
+    code_files.add_command(["sh", "-c", script])
+    return code_files
+
+
+@pytest.mark.parametrize(
+    ("script", "expected_names"),
+    [
+        ("./index", {"index", "thresholds.py"}),
+        ("python3 step", {"step", "thresholds.py"}),
+        ("cd pipeline && python main.py", PIPELINE_FILES),
+        ("cd pipeline && python -m main", PIPELINE_FILES),
+        ("env --chdir=pipeline python main.py", PIPELINE_FILES),
+        ("cd pipeline; cd inner; sh refine.sh", {"pipeline/inner/refine.sh"}),
+        ("python $HOME/pipeline/main.py; cat ~/base.cell", PIPELINE_FILES | {"base.cell"}),
+        ("cp base.cell lyso.cell && cat lyso.cell", {"base.cell"}),
+        ("cp base.cell 'lyso.cell' 2>/dev/null; cat lyso.cell", {"base.cell"}),
+        ("sed s/a/b/ base.cell >lyso.cell; cat ./lyso.cell", {"base.cell"}),
+        ("cd {scratch} && cp ~/lyso.cell lyso.cell", {"lyso.cell"}),
+        ("cp -t {scratch} lyso.cell", {"lyso.cell"}),
+        ("pipeline/inner/refine.sh step", {"pipeline/inner/refine.sh"}),
+        ("cp lyso.cell {scratch}/a.cell\ncat base.cell", {"base.cell", "lyso.cell"}),
+    ],
+)
+def test_digest_covers_the_files_that_a_command_reads(script, expected_names):
+    names = set()
+    for name, text in FILES.items():
+        digest = load_files(script).compute_digest()
+        Path(name).write_text(f"{text}# edited\n")
+        names |= {name} if load_files(script).compute_digest() != digest else set()
+    assert names == expected_names
+
+
+@pytest.mark.parametrize("script", [f"{PYTHON} write.py /dev/stdout", f"{PYTHON} write.py"])
+def test_program_writes_hdf5_to_its_standard_output(script):
+    Path("write.py").write_text("import h5py\nwith h5py.File('/dev/stdout', 'w') as file: file['hits'] = [7]\n")
+    with h5py.File(io.BytesIO(run_script(script)[0])) as file:
+        assert list(file["hits"]) == [7]
+
+
+def test_program_that_fails_to_seek_is_started_again_only_once():
+    with pytest.raises(CommandError, match="status 1; stderr: Illegal seek"):
+        run_script("echo >> starts; echo Illegal seek >&2; exit 1")
+    assert Path("starts").read_text() == "\n\n"
+
+
+def test_standard_output_file_is_read_after_its_last_writer():
+    script = f"test -f /dev/stdout && echo first; ({WAIT_FOR_EXIT}; echo last) 2> /dev/null &"
+    assert run_script(script)[0] == b"first\nlast\n"
+
+
+def test_redirection_to_the_standard_output_truncates_nothing():
+    assert run_script("echo first; echo last > /dev/stdout")[0] == b"first\nlast\n"
