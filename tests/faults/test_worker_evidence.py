@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.support import is_running, pause_process, wait_until
-from tests.support.workers import WorkerPool, assert_results_are_correct, list_event_kinds
+from tests.support.workers import WEDGE_SIZE, WorkerPool, assert_results_are_correct, list_event_kinds
 
 RECORD_PIDS = "echo $PPID $$ > new; mv new pids"
 SCOPED_HANDLER_SOURCE = """
@@ -245,3 +245,29 @@ def test_reverted_edit_of_a_parameter_file_reaches_no_result(pool):
     (pool.directory / "reverted").touch()
     run.wait_until_complete(120)
     assert bytes(run.get_result(0).payload) == b"original" * 2
+
+
+def test_edited_file_of_one_run_stops_only_that_run_even_with_a_new_worker(pool):
+    run = pool.create_run(1, is_finished=False)
+    geometry_path = pool.directory / f"{run.name}.geom"
+    geometry_path.write_text("original")
+    worker = start_script(pool, "cat {run}.geom")
+    worker.wait_for_events("commit_accepted")
+    worker.terminate()
+    worker.wait(60)
+
+    geometry_path.write_text("edited")
+    with run.open_sender() as sender:
+        sender.send_frames(WEDGE_SIZE, [b"frame"] * WEDGE_SIZE)
+    run.finish()
+    other_run = pool.create_run(1)
+    (pool.directory / f"{other_run.name}.geom").write_text("other")
+    worker = start_script(pool, "cat {run}.geom")
+    assert "{run} has changed" in worker.wait_for_events("failed")[0]["reason"]
+    other_run.wait_until_complete(120)
+    assert run.get_result(1) is None
+
+    (pool.directory / "replacement").write_text("original")
+    (pool.directory / "replacement").replace(geometry_path)
+    run.wait_until_complete(120)
+    assert [bytes(result.payload) for result in run.iter_results()] == [b"original"] * 2

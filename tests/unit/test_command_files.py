@@ -35,9 +35,9 @@ def create_files(tmp_path, monkeypatch):
         Path(name).write_text(text)
 
 
-def load_files(script):
+def load_files(script, run_name=None):
     code_files = CodeFiles()
-    code_files.add_command(["sh", "-c", script])
+    code_files.add_command(["sh", "-c", script], run_name)
     return code_files
 
 
@@ -66,6 +66,32 @@ def test_digest_covers_the_files_that_a_command_reads(script, expected_names):
         digest = load_files(script).compute_digest()
         Path(name).write_text(f"{text}# edited\n")
         names |= {name} if load_files(script).compute_digest() != digest else set()
+    assert names == expected_names
+
+
+def test_digest_changes_if_two_files_swap_their_contents():
+    digests = set()
+    for base_text, lyso_text in [("first", "second"), ("second", "first")]:
+        Path("base.cell").write_text(base_text)
+        Path("lyso.cell").write_text(lyso_text)
+        digests.add(load_files("cat base.cell lyso.cell").compute_digest())
+    assert len(digests) == 2
+
+
+@pytest.mark.parametrize(
+    ("script", "run_name", "expected_names"),
+    [
+        ("./index {run}.cell base.cell", "lyso", {"lyso.cell"}),
+        ("cd {run} && python main.py", "pipeline", PIPELINE_FILES),
+        ("cp base.cell {run}.cell; cat {run}.cell", "lyso", set()),
+    ],
+)
+def test_digest_of_a_run_covers_only_its_own_files(script, run_name, expected_names):
+    names = set()
+    for name, text in FILES.items():
+        digest = load_files(script, run_name).compute_digest()
+        Path(name).write_text(f"{text}# edited\n")
+        names |= {name} if load_files(script, run_name).compute_digest() != digest else set()
     assert names == expected_names
 
 

@@ -125,6 +125,7 @@ class Lease:
         self.frame_numbers = get_frame_numbers(grant)
         self.excluded_frames = decode_frame_numbers(grant.excluded_frames)
         self.read_timer = ReadTimer()
+        self.run_files_digest: bytes | None = None  # Set by a worker; see `control.CommitResult`.
         self._collector = GroupCollector(run_info.group_by, grant) if run_info.group_by else None
         self._commit_lock = threading.Lock()
         self._pointer: ObjectPointer | None = None
@@ -229,6 +230,7 @@ class Lease:
             bool(is_complete),
             self.read_timer.seconds,
             groups,
+            self.run_files_digest,
         )
         self._call_with_token(request, round(max(deadline - time.monotonic(), RETRY_DELAY), 2))
 

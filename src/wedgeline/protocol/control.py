@@ -766,6 +766,7 @@ class CommitResult(Message, frozen=True):
     # Readers
     read_seconds: float = 0.0  # For which the processor waited for frames.
     groups: dict[str, FrameGroup] = {}  # By name. Required if the run has `group_by`.
+    run_files_digest: bytes | None = None  # Of the program's files for this run alone. The first one pins the run.
 
 
 class GetRunStatus(RunRequest, frozen=True):

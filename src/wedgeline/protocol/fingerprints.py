@@ -7,6 +7,7 @@ The digest is compared only if both fingerprints have one. Version 0.2.0 pinned 
 import re
 
 CODE_DIGEST_SIZE = 8  # Bytes.
+MAX_DIGEST_SIZE = 32
 _DIGEST_SUFFIX = re.compile(rf" \(code [0-9a-f]{{{2 * CODE_DIGEST_SIZE}}}\)\Z")
 
 

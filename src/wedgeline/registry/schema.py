@@ -315,6 +315,7 @@ class RunRecord(Record):
     priority: int = 1
     fingerprint: str | None = None
     is_paused: bool = False
+    run_files_digest: bytes | None = None
 
 
 class ExclusionRecord(Record):

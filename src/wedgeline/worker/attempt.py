@@ -84,6 +84,7 @@ class Attempt:
 
     def _commit_through_outages(self, output: Completed) -> None:
         self.lease.read_timer.seconds = output.read_seconds  # The child process read the frames.
+        self.lease.run_files_digest = output.run_files_digest
         hit_frames = None if output.hit_frames is None else decode_bitmap(output.hit_frames)
         store_failure_count = 0
         while True:

@@ -34,7 +34,7 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
 from wedgeline.worker.archive_mount import ArchiveMount
-from wedgeline.worker.code_files import CodeFiles
+from wedgeline.worker.code_files import RUN_PLACEHOLDER, CodeFiles
 from wedgeline.worker.completeness import verify_declaration
 from wedgeline.worker.interruption import SignalMonitor, reset_ignored_signals
 from wedgeline.worker.process_tree import find_process_tree
@@ -225,6 +225,7 @@ class JobServer:
         self._connection, self._setup, self._monitor = connection, setup, monitor
         self._is_command = isinstance(setup.processor, messages.CommandProcessor)
         self._code_files = CodeFiles()
+        self._run_files = CodeFiles()  # Those of the present job's run, such as {run}.geom.
         self._generated_paths: set[Path] = set()  # The parameter files that the program itself writes again.
         processor, fingerprint = load_processor(setup, self._code_files)
         if path := self._code_files.find_changed_file(checks_imported=True):
@@ -267,23 +268,28 @@ class JobServer:
             self._connection.send_message(
                 replace(reply, is_interruptible=is_interruptible, is_complete=is_complete), [result]
             )
+        self._run_files = CodeFiles()
 
     def _run_job(self, job: messages.Job) -> tuple[messages.Completed, memoryview]:
         """Runs the job again after a rewrite that may be a reverted edit. A rewrite that recurs is the program's."""
         self._code_files.refresh_signatures()
+        settings = self._setup.processor
+        command = settings.command if isinstance(settings, messages.CommandProcessor) else ""
+        if self._setup.hashes_code and RUN_PLACEHOLDER in command:
+            self._run_files.add_command(shlex.split(command), job.run.name)
         rewritten_paths: set[Path] = set()
         while True:
-            output = self._runner.run_job(job)
-            paths = self._code_files.refresh_signatures()
+            reply, result = self._runner.run_job(job)
+            paths = self._code_files.refresh_signatures() | self._run_files.refresh_signatures()
             self._generated_paths |= paths & rewritten_paths
             if paths <= self._generated_paths:
-                return output
+                return replace(reply, run_files_digest=self._run_files.compute_digest()), result
             rewritten_paths |= paths
 
     def _find_restart_reason(self, has_subprocesses: bool) -> str | None:
         if (directory := self._setup.scratch_directory) and not os.path.isdir(directory):
             return f"the scratch directory {os.fsdecode(directory)} was removed; the worker creates a new one"
-        if path := self._code_files.find_changed_file(has_subprocesses):
+        if path := self._code_files.find_changed_file(has_subprocesses) or self._run_files.find_changed_file(True):
             return (
                 f"{path} has changed, so the result may be from other code and is discarded; "
                 "if the processor writes that file, pass --no-hash-code"

@@ -6,7 +6,7 @@ Rules:
 - A command line brings the scripts, parameter files and executables that it names. Executables that come from PATH or
   from the system, and Python itself, are left out for the same reason. So is a file that the command line itself
   writes. A relative path is looked up in the working directory, and in each directory that the command changes to.
-- The digest covers contents only, so it is the same in each copy of a directory.
+- The digest covers only the contents and the order in which they are found, so each copy of a directory has the same.
 - A file's signature is taken before it is read, and compared after each use. A result thus never has an older digest
   than its code. Equal contents do not prove that, because an edit may have been reverted.
 """
@@ -26,6 +26,7 @@ from pathlib import Path
 
 PARAMETER_SUFFIXES = (".phil", ".geom", ".cell")
 CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".jl", ".R", ".awk", *PARAMETER_SUFFIXES)
+RUN_PLACEHOLDER = "{run}"
 DIRECTORY_CHANGE_WORDS = ("cd", "pushd", "-C", "--chdir")
 EXECUTABLE_HEADERS = (b"#!", b"\x7fELF")
 SYSTEM_DIRECTORIES = ("/usr", "/bin", "/sbin")
@@ -54,7 +55,8 @@ class CodeFiles:
             for location in spec.submodule_search_locations or file_locations:
                 self._add_imports(Path(location).absolute().parent, [parts])
 
-    def add_command(self, arguments: Sequence[str]) -> None:
+    def add_command(self, arguments: Sequence[str], run_name: str | None = None) -> None:
+        """With `run_name`, add only the files whose path depends on the placeholder {run}."""
         words = [word for argument in arguments for word in _WORD_SEPARATOR.split(argument)]
         word_pairs = list(itertools.pairwise(words))
         names = [*arguments, *words]
@@ -64,17 +66,23 @@ class CodeFiles:
         matches = (match for argument in arguments for match in _OUTPUT_PATH.finditer(argument))
         output_paths = {Path((match[1] or match[2]).strip("'\"")) for match in matches}
         module_names = [word for option, word in word_pairs if option == "-m" and "/" not in word]
-        for directory in _list_working_directories(word_pairs):
-            for name in names:
-                if not os.path.isfile(path := _expand_path(directory, name)) or Path(name) in output_paths:
-                    continue
-                with contextlib.suppress(PermissionError):
-                    if path.suffix in CODE_SUFFIXES or name in script_names or _is_own_executable(path):
-                        self._add_imports(path.resolve().parent, self._add_file(path, []))
-            self._add_imports(directory, [[*name.split("."), "__main__"] for name in module_names])
+        directories = _list_working_directories(word_pairs, run_name)
+        shared_directories = _list_working_directories(word_pairs, None) if run_name else []
+        for name, directory in itertools.product(names, directories):
+            if Path(name) in output_paths or (directory in shared_directories and RUN_PLACEHOLDER not in name):
+                continue
+            path = _expand_path(directory, name, run_name)
+            with contextlib.suppress(PermissionError):
+                if os.path.isfile(path) and (
+                    path.suffix in CODE_SUFFIXES or name in script_names or _is_own_executable(path)
+                ):
+                    self._add_imports(path.resolve().parent, self._add_file(path, []))
+        for directory in directories:
+            if directory not in shared_directories:
+                self._add_imports(directory, [[*name.split("."), "__main__"] for name in module_names])
 
     def compute_digest(self) -> bytes | None:
-        return hashlib.sha256(b"".join(sorted(self._digests.values()))).digest() if self._digests else None
+        return hashlib.sha256(b"".join(self._digests.values())).digest() if self._digests else None
 
     def refresh_signatures(self) -> set[Path]:
         """Accept each parameter file that was written again with its original content, and return those files."""
@@ -125,17 +133,18 @@ class CodeFiles:
         return list(_iter_imported_names(content, package)) if may_be_python else []
 
 
-def _list_working_directories(word_pairs: list[tuple[str, str]]) -> list[Path]:
+def _list_working_directories(word_pairs: list[tuple[str, str]], run_name: str | None) -> list[Path]:
     """A `cd` in a subshell has no lasting effect, so each may start from any earlier directory."""
     directories = [Path.cwd()]
     for name in (word for previous_word, word in word_pairs if previous_word in DIRECTORY_CHANGE_WORDS):
-        paths = {_expand_path(directory, name) for directory in directories}
-        directories += {path.resolve() for path in paths if os.path.isdir(path)} - set(directories)
+        paths = [_expand_path(directory, name, run_name) for directory in directories]
+        directories = list(dict.fromkeys(directories + [path.resolve() for path in paths if os.path.isdir(path)]))
     return directories
 
 
-def _expand_path(directory: Path, name: str) -> Path:
-    return directory / os.path.expanduser(os.path.expandvars(name))
+def _expand_path(directory: Path, name: str, run_name: str | None) -> Path:
+    text = os.path.expanduser(os.path.expandvars(name))
+    return directory / (text.replace(RUN_PLACEHOLDER, run_name) if run_name else text)
 
 
 def _iter_imported_names(source: bytes, package: list[str]) -> Iterator[list[str]]:

@@ -60,6 +60,7 @@ class Completed(msgspec.Struct, frozen=True, tag=True):
     groups: dict[str, FrameGroup] = {}
     is_declared: bool = False
     absorbed_signal_count: int = 0
+    run_files_digest: bytes | None = None
     result: bytes = b""  # Empty on the socket, where the bytes follow the message. The supervisor fills it in.
 
 

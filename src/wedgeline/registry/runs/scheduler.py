@@ -24,7 +24,7 @@ from pyroaring import BitMap
 from wedgeline.backoff import compute_backoff
 from wedgeline.errors import InvalidRequestError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.fingerprints import describe_mismatch, matches_pin
+from wedgeline.protocol.fingerprints import MAX_DIGEST_SIZE, describe_mismatch, matches_pin
 from wedgeline.protocol.permits import compute_write_permit
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.registry import bitmaps
@@ -277,6 +277,8 @@ class Scheduler:
         run, wedge = lease.run, lease.wedge
         hit_frames = None if request.hit_frames is None else normalize_hit_frames(lease, request.hit_frames)
         groups = count_groups(run, request)
+        if request.run_files_digest is not None:
+            self._pin_run_files(run, request.run_files_digest)
         if run.record.fingerprint is None:
             self._pin_fingerprint(run, lease.terms.fingerprint)
         self._close_lease(lease)
@@ -301,6 +303,17 @@ class Scheduler:
         run.completion_rate.add_amount(self._state.clock.monotonic, 1)
         self._state.notify_run_waiters(run)
         return control.Done()
+
+    def _pin_run_files(self, run: Run, digest: bytes) -> None:
+        limits.validate_range("the size of run_files_digest", len(digest), 1, MAX_DIGEST_SIZE)
+        if run.record.run_files_digest is None:
+            run.record.run_files_digest = digest
+            self._state.batches.put_record(run.record)
+        elif digest != run.record.run_files_digest:
+            raise InvalidRequestError(
+                f"a file that --command names with {{run}} has changed since the first result of run {run.info.name}; "
+                "restore it, or use `wedgeline run reprocess`, or `worker --no-hash-code` if the edit changes no result"
+            )
 
     def _pin_fingerprint(self, run: Run, fingerprint: str | None) -> None:
         for lease in self.list_leases(run, run.leased):
