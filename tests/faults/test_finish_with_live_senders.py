@@ -9,6 +9,8 @@ import pytest
 
 import wedgeline
 from tests.support import wait_until
+from wedgeline.cli.common import EXIT_GAPS
+from wedgeline.cli.run import finish_run
 
 SENDER_SOURCE = """
 import os, signal, sys, wedgeline
@@ -61,6 +63,24 @@ def test_finish_waits_for_the_buffer_of_a_paused_sender(cluster):
                 sender.kill()
         assert commit_results(client, "processor", 3) == 250
         assert run.wait_until_complete(60).frame_count == 250
+
+
+def test_forced_finish_gives_up_a_paused_sender_and_marks_the_count_as_uncertain(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        command = [sys.executable, "-c", SENDER_SOURCE, cluster.config_path]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as sender:
+            try:
+                assert sender.stdout.readline() == "saved\n"
+                sender.send_signal(signal.SIGSTOP)
+                wait_until(lambda: run.get_status().silent_sender_count, 60)
+                assert finish_run("run", force=True, timeout=60, cluster=cluster.config_path) == EXIT_GAPS
+            finally:
+                sender.kill()
+        with pytest.raises(wedgeline.IncompleteRunError, match="--frame-count 100"):
+            run.wait_until_complete(60)
+        run.finish(100)
+        assert run.wait_until_complete(60).is_complete
 
 
 def test_wait_until_complete_raises_for_lost_frames(cluster):
