@@ -78,13 +78,16 @@ class Destination:
         return marker_id
 
     def find_marker_conflict(self) -> str:
-        """Return the error of a missing marker, unless this host evidently lacks the mount that has the marker."""
+        """Return the error of a missing marker, unless this host evidently lacks the mount that has the marker.
+
+        A second marker is always a conflict: two archivers started at once, and either may have the wrong disk.
+        """
         with contextlib.suppress(OSError):  # A job reports it.
             try:
                 self.validate_marker()
             except StorageError as error:
                 expected, actual = self._get_mount_points()
-                return "" if actual in expected.parents else str(error)
+                return "" if actual in expected.parents and not read_marker(self.path) else str(error)
         return ""
 
     def _get_mount_points(self) -> tuple[Path, Path]:
