@@ -92,3 +92,141 @@ historical. The current ones are in [performance](../docs/performance.md) and [s
 - [code-review-0.3](code-review-0.3.md): What could and could not be removed from the source after 0.2.0
 - [rare-seeds](rare-seeds.md): What 200,000 seeds found in the rebuilt archive
 - [restore-evidence](restore-evidence.md): Conflicting frames, guessed run ids and forgotten archives after a restore
+
+## Bugs
+
+One file for each bug: who found it, its cause, its fix and its test. The README lists those that are open.
+
+- [archive-marker-without-identity](bug-archive-marker-without-identity.md): Frames were released onto the wrong file system
+- [archive-unreadable-to-group](bug-archive-unreadable-to-group.md): The archiver's service file hid the archive from the group
+- [archiver-resumes-in-old-copy](bug-archiver-resumes-in-old-copy.md): A paused archiver resumed in the old copy of a moved archive
+- [blocked-attachment-file](bug-blocked-attachment-file.md): One blocked `--attach` file cost later series every attachment
+- [blocked-log](bug-blocked-log.md): A blocked or closed log stopped workers, the gateway and the registry
+- [buffered-frames-called-missing](bug-buffered-frames-called-missing.md): After `finish`, a live sender's buffered frames were missing, and the run was drained
+- [bursts-starve-repair](bug-bursts-starve-repair.md): A sender's bursts starved repair
+- [calls-after-main-thread](bug-calls-after-main-thread.md): Reads and commits failed once the main thread had ended
+- [caught-read-error](bug-caught-read-error.md): A caught MemoryError in a frame read committed a partial result
+- [check-passes-for-stuck-run](bug-check-passes-for-stuck-run.md): `status --check` passed for runs that only an operator could end
+- [close-in-signal-handler](bug-close-in-signal-handler.md): `Sender.close` in a signal handler could wait for ever
+- [concurrent-close](bug-concurrent-close.md): `close` succeeded with frames unsaved while another thread was closing
+- [continuation-angle](bug-continuation-angle.md): A continuation was exported with the angle and time of image 0
+- [corrupt-chunk-in-master](bug-corrupt-chunk-in-master.md): An image with a corrupt compressed block failed reads of the master file
+- [corrupt-database-blocks-restart](bug-corrupt-database-blocks-restart.md): A corrupt database with the longest log kept the registry down
+- [cursor-after-restore](bug-cursor-after-restore.md): A result iterator silently mixed two histories across a restore
+- [dashboard-redirect](bug-dashboard-redirect.md): The dashboard redirected a request without its secret to the secret URL
+- [default-channel-mask](bug-default-channel-mask.md): The default channel got another channel's mask
+- [delayed-endpoint](bug-delayed-endpoint.md): A series was closed while a lagging connection held a part of it
+- [delete-erases-only-copies](bug-delete-erases-only-copies.md): `run delete` erased the only copies without `--force`
+- [deletion-drops-last-copies](bug-deletion-drops-last-copies.md): A deletion removed the only copy of results or metadata, or left a stale master file
+- [detector-link-outage](bug-detector-link-outage.md): An outage of the detector's link lost its queued images
+- [digest-misses-named-files](bug-digest-misses-named-files.md): The code digest missed files that a command names
+- [drain-of-absent-disk](bug-drain-of-absent-disk.md): `drain` retired a receiver whose disk was not mounted
+- [edited-processor](bug-edited-processor.md): An edited processor mixed two programs' results in one run
+- [empty-mount-points](bug-empty-mount-points.md): Receivers acknowledged frames into empty mount points
+- [example-marks-no-hits](bug-example-marks-no-hits.md): `--keep hits` discarded nothing with the tutorial's processor
+- [exclude-gaps-of-late-partition](bug-exclude-gaps-of-late-partition.md): `exclude_gaps` excluded a partition that had not opened
+- [exclusion-erases-history](bug-exclusion-erases-history.md): An exclusion erased the history of a wedge
+- [export-refuses-valid-input](bug-export-refuses-valid-input.md): An export needed huge pages, and a valid bitshuffle chunk was refused
+- [finish-never-takes-effect](bug-finish-never-takes-effect.md): `finish` never took effect after a paused partition had closed, or on full disks
+- [finish-omits-frames](bug-finish-omits-frames.md): `finish` omitted frames without listing a gap
+- [finish-timeout-cuts-off-frames](bug-finish-timeout-cuts-off-frames.md): A timeout let `finish` cut off acknowledged frames
+- [finished-runs-share-one-weight](bug-finished-runs-share-one-weight.md): Finished runs share one weight against open runs (open)
+- [followers-skip-unreachable-records](bug-followers-skip-unreachable-records.md): A following export listed intact records as lost
+- [foreign-directory-finalized](bug-foreign-directory-finalized.md): A receiver finalizes the segments of another cluster's directory (open)
+- [foreign-dump](bug-foreign-dump.md): A restore accepted another cluster's dump
+- [gap-reasons-replaced](bug-gap-reasons-replaced.md): Status replaced the reasons of `report_gaps` with a false one
+- [gateway-drops-too-many](bug-gateway-drops-too-many.md): A full gateway dropped more images than necessary
+- [gateway-silent-connect-and-json-text](bug-gateway-silent-connect-and-json-text.md): The gateway hid failed connections, and did not parse an image's JSON text
+- [green-status-during-faults](bug-green-status-during-faults.md): Status was green during faults, and misleading otherwise
+- [guard-deletes-intact-log](bug-guard-deletes-intact-log.md): A guard deleted its intact log to join an older or empty quorum
+- [halt-shown-as-closed-port](bug-halt-shown-as-closed-port.md): A halted registry showed only as "Connection refused"
+- [hidden-errors-and-growth](bug-hidden-errors-and-growth.md): Background errors were hidden or fatal, and bookkeeping grew without limit
+- [hit-rate-after-discards](bug-hit-rate-after-discards.md): The hit rate read 100% for wedges that were processed after their non-hits were discarded
+- [host-name-splits-domain](bug-host-name-splits-domain.md): Two names of one host were two failure domains
+- [hung-disk-stays-healthy](bug-hung-disk-stays-healthy.md): A hung disk stayed "Healthy", and kept its repair tasks
+- [hung-earlier-archive](bug-hung-earlier-archive.md): A hung earlier archive occupied every slot of the new one
+- [hung-scratch-disk](bug-hung-scratch-disk.md): A worker with a hung scratch disk renewed its lease for ever
+- [ignored-sigchld](bug-ignored-sigchld.md): With an inherited ignored SIGCHLD, a crashed program's output was accepted
+- [import-drops-settings](bug-import-drops-settings.md): `run import` dropped the gap policy and the stages
+- [import-of-renamed-run](bug-import-of-renamed-run.md): The import of a run that a restore had renamed dropped its attachments and exclusions
+- [import-output-deadlock](bug-import-output-deadlock.md): A worker hung at its start if its processor printed much at import
+- [interrupted-close](bug-interrupted-close.md): One Ctrl-C discarded the buffer without naming it, or made `close` hang
+- [interrupted-restore](bug-interrupted-restore.md): An interrupted restore left an empty registry in service
+- [iterator-stops-at-loss](bug-iterator-stops-at-loss.md): An iterator stopped at one bad frame and omitted the intact ones
+- [keep-hits-destroys-frames](bug-keep-hits-destroys-frames.md): `--keep hits` destroyed frames that were not known to be blank
+- [killed-gateway-tail](bug-killed-gateway-tail.md): A killed gateway's last images were not a gap
+- [late-start-message](bug-late-start-message.md): A late start message split its series
+- [lost-data-called-complete](bug-lost-data-called-complete.md): A run with lost frames was complete, as was one without any copy just after a takeover
+- [lost-description](bug-lost-description.md): The loss of a run's description made its released frames unreadable
+- [lost-last-frames](bug-lost-last-frames.md): Lost last frames left no gap
+- [malformed-arguments](bug-malformed-arguments.md): Malformed arguments were stored, or raised the wrong errors
+- [master-descriptor-limit](bug-master-descriptor-limit.md): Open: one open dataset cannot read more wedge files than the process has descriptors
+- [merge-dials-centering](bug-merge-dials-centering.md): `merge` took DIALS crystals in I2 for C-centered
+- [merge-ends-in-outage](bug-merge-ends-in-outage.md): An outage of two receivers ended `merge --follow`, and left the page with a wrong final merge
+- [metadata-block-overflow](bug-metadata-block-overflow.md): A long archive path or many retired receivers made every receiver's metadata unreadable
+- [new-archive-omits-stub-files](bug-new-archive-omits-stub-files.md): A reprocessed run in a new archive lacked the wedge files without hits
+- [no-dump-unreachable-frames](bug-no-dump-unreachable-frames.md): Without a dump, the loss of every registry disk made intact frames unreachable
+- [nothing-integrated](bug-nothing-integrated.md): A run in which every crystal failed was "ok"
+- [old-disk-keeps-deleted-frames](bug-old-disk-keeps-deleted-frames.md): An old disk kept the frames of a deleted run
+- [on-gap-excludes-deliverable-frames](bug-on-gap-excludes-deliverable-frames.md): `on_gap="exclude"` excluded frames that another sender delivered, and kept gaps that nobody would fill
+- [outdated-discards](bug-outdated-discards.md): Outdated discards survived a restore and the upgrade
+- [outdated-master-file](bug-outdated-master-file.md): The archive's master file stayed or became outdated
+- [output-read-early](bug-output-read-early.md): A program's output was read before its end, or was truncated by a full disk
+- [oversized-frame-summary](bug-oversized-frame-summary.md): A frame summary could exceed etcd's transaction size
+- [padded-series-id](bug-padded-series-id.md): `{series_id:04}` named series 1 "1000"
+- [path-drops-large-packets](bug-path-drops-large-packets.md): No wedge completed over a path that dropped only large packets
+- [pools-exceed-memory-limit](bug-pools-exceed-memory-limit.md): Pools exceeded the memory of the machine or the process
+- [prefetch-timeout-under-gil](bug-prefetch-timeout-under-gil.md): Every attempt failed if native code held the GIL for 30 s
+- [priority-change-starves-run](bug-priority-change-starves-run.md): A lowered priority starved a run
+- [put-back-file-replaces-releases](bug-put-back-file-replaces-releases.md): Putting a lost file back destroyed what had been released since
+- [receiver-resource-and-name-checks](bug-receiver-resource-and-name-checks.md): Three smaller faults of a receiver
+- [recovered-run-attachments](bug-recovered-run-attachments.md): A recovered run got another run's geometry
+- [recovered-run-lacks-geometry](bug-recovered-run-lacks-geometry.md): A recovered run exports without its mask and geometry (open)
+- [release-stops-ingest](bug-release-stops-ingest.md): Receivers filled although `archive --release` ran
+- [removed-scratch-directory](bug-removed-scratch-directory.md): A worker failed every wedge after its scratch directory was removed
+- [repeated-series-ids](bug-repeated-series-ids.md): Images were stored in the next series' run
+- [repeats-of-released-frames-dropped](bug-repeats-of-released-frames-dropped.md): Acknowledged repeats of released or discarded frames were dropped
+- [replaced-host-and-concurrent-recovery](bug-replaced-host-and-concurrent-recovery.md): Registry hosts evicted each other, and two recoveries deadlocked
+- [reprocess-blocked-by-excluded-gaps](bug-reprocess-blocked-by-excluded-gaps.md): A reprocessed run blocked on gaps that the original had excluded
+- [reprocessed-archive-needs-original](bug-reprocessed-archive-needs-original.md): A reprocessed run's archive needed the directory of its deleted original
+- [reprocessed-archive-wrong-images](bug-reprocessed-archive-wrong-images.md): A reprocessed run's files had other pixels or the old geometry
+- [restart-with-a-host-down](bug-restart-with-a-host-down.md): With one registry host down, the restart of a second stopped the registry
+- [restarted-gateway-wrong-run](bug-restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
+- [restore-fails-open-sender](bug-restore-fails-open-sender.md): A restore that forgot a run failed its open sender
+- [restore-forgets-earlier-archive](bug-restore-forgets-earlier-archive.md): A restore forgot the frames of an earlier archive
+- [restore-forgets-released-frames](bug-restore-forgets-released-frames.md): A restore made released frames unreadable
+- [restore-reactivates-receivers](bug-restore-reactivates-receivers.md): A restore returned retired receivers to service
+- [restored-run-reads-successor](bug-restored-run-reads-successor.md): A restored run read the frames of a later run of its name
+- [restored-run-refuses-results](bug-restored-run-refuses-results.md): A deleted run that a restore brought back never completed
+- [results-name-other-images](bug-results-name-other-images.md): The results of a reprocessed run named another run's images
+- [retired-name-reused](bug-retired-name-reused.md): A new receiver got a retired name, and stored nothing
+- [rewritten-parameter-file](bug-rewritten-parameter-file.md): A command that wrote a parameter file failed for ever
+- [sender-queue-starves-repair](bug-sender-queue-starves-repair.md): A queue on a sender's own link starved repair on idle receivers
+- [sigcont-hides-sigterm](bug-sigcont-hides-sigterm.md): SIGCONT before SIGTERM hid the signal from a slot's trace
+- [sigpipe-kills-sender](bug-sigpipe-kills-sender.md): A receiver's death killed the sender's program
+- [silently-wrong-geometry](bug-silently-wrong-geometry.md): Wrong geometry passed without a message
+- [single-copies-unreported-or-unrepaired](bug-single-copies-unreported-or-unrepaired.md): Status omitted frames with one copy, and nearly full disks repaired nothing
+- [slow-etcd-renews-leases](bug-slow-etcd-renews-leases.md): A slow etcd renewed a paused worker's lease for ever
+- [slow-name-server](bug-slow-name-server.md): A slow name server stopped every connection, and crashed programs at exit
+- [slow-readers-hold-read-pool](bug-slow-readers-hold-read-pool.md): Four slow readers held a receiver's read pool
+- [stage-indexing-rate](bug-stage-indexing-rate.md): Blanks counted as hits when a parent passed whole wedges to its stage
+- [startup-drops-valid-copy](bug-startup-drops-valid-copy.md): A starting receiver erased the valid copy of a record
+- [starved-reads](bug-starved-reads.md): Reads starved beside ingest
+- [status-deposes-coordinators](bug-status-deposes-coordinators.md): Status and exclusions deposed each coordinator in turn
+- [stubs-wait-for-dead-receiver](bug-stubs-wait-for-dead-receiver.md): After a restore, one dead receiver blocked a run with discards for ever
+- [surviving-programs](bug-surviving-programs.md): Programs outlived their attempt or their worker
+- [takeover-keeps-dead-lease](bug-takeover-keeps-dead-lease.md): A takeover kept the lease of a dead worker
+- [timeout-despite-progress](bug-timeout-despite-progress.md): Frames timed out on a slow link while acknowledgments kept arriving
+- [two-markers-at-first-start](bug-two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
+- [unbounded-store-test](bug-unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion
+- [unchecked-message-headers](bug-unchecked-message-headers.md): One flipped bit in a message lost an acknowledged frame
+- [unchecked-registry-records](bug-unchecked-registry-records.md): One flipped bit in one etcd database gave a wedge a second result
+- [unobserved-signals](bug-unobserved-signals.md): A signal that the worker did not see truncated an accepted result
+- [unseekable-standard-output](bug-unseekable-standard-output.md): A program could no longer write HDF5 to its standard output
+- [unverified-hdf5-metadata](bug-unverified-hdf5-metadata.md): Damaged HDF5 metadata passed verification, or made it hang
+- [upgrade-into-another-archive](bug-upgrade-into-another-archive.md): An upgrade into another archive kept symbolic links
+- [upgrade-keeps-symbolic-links](bug-upgrade-keeps-symbolic-links.md): The upgrade kept the symbolic links of a run with its deleted original's name
+- [wedges-wait-for-operator](bug-wedges-wait-for-operator.md): Three kinds of wedge with saved frames wait for an operator
+- [worker-replaces-results](bug-worker-replaces-results.md): The worker credential could destroy accepted results
+- [wrong-archive-loss-status](bug-wrong-archive-loss-status.md): Status missed a lost archive file, and reported intact ones as lost
+- [wrong-pixel-validity](bug-wrong-pixel-validity.md): Valid pixels were masked, and invalid ones counted as photons

@@ -1,6 +1,7 @@
 """The run `images` of the stored-data fixtures since version 0.2.0.
 
 Wedges 0 and 1 have results, and `archive --release --keep hits` has dropped their frames. Wedge 2 waits in a pause.
+Since version 0.3.0 its frames are released too.
 """
 
 import contextlib
@@ -53,7 +54,7 @@ def write_archived_run(cluster, client):
     with filler_run.open_sender() as sender:
         sender.send_frames(0, [bytes(5 << 20)] * 15)
     with run_archiver(cluster):
-        wait_until(lambda: run.get_status().released_frame_count == 7)
+        wait_until(lambda: run.get_status().released_frame_count == 11)
         wait_until(lambda: len({path.parent for path in cluster.directory.rglob("*.dropped")}) >= 2)
         wait_until((cluster.directory / ARCHIVE_NAME / "images/images_master.h5").exists)
     filler_run.delete(force=True)

@@ -25,7 +25,23 @@ def check_master(path, frames):
             np.testing.assert_array_equal(dataset[()], expected)
 
 
-@pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
+@pytest.mark.parametrize(
+    "archive_path", [path for path in ARCHIVE_PATHS if path.name >= "0.3"], ids=lambda path: path.name
+)
+def test_export_whose_files_name_their_cluster_is_readable_and_can_be_imported(cluster, tmp_path, archive_path):
+    shutil.unpack_archive(archive_path, tmp_path)
+    frames = dict(frame for path in tmp_path.glob("*_data_*.h5") for frame in iter_intact_frames(path))
+    check_master(tmp_path / "released_master.h5", frames)
+    run_cli("run", "import", tmp_path, cluster=cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.get_run("released")
+        assert {frame.number: frame.payload for frame in run.iter_frames(range(100))} == frames
+        assert [gap.first_frame for gap in run.get_status().excluded_frames] == [EXCLUDED_FRAME]
+
+
+@pytest.mark.parametrize(
+    "archive_path", [path for path in ARCHIVE_PATHS if path.name < "0.3"], ids=lambda path: path.name
+)
 def test_export_is_readable_and_can_be_resumed(cluster, tmp_path, archive_path):
     directory = tmp_path / "export"
     shutil.unpack_archive(archive_path, directory)
@@ -48,7 +64,7 @@ def test_export_is_readable_and_can_be_resumed(cluster, tmp_path, archive_path):
     check_master(directory / "released_master.h5", frames)
 
 
-@pytest.mark.parametrize("version", ["0.1.0-0490d7a", "0.2.0"])
+@pytest.mark.parametrize("version", ["0.1.0-0490d7a", "0.2.0", "0.3.0"])
 def test_index_separates_the_exported_results(tmp_path, version):
     shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{version}.tar.xz", tmp_path)
     data = (tmp_path / RESULTS_FILE).read_bytes()

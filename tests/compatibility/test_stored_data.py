@@ -76,8 +76,10 @@ def test_stored_data_is_whole_and_can_be_continued(restored_cluster):
     indirect=True,
     ids=lambda path: path.name,
 )
-def test_archived_images_are_whole_and_can_be_continued(restored_cluster):
-    assert list(restored_cluster.directory.rglob("*.dropped"))
+def test_archived_images_are_whole_and_can_be_continued(restored_cluster, request):
+    is_partly_released = request.node.callspec.id.startswith("0.2.")
+    expected_counts = (3, 7) if is_partly_released else (7, 11)
+    assert list(restored_cluster.directory.rglob("*.dropped")) or not is_partly_released  # Or their segments are gone.
     with wedgeline.connect(restored_cluster.config_path) as client:
         run = client.get_run("images")
         np.testing.assert_array_equal(run.image_format.pixel_mask, archived_run.PIXEL_MASK)
@@ -93,7 +95,7 @@ def test_archived_images_are_whole_and_can_be_continued(restored_cluster):
             (b"result 1", [7], [5]),
         ]
         status = run.get_status()
-        assert (status.archived_frame_count, status.released_frame_count, status.is_paused) == (3, 7, True)
+        assert (status.archived_frame_count, status.released_frame_count, status.is_paused) == (*expected_counts, True)
         assert [(gap.first_frame, gap.reason) for gap in status.excluded_frames] == [(5, "not delivered")]
         run_cli("verify", run.name, cluster=restored_cluster)
 

@@ -1,5 +1,6 @@
 """Which series a message belongs to, and when a series closes, while one connection lags behind another."""
 
+import random
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -200,3 +201,14 @@ def test_series_id_is_formatted_as_an_integer(format_spec, series_id, expected_n
 def test_invalid_format_of_the_series_id_is_refused():
     with pytest.raises(InvalidRequestError, match="name template"):
         GatewaySettings(endpoints=["a"], processor="p", name_template="{series_id:q}")
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(strict=True, reason="without dates, no field of an image tells two series with the same ids apart")
+def test_round_robin_with_repeated_ids_and_no_dates_gives_whole_series():
+    for seed in range(50):
+        tracker, ready_series, _ = create_tracker(endpoints="aaa", silence_timeout=1000)
+        starts = create_starts(12, "xxx")
+        messages = [(start, message) for start in starts for message in ("start", *range(12), "end")]
+        deliver_in_any_order(tracker, [messages[index::3] for index in range(3)], random.Random(seed), has_dates=False)
+        assert_whole_series(ready_series, starts, 12)
