@@ -23,6 +23,21 @@ def truncate_in_scoped_handler(wedge, _):
     libc.signal(signal.SIGTERM, previous_handler)
     return b"partial"
 """
+# The kernel passes over a main thread that blocks the signal, as it does over one that SIGCONT has stopped.
+OTHER_THREAD_SOURCE = """
+import threading
+
+def start_thread():
+    threading.Thread(target=threading.Event().wait, daemon=True).start()
+
+def truncate_on_another_thread(wedge, argument):
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    return truncate_in_scoped_handler(wedge, argument)
+
+def truncate_on_a_new_thread(wedge, argument):
+    start_thread()
+    return truncate_on_another_thread(wedge, argument)
+"""
 
 
 @pytest.fixture
@@ -182,28 +197,28 @@ def test_sigkill_to_the_slot_and_then_the_supervisor_kills_the_program(pool):
     wait_until(lambda: not is_running(program_pid))
 
 
-@pytest.mark.parametrize("thread_start", ["import", "attempt"])
-def test_signal_to_a_native_handler_on_another_thread_fails_the_attempt(pool, thread_start):
-    """The kernel passes over a main thread that blocks the signal, as it does over one that SIGCONT has stopped."""
-    start_thread = "threading.Thread(target=threading.Event().wait, daemon=True).start()"
-    source = f"""
-import threading
-{start_thread if thread_start == "import" else ""}
-
-def truncate_on_another_thread(wedge, argument):
-    {start_thread if thread_start == "attempt" else ""}
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-    return truncate_in_scoped_handler(wedge, argument)
-"""
-    append_to_processor(pool, SCOPED_HANDLER_SOURCE + source)
+def test_signal_to_a_native_handler_on_another_thread_fails_the_attempt(pool):
+    append_to_processor(pool, f"{SCOPED_HANDLER_SOURCE}{OTHER_THREAD_SOURCE}start_thread()\n")
     run = pool.create_run(1, {0: "truncate_on_another_thread"})
     worker = pool.start_worker()
     (slot_pid,) = pool.wait_for_processor_pids()
     pool.fix_processor()
-    os.kill(slot_pid, signal.SIGCONT)
     os.kill(slot_pid, signal.SIGTERM)
     assert_results_are_correct(run)
     assert "received SIGTERM" in worker.list_events("failed")[0]["reason"]
+
+
+def test_result_is_released_if_sigcont_may_have_sent_the_signal_to_an_untraced_thread(pool):
+    append_to_processor(pool, SCOPED_HANDLER_SOURCE + OTHER_THREAD_SOURCE)
+    run = pool.create_run(1, {0: "truncate_on_a_new_thread"})
+    worker = pool.start_worker("--shutdown-timeout", "5min", OPENBLAS_NUM_THREADS="1")
+    (slot_pid,) = pool.wait_for_processor_pids()
+    worker.terminate()
+    worker.wait_for_events("stopping")
+    os.kill(slot_pid, signal.SIGCONT)
+    os.kill(slot_pid, signal.SIGTERM)
+    assert worker.wait(60) == 0
+    assert list_event_kinds(run, 0) == ["granted", "released"]
 
 
 def test_slot_that_prints_much_at_import_blocks_no_other_slot(pool):

@@ -204,6 +204,13 @@ class ChildProcess:
             and len(signals := self._tracer.take_signals()) > reply.absorbed_signal_count
         ):
             reply, needs_restart = describe_interruption(signals[0]), True
+        was_stopped = self._tracer and self._tracer.take_stop_flag()
+        if (
+            was_stopped
+            and isinstance(reply, messages.Completed)
+            and not (reply.is_declared or reply.absorbed_signal_count)
+        ):
+            reply = msgspec.structs.replace(reply, is_interruptible=True)
         if needs_restart:
             self.kill()
         return reply

@@ -137,13 +137,15 @@ class SlotTracer:
     """Lets the supervisor count the signals to a slot's process, whichever handler takes them.
 
     A native library can install a handler for one call, and restore the previous one before anything in the process can
-    see it. Every thread is traced, because the kernel passes over the main thread if that blocks the signal or is in a
-    stop, as after SIGCONT. The trace does not follow forks, and leaves the exit status of the process to its parent.
+    see it. The threads that exist at construction are traced, including the main thread, which the kernel prefers for a
+    signal to the process. It passes over a thread that is in a stop, as after SIGCONT: see `take_stop_flag`.
+    The trace follows no clone, which would have to wait for a paused supervisor, and does not reap the process.
     """
 
     def __init__(self, pid: int) -> None:
         self._pid = pid
         self._signals: queue.SimpleQueue[signal.Signals] = queue.SimpleQueue()
+        self._stop_count = self._taken_stop_count = 0
         outcome: queue.SimpleQueue[bool] = queue.SimpleQueue()
         threading.Thread(target=self._trace_slot, args=(outcome,), name="slot-tracer", daemon=True).start()
         self.is_attached = outcome.get()
@@ -152,11 +154,17 @@ class SlotTracer:
         """Return the terminating signals from outside the slot's session since the previous call."""
         return [self._signals.get() for _ in range(self._signals.qsize())]
 
+    def take_stop_flag(self) -> bool:
+        """Return whether a thread was stopped since the previous call, which can send a signal to another one."""
+        previous_count, self._taken_stop_count = self._taken_stop_count, self._stop_count
+        return self._taken_stop_count > previous_count
+
     def _trace_slot(self, outcome: "queue.SimpleQueue[bool]") -> None:
         outcome.put(is_attached := self._seize_threads())
         with contextlib.suppress(ChildProcessError):  # The process was reaped.
             while is_attached and (state := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | WAIT_FLAGS)):
                 if state.si_code == os.CLD_TRAPPED:  # The stop of a tracee needs no WSTOPPED.
+                    self._stop_count += 1
                     event, signal_number = divmod(state.si_status, 256)
                     if not event and _is_interruption(state.si_pid, signal_number, self._is_in_session):
                         self._signals.put(signal.Signals(signal_number))
@@ -167,14 +175,11 @@ class SlotTracer:
                     os.waitpid(state.si_pid, WAIT_FLAGS)  # The process cannot be reaped before its traced threads.
 
     def _seize_threads(self) -> bool:
-        if _ptrace(PTRACE_SEIZE, self._pid, None, 1 << EVENT_CLONE):
+        if _ptrace(PTRACE_SEIZE, self._pid, None, None):
             return False
-        thread_ids = {self._pid}
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The process has exited.
-            while new_thread_ids := set(map(int, os.listdir(f"/proc/{self._pid}/task"))) - thread_ids:
-                thread_ids |= new_thread_ids
-                for thread_id in new_thread_ids:  # Fails if the thread has exited, or is traced as its creator is.
-                    _ptrace(PTRACE_SEIZE, thread_id, None, 1 << EVENT_CLONE)
+            for thread_id in set(map(int, os.listdir(f"/proc/{self._pid}/task"))) - {self._pid}:
+                _ptrace(PTRACE_SEIZE, thread_id, None, None)  # Fails if the thread has exited.
         return True
 
     def _is_in_session(self, pid: int) -> bool:
