@@ -4,7 +4,7 @@
 
 **Cause.** The next gateway finished the run at its highest saved image, as if the detector had stopped early.
 
-**Fix.** The rest of the armed count is a gap if the gateway was down when the series ended, or if the next series began without an end
+**Fix.** The rest of the armed count is a gap if a restarted gateway gets the next start message from every endpoint, or if the next series began without an end
 message. After SIGTERM or silence the images may still come, and an exclusion would be permanent, so the count is uncertain until a
 continuation confirms it. A derived count without `stopped_early` did not work: it waits for the dead sender.
 

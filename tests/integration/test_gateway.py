@@ -266,10 +266,13 @@ def test_restart_finishes_a_run_whose_series_ended_meanwhile(start_gateway, dete
     if has_next_series:
         detector.send_messages(create_series(5, series_id=2).encode_start())
     assert gateway.wait_for_events("run_finished")[0]["run"] == run.name
-    assert (
-        run.get_status().finish_reason == "the gateway was down when the series ended; saved 10 of 30 expected frames"
-    )
-    assert list_gaps(run) == [(10, 29)]
+    status = run.get_status()
+    if has_next_series:
+        reason, expected_state = "the gateway was down when the series ended", (30, [(10, 29)], False)
+    else:
+        reason, expected_state = "no message of the series arrived after the gateway restarted", (10, [], True)
+    assert status.finish_reason == f"{reason}; saved 10 of 30 expected frames"
+    assert (status.frame_count, list_gaps(run), status.is_frame_count_uncertain) == expected_state
     assert not other_run.get_status().is_finished
     assert len(gateway.list_events("run_finished")) == 1
 

@@ -38,6 +38,25 @@ def test_end_message_after_a_restart_lists_the_unsaved_tail(start_gateway, detec
     assert list_gaps(run) == [(10, 29)]
 
 
+@pytest.mark.parametrize("has_other_detector", [False, True])
+def test_restart_between_two_triggers_excludes_no_image(start_gateway, detector, client, has_other_detector):
+    with Detector() as other:
+        options = [other.endpoint, "--exclude-gaps"] if has_other_detector else ["--exclude-gaps"]
+        gateway, series = start_gateway(*options), create_series(30)
+        detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
+        run = wait_for_saved_frames(gateway, client, 10)
+        gateway.kill()
+        timeout = "1h" if has_other_detector else "1s"
+        gateway = start_gateway(*options, "--silence-timeout", timeout, prefix=gateway.prefix)
+        if has_other_detector:
+            other.send_messages(create_series(5, series_id=2).encode_start())
+        gateway.wait_for_events("run_finished")
+        assert (run.get_status().frame_count, list_gaps(run)) == (10, [])
+        detector.send_messages(*map(series.encode_image, range(10, 30)), series.encode_end())
+        wait_until(lambda: sum(run.get_status().saved_frame_count for run in gateway.list_runs(client)) == 30)
+    assert_images(client.get_run(f"{run.name}-part2"), series, range(10, 30))
+
+
 def test_series_resumes_in_its_own_run_after_a_repeated_image(start_gateway, detector, client):
     run, prefix = start_series_and_kill_gateway(start_gateway, detector, client, series := create_series(30), [5])
     gateway = start_gateway(prefix=prefix)
@@ -107,20 +126,28 @@ def test_images_of_a_run_that_another_sender_holds_go_to_a_continuation(client, 
     assert_images(run, series, range(10))
 
 
-def test_start_message_that_arrives_after_the_run_was_created_is_not_lost(start_gateway, detector, client):
+@pytest.mark.parametrize("is_store_only", [False, True])
+def test_start_message_that_arrives_after_the_run_was_created_is_not_lost(
+    start_gateway, detector, client, shared_cluster, tmp_path, is_store_only
+):
     series = create_series(28, shape=(256, 256), compression=None)  # 131 kB each, and all fit.
-    start = series.encode_start(pixel_mask=None)
+    start = series.encode_start(pixel_mask=None, user_data={"store_only": is_store_only})
     with Detector() as other:
         gateway = start_gateway(other.endpoint, "--buffer", "4MiB")
         detector.send_images(series, range(25))  # They take more than three quarters of the buffer.
         run = wait_for_saved_frames(gateway, client, 25)
         other.send_messages(start, *map(series.encode_image, range(25, 28)), series.encode_end())
         gateway.wait_for_events("run_finished")
-    assert [run.name for run in gateway.list_runs(client)] == [run.name, f"{run.name}-with-start"]
+    run_names = [run.name for run in client.list_runs() if run.name.startswith(gateway.prefix)]
+    assert run_names == [run.name, f"{run.name}-with-start"]
     run = client.get_run(f"{run.name}-with-start")
     assert_images(run, series, range(28))
     assert run.attachments[START_ATTACHMENT] == start
     assert run.get_status().frame_count == 28
+    assert run.processor == (None if is_store_only else gateway.prefix)
+    run_cli("export", "frames", run.name, tmp_path / "export", cluster=shared_cluster)
+    client.get_run(run.name.removesuffix("-with-start")).delete(force=True)
+    assert_images(run, series, range(28))
 
 
 def test_continuation_is_exported_with_its_own_angle_and_time(

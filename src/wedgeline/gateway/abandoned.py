@@ -1,6 +1,7 @@
-"""Finishes the runs that a killed gateway left open, if their series ended before this gateway started.
+"""Finishes the runs that a killed gateway left open, if this gateway receives no message of their series.
 
-Nothing shows that the series stopped early, so the rest of its armed count is a gap. A late image fills it.
+A start message on every endpoint proves that the series has ended. Nothing shows that it stopped early, so the rest of
+its armed count is a gap. Without that proof the frame count is uncertain, and further images go to a continuation.
 """
 
 import contextlib
@@ -16,6 +17,7 @@ from wedgeline.gateway.settings import GatewaySettings
 
 POLL_INTERVAL = 1.0
 ABANDONED_REASON = "the gateway was down when the series ended"
+SILENCE_REASON = "no message of the series arrived after the gateway restarted"
 
 
 class AbandonedRunFinisher(threading.Thread):
@@ -25,6 +27,12 @@ class AbandonedRunFinisher(threading.Thread):
         super().__init__(name="wedgeline-abandoned-runs", daemon=True)
         self._client, self._settings, self._is_in_use = client, settings, is_in_use
         self.has_new_series, self.is_stopping = threading.Event(), threading.Event()
+        self._unstarted_endpoints = set(settings.endpoints)
+
+    def record_start(self, endpoint: str) -> None:
+        """Call for each start message. Thread-safe."""
+        self._unstarted_endpoints.discard(endpoint)
+        self.has_new_series.set()
 
     def run(self) -> None:
         self.has_new_series.wait(self._settings.silence_timeout)
@@ -48,5 +56,7 @@ class AbandonedRunFinisher(threading.Thread):
                 return True
             if status.sender_count or not (status.saved_frame_count or self.has_new_series.is_set()):
                 return False
-            finish_run(self._client, run, ABANDONED_REASON, is_truncated=True, may_continue=True)
+            has_ended = not self._unstarted_endpoints
+            reason = ABANDONED_REASON if has_ended else SILENCE_REASON
+            finish_run(self._client, run, reason, is_truncated=has_ended, may_continue=True)
         return True

@@ -17,9 +17,11 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, cast
 
+import msgspec
 from pyroaring import AbstractBitMap
 
 from wedgeline.client.client import Client
+from wedgeline.client.creation import build_run_request, register_run
 from wedgeline.client.run import Run
 from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError, UnavailableError, WedgelineError
 from wedgeline.formats.geometry_checks import list_geometry_problems
@@ -111,17 +113,11 @@ class SeriesRuns:
         for run in (part.run for part in self.parts):
             if START_ATTACHMENT in run.attachments or run.info.run_id in self._reprocessed_run_ids:
                 continue
-            reprocess = partial(
-                run.reprocess,
-                processor=run.processor or self._settings.processor,
-                metadata=_describe_start(start),
-                attachments={START_ATTACHMENT: payload},
-                timeout=NO_TIMEOUT,
-            )
+            reprocess = partial(self._create_run_with_start, run, start, payload)
             base_name = self._settings.truncate_run_name(run.name, MAX_BASE_NAME_LENGTH)
             new_run = _create_with_unused_name(f"{base_name}-with-start", reprocess)
             self._reprocessed_run_ids.add(run.info.run_id)
-            message = f"the start message arrived late, so run {new_run.name} processes the images with it"
+            message = f"the start message arrived late, so run {new_run.name} holds the images with it"
             logger.warning(message, extra={"event": "late_start", "run": run.name})
 
     def is_fallback_due(self, start_time: float) -> bool:
@@ -174,6 +170,16 @@ class SeriesRuns:
                     finish_run(self._client, part.run, reason, is_truncated, may_continue)
                 elif part.frame_count is None and not part.run.get_status(0, NO_TIMEOUT).sender_count:
                     finish_run(self._client, part.run, reason, is_truncated=False, may_continue=True)
+
+    def _create_run_with_start(self, run: Run, start: StartMessage, payload: Payload, name: str) -> Run:
+        """As `Run.reprocess`, which cannot create the run without a processor that `store_only` requires."""
+        client, metadata = self._client, run.metadata | _describe_start(start)
+        processor = None if is_store_only(metadata) else run.processor or self._settings.processor
+        request = build_run_request(name, processor, run.wedge_size, metadata, run.info.expected_frame_count)
+        request = msgspec.structs.replace(request, source_run_id=run.info.run_id, frame_set_id=run.info.frame_set_id)
+        attachments = {**run.attachments, START_ATTACHMENT: payload}
+        info = register_run(client.registry, client.records, request, attachments, NO_TIMEOUT)
+        return Run(client.registry, client.records, info)
 
     def _confirm_frame_counts(self) -> None:
         """A run lacks no last frames if its continuation begins where it ends."""

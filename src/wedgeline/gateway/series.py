@@ -13,7 +13,10 @@ Rules:
 - A series holds each image id once. A repeated id opens a separate series.
 - A connection delivers its messages in the detector's order, to within `reorder_timeout`, but one connection can lag
   any time behind another. So an image is *skipped* only once each connection that may carry its series has been past
-  its id for `reorder_timeout`. A series that lacks a message which a lagging connection may hold stays open.
+  its id for `reorder_timeout`. A series that lacks a message which a lagging connection may hold stays open,
+  until `silence_timeout` or until a new series would exceed `MAX_OPEN_SERIES_COUNT`.
+- A connection to another endpoint is *idle* if a series has waited `silence_timeout` for its first message. Until that
+  message arrives, no series waits for a start message or last images from it.
 - A connection is *interrupted* when it ends, its reader ends, or one of its messages is rejected. Unless it delivers a
   later image, the series that it may carry close as *truncated*, as do those of a connection that is silent then. Every
   id from the highest image of a truncated series to the start message's `number_of_images` is skipped. A series that
@@ -34,7 +37,7 @@ from pyroaring import BitMap
 from wedgeline.errors import ProtocolError
 from wedgeline.formats.stream_v2 import SeriesKey, StartMessage
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImageQueue, create_image_queue
-from wedgeline.gateway.series_date import SeriesDate
+from wedgeline.gateway.series_date import MAX_ARM_DELAY, SeriesDate
 from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_OBJECT_SIZE
 from wedgeline.protocol.records import Payload
@@ -113,6 +116,7 @@ class SeriesTracker:
         self._settings, self._buffer, self._on_ready = settings, buffer, on_ready
         self.endpoints = list(settings.endpoints)
         self._vacant_connections: set[int] = set()  # Their readers have ended.
+        self._idle_connections: set[int] = set()  # Only those that are not in `_latest_series` are still idle.
         self._silent_connections: Collection[int] = ()  # As of the last `expire_timers`.
         self._interruption_times: dict[int, float] = {}  # By connection, until its next image or start message.
         self._open: dict[SeriesKey, list[DetectorSeries]] = {}
@@ -232,6 +236,10 @@ class SeriesTracker:
             ending_timeout = settings.silence_timeout if is_lagging else settings.reorder_timeout
             silent_seconds = now - series.last_message_time
             if series.ending_reason is not None and silent_seconds >= ending_timeout:
+                if is_lagging:
+                    self._idle_connections.update(
+                        other for other in carriers if not self._shares_endpoint(other, series)
+                    )
                 self._close_series(series, series.ending_reason)
             elif series.is_ready and series.received_ids and silent_seconds >= settings.silence_timeout:
                 # An armed detector can wait any time for its first trigger.
@@ -262,12 +270,16 @@ class SeriesTracker:
             carriers.append(connection)
         return carriers
 
+    def _list_active_carriers(self, series: DetectorSeries) -> list[int]:
+        idle_connections = self._idle_connections.difference(self._latest_series)
+        return [connection for connection in self._list_carriers(series) if connection not in idle_connections]
+
     def _has_silent_carrier(self, series: DetectorSeries) -> bool:
         return any(connection in self._silent_connections for connection in self._list_carriers(series))
 
     def _awaits_start(self, series: DetectorSeries) -> bool:
         """Tell whether a lagging connection may hold the start message. Two addresses can name one endpoint."""
-        return not series.started_connections and not series.connections.issuperset(self._list_carriers(series))
+        return not (series.started_connections or series.connections.issuperset(self._list_active_carriers(series)))
 
     def _get_start_timeout(self, series: DetectorSeries) -> float:
         return self._settings.reorder_timeout + (LAGGING_START_TIMEOUT if self._awaits_start(series) else 0.0)
@@ -282,7 +294,7 @@ class SeriesTracker:
         Between two messages of one connection, the detector deals one message to each other connection. So a connection
         has delivered its share if it is ahead of the one with the end message, unless it owes an end message itself.
         """
-        carriers = self._list_carriers(series)
+        carriers = self._list_active_carriers(series)
         if series.interrupted_connections and series.ended_connections:  # The last images are gaps in any case.
             return False
         if len(series.ended_connections) < max(len(series.started_connections), 1):
@@ -300,8 +312,10 @@ class SeriesTracker:
             is_same_detector = series.start.detector_serial_number == start.detector_serial_number
             return is_same_detector and series.start.arm_date == start.arm_date
         is_reordered = connection in series.connections
+        # A start message on a lagging connection is more likely than a reordered one, so the date gets no tolerance.
+        max_arm_delay = 0.0 if is_reordered and self._awaits_start(series) else MAX_ARM_DELAY
         if connection in series.ended_connections or (
-            (is_reordered or series.is_ready) and series.date.precedes(start)
+            (is_reordered or series.is_ready) and series.date.precedes(start, max_arm_delay)
         ):
             return False
         if not series.is_ready:
@@ -377,10 +391,10 @@ class SeriesTracker:
         return has_successor and (is_past_count or is_in_doubt)
 
     def _create_series(self, key: SeriesKey, now: float) -> DetectorSeries:
-        if sum(map(len, self._open.values())) >= MAX_OPEN_SERIES_COUNT:
-            raise ProtocolError(f"{MAX_OPEN_SERIES_COUNT} series are open, which is the limit")
         if self.series_count >= MAX_UNSAVED_SERIES_COUNT:
             raise ProtocolError(f"{MAX_UNSAVED_SERIES_COUNT} series are not saved yet, which is the limit")
+        if sum(map(len, self._open.values())) >= MAX_OPEN_SERIES_COUNT:
+            self._close_oldest_ended_series()
         self.series_count += 1
         series = DetectorSeries(
             key, now, now, is_independent=key in self._open, queue=create_image_queue(self._settings.wedge_size)
@@ -391,6 +405,14 @@ class SeriesTracker:
         }
         self._open.setdefault(key, []).append(series)
         return series
+
+    def _close_oldest_ended_series(self) -> None:
+        """Its late images can still be saved, whereas those of a refused series are lost."""
+        for series in sorted(self.list_open_series(), key=lambda series: series.last_message_time):
+            if series.ending_reason is not None:
+                self._close_series(series, series.ending_reason)
+                return
+        raise ProtocolError(f"{MAX_OPEN_SERIES_COUNT} series are open, which is the limit")
 
     def _mark_ready(self, series: DetectorSeries) -> None:
         if not series.is_ready:

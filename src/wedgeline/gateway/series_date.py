@@ -35,11 +35,11 @@ class SeriesDate:
     def contradicts(self, date: str | None) -> bool:
         return self.image_count > 1 and self.text is not None and date is not None and date != self.text
 
-    def precedes(self, start: StartMessage) -> bool:
+    def precedes(self, start: StartMessage, max_arm_delay: float) -> bool:
         """Tell whether the series began before the detector was armed for `start`."""
         if self.text is None or start.arm_date is None:
             return False
         try:
-            return (start.arm_date - datetime.fromisoformat(self.text)).total_seconds() > MAX_ARM_DELAY
+            return (start.arm_date - datetime.fromisoformat(self.text)).total_seconds() > max_arm_delay
         except (TypeError, ValueError):  # It has no time zone, or is no date.
             return False

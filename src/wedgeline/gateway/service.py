@@ -175,7 +175,7 @@ class Gateway:
             case ImagesReceived():
                 self._tracker.add_images(connection, event.key, event.batch, now, event.series_date)
             case StartReceived():
-                self._finisher.has_new_series.set()
+                self._finisher.record_start(self._tracker.endpoints[connection])
                 self._tracker.add_start(connection, event.start, event.payload, now)
             case EndMessage():
                 self._tracker.add_end(connection, event.series, now)

@@ -211,7 +211,7 @@ def test_series_count_is_bounded():
 
 
 def test_closed_series_do_not_count_against_the_limit_on_open_series():
-    tracker, ready_series, _ = create_tracker(endpoints="a")
+    tracker, ready_series, _ = create_tracker()
     for series_id in range(4 * MAX_OPEN_SERIES_COUNT):
         add_image(tracker, 0, SeriesKey("id", series_id), 0, b"image", series_id)
         tracker.add_end(0, SeriesKey("id", series_id), series_id)

@@ -13,17 +13,15 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.stream_v2 import SeriesKey, parse_start
 from wedgeline.gateway.buffer import ImageBatch
 from wedgeline.gateway.messages import MessageParser
-from wedgeline.gateway.series import END_REASON, LAGGING_START_TIMEOUT
+from wedgeline.gateway.series import END_REASON, LAGGING_START_TIMEOUT, MAX_OPEN_SERIES_COUNT
 from wedgeline.gateway.settings import GatewaySettings, format_run_name
 
 DATE = datetime(2026, 2, 10, tzinfo=UTC)
 
 
-def create_starts(image_count, unique_ids):
+def create_starts(image_count, unique_ids, interval=timedelta(minutes=1)):
     return [
-        parse_start(
-            create_series(image_count, series_unique_id=unique_id, date=DATE + timedelta(minutes=index)).encode_start()
-        )
+        parse_start(create_series(image_count, series_unique_id=unique_id, date=DATE + index * interval).encode_start())
         for index, unique_id in enumerate(unique_ids)
     ]
 
@@ -52,7 +50,7 @@ def deliver_in_any_order(tracker, queues, generator, has_dates=True):
 
 def assert_whole_series(ready_series, starts, image_count):
     contents = [(series.start and series.start.arm_date, sorted(list_images(series))) for series in ready_series]
-    assert sorted(contents, key=str) == [
+    assert sorted(contents, key=lambda content: str(content[0])) == [
         (start.arm_date, [(image_id, start.arm_date.isoformat()) for image_id in range(image_count)])
         for start in starts
     ]
@@ -94,6 +92,46 @@ def test_round_robin_with_repeated_ids_and_any_delays_gives_whole_series(connect
     messages = [(start, message) for start in starts for message in ("start", *range(image_count), "end")]
     deliver_in_any_order(tracker, [messages[index::connection_count] for index in range(connection_count)], generator)
     assert_whole_series(ready_series, starts, image_count)
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(st.integers(2, 3), st.sampled_from([9, 10, 11]), st.randoms(use_true_random=False))
+def test_series_within_one_second_keep_their_start_messages(connection_count, image_count, generator):
+    tracker, ready_series, _ = create_tracker(endpoints="a" * connection_count, silence_timeout=1000)
+    starts = create_starts(image_count, "xxx", timedelta(seconds=0.2))
+    messages = [(start, message) for start in starts for message in ("start", *range(image_count), "end")]
+    deliver_in_any_order(tracker, [messages[index::connection_count] for index in range(connection_count)], generator)
+    assert_whole_series(ready_series, starts, image_count)
+
+
+def deliver_aborted_series(tracker, connection, series_id, now):
+    start = parse_start(create_series(10, series_id=series_id).encode_start())
+    for message in ("start", 0, "end"):
+        deliver_message(tracker, connection, start, message, now)
+
+
+def test_series_that_wait_for_an_idle_endpoint_do_not_displace_new_ones():
+    tracker, ready_series, _ = create_tracker(silence_timeout=300)
+    for series_id in range(MAX_OPEN_SERIES_COUNT + 5):
+        deliver_aborted_series(tracker, 0, series_id, series_id / 10)
+    assert [len(list_images(series)) for series in ready_series] == [1] * (MAX_OPEN_SERIES_COUNT + 5)
+    closed_series = [series for series in ready_series if series.close_reason]
+    assert closed_series == ready_series[:5]
+    assert all(series.may_continue and not series.skipped_ids for series in closed_series)
+
+
+def test_idle_endpoint_is_awaited_again_after_its_first_message():
+    tracker, ready_series, _ = create_tracker()
+    deliver_aborted_series(tracker, 0, 1, 0)
+    run_timers(tracker, 0, 10)
+    deliver_aborted_series(tracker, 0, 2, 10)
+    run_timers(tracker, 10, 11)
+    assert [series.close_reason for series in ready_series] == [END_REASON] * 2
+    deliver_message(tracker, 0, START, "start", 11)
+    deliver_message(tracker, 1, START, "start", 11)
+    deliver_message(tracker, 0, START, "end", 11)
+    run_timers(tracker, 11, 15)
+    assert ready_series[2].close_reason is None
 
 
 def test_date_of_each_image_does_not_split_a_series():
