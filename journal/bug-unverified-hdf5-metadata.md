@@ -15,8 +15,7 @@ values. The same fuzzer crashed HDF5 in the fill value of an old file, which the
 **Rejected.** A user block: dxtbx expects HDF5's signature at offset 0. HDF5's newer format: its checksums omit the global heap and raw data. A
 wall-clock timeout: a slow disk would pass for corruption.
 
-**Cost.** Each open reads the file's metadata once more. An old file costs a probe, and its verification decompresses its images. A file that a user
+**Cost.** Each open reads the file's metadata once more. An old file costs a probe. A file that a user
 edits counts as damaged.
-In an old file, the clock times, the run's name and the length of `frames/bytes` are not verified.
 
 **Tests.** `tests/unit/formats/test_damaged_files.py` and `tests/integration/test_deletion_evidence.py`.

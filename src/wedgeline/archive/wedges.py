@@ -36,9 +36,9 @@ from wedgeline.client.client import Client
 from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.lease import Frame, iter_table_frames
 from wedgeline.errors import StorageError
+from wedgeline.formats.legacy_files import is_complete_file
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.stream_v2 import StartMessage
-from wedgeline.formats.wedge_comparison import is_complete_file
 from wedgeline.formats.wedge_file import (
     FileOrigin,
     FrameStub,

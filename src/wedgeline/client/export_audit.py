@@ -23,11 +23,11 @@ from wedgeline.client.archive_reader import (
 from wedgeline.client.run_reader import RunReader
 from wedgeline.errors import ProtocolError, StorageError, UnavailableError
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
+from wedgeline.formats.legacy_files import is_complete_file, is_complete_master
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.result_file import ResultFile
-from wedgeline.formats.stream_v2 import START_ATTACHMENT
-from wedgeline.formats.wedge_comparison import is_complete_file
+from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage
 from wedgeline.formats.wedge_file import iter_intact_views, read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
@@ -129,7 +129,7 @@ class ExportAudit:
             own_attachments = attachments if location.run_id == run.run_id else {}
             file_attachments = own_attachments if layout.has_own_wedge_files else {}
             if found_frames := self.verify_frames(frames - verified_frames, [location], file_attachments):
-                listed_frames = self._list_master_frames(location, load_start_message(own_attachments) is not None)
+                listed_frames = self._list_master_frames(location, load_start_message(own_attachments))
                 if found_frames - listed_frames:
                     self._problems.append(f"{layout.master_path} is absent, damaged or out of date")
                 verified_frames |= found_frames & listed_frames
@@ -144,14 +144,14 @@ class ExportAudit:
                     return {START_ATTACHMENT: payload}
         return {}
 
-    def _list_master_frames(self, location: control.FrameLocation, needs_start: bool) -> BitMap:
+    def _list_master_frames(self, location: control.FrameLocation, start: StartMessage | None) -> BitMap:
         """The master file of another run over the frames has that run's exclusions, and may never be written again."""
         path = get_layout(location).master_path
         with contextlib.suppress(OSError):
             if path.is_file():
                 evict_file(path)
         lists = read_frame_lists(path)
-        if lists is None or lists.data_name != location.data_name or (needs_start and not lists.has_start_message):
+        if lists is None or not is_complete_master(get_layout(location), lists, start):
             return BitMap()
         if location.run_id == self._run.run_id:
             status = self._reader.get_status(timeout=self._timeout)

@@ -9,6 +9,7 @@ from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, FRAMES_PATH, has_readable_metadata
 
 OTHER_FORMAT_REASON = "exported, but not a decodable image with the channels of the other images"
+_VERSION_0_1_NAMES = {"frame_count", "gaps", "is_finished", "sources", "wedge_size", "wedges"}
 
 
 @dataclass
@@ -40,7 +41,8 @@ def _read_group(group: h5py.Group) -> FrameLists:
     for first_frame, last_frame, reason in group["gaps"][()].tolist():
         if reason.decode() != OTHER_FORMAT_REASON:
             lists.exported_frames.remove_range(first_frame, last_frame + 1)
-    for first_frame, last_frame, reason in group["excluded"][()].tolist():
+    is_version_0_1 = set(group) <= _VERSION_0_1_NAMES
+    for first_frame, last_frame, reason in () if is_version_0_1 else group["excluded"][()].tolist():
         lists.excluded_frames.setdefault(reason.decode(), BitMap()).add_range(first_frame, last_frame + 1)
     if "has_start_message" in group.attrs:
         lists.generation, lists.data_name = int(group.attrs["generation"]), group.attrs["data_name"]

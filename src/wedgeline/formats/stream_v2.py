@@ -135,8 +135,13 @@ class ImageMessage:
     @property
     def metadata(self) -> Any:
         """The image's `user_data`, or an empty dict if it has none. JSON text of an object or array is parsed."""
+        return parse_json_text(self.raw_metadata)
+
+    @property
+    def raw_metadata(self) -> Any:
+        """Like `metadata`, but JSON text stays text, as in the files of version 0.2.0."""
         user_data = self.fields.get("user_data")
-        return {} if user_data is None else parse_json_text(convert_to_builtins(user_data))
+        return {} if user_data is None else convert_to_builtins(user_data)
 
     @functools.cached_property
     def channels(self) -> dict[str, PixelData]:

@@ -167,12 +167,18 @@ def write_wedge_file(
     origin: FileOrigin | None = None,
     stubs: Iterable[FrameStub] = (),
     omits_payloads: bool = False,
+    legacy_contents: WedgeContents | None = None,
 ) -> WedgeContents:
     """Write `frames`, pairs of number and payload from `frame_numbers` in ascending order. Does not sync.
 
     With `omits_payloads`, the images and `BYTES_PATH` stay unwritten. Such an *outline* is for comparisons.
+    `legacy_contents` are those of a file of version 0.2.0 or earlier, whose channels and images the outline keeps.
     """
-    channels, parsed_frames = _sample_channels(_parse_frame(*frame) for frame in frames)
+    if legacy_contents is None:
+        channels, parsed_frames = _sample_channels(_parse_frame(*frame) for frame in frames)
+    else:
+        channels, image_numbers = legacy_contents.channels, set(legacy_contents.image_frame_numbers)
+        parsed_frames = (_parse_frame(*frame, is_image=frame[0] in image_numbers) for frame in frames)
     datasets: list[h5py.Dataset] = []
     rows, chunk_offsets, times = [], [], []
     collector = MetadataCollector(len(frame_numbers))
@@ -189,7 +195,7 @@ def write_wedge_file(
             chunk_offsets.append([cut.start for cut in cuts or ()])
             times.append([_get_seconds(image, name) for name in TIME_FIELDS])
             if image is not None:
-                collector.add_row(image_index, image.metadata)
+                collector.add_row(image_index, image.metadata if legacy_contents is None else image.raw_metadata)
             position = 0
             for cut in cuts or ():
                 appender.append(payload[position : cut.start])
@@ -440,12 +446,15 @@ def _restore_frame(
             position = offset + len(dataset.read_direct_chunk(chunk_index, out=frame[offset:])[1])
 
 
-def _parse_frame(number: int, payload: bytes) -> _ParsedFrame:
+def _parse_frame(number: int, payload: bytes, is_image: bool | None = None) -> _ParsedFrame:
+    """If `is_image` is None, the frame is an image if its pixels can be decoded."""
     image = None
     try:
         image = parse_image(payload)
+        if is_image is False:
+            return _ParsedFrame(number, payload, image, [])
         for pixels in image.channels.values():
-            if pixels.compression:  # One corrupt chunk would fail every read of a slice that includes it.
+            if pixels.compression and not is_image:  # A corrupt chunk would fail every read that includes it.
                 pixels.to_array()
     except ProtocolError:
         return _ParsedFrame(number, payload, image, [])

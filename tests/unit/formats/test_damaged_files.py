@@ -10,10 +10,10 @@ import pytest
 
 from tests.compatibility.exported_data import ARCHIVE_DIRECTORY
 from wedgeline.formats.file_checksum import FOOTER
+from wedgeline.formats.legacy_files import is_complete_file
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.pixels import create_array_item
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image
-from wedgeline.formats.wedge_comparison import is_complete_file
 from wedgeline.formats.wedge_file import (
     FileOrigin,
     FrameStub,
