@@ -15,6 +15,14 @@ class Mutation(NamedTuple):
     replacements: list[Replacement]
 
 
+SKIP_ADOPTION = [
+    Replacement("registry/frame_sets/sealing.py", "if not self._is_adoptable(series):", "if True:"),
+    # Otherwise sealing waits for the frames, and nothing is lost.
+    Replacement(
+        "registry/frame_sets/sealing.py", "is_listed and not self.find_blocking_frames(session):", "is_listed:"
+    ),
+]
+
 MUTATIONS = {
     "pass-all-frames-to-stage": Mutation(
         "stages",
@@ -75,12 +83,12 @@ MUTATIONS = {
     "skip-adoption": Mutation(
         "unreported-frames",
         "acknowledged frames .* are lost",
-        [Replacement("registry/frame_sets/sealing.py", "if not self._is_adoptable(series):", "if True:")],
+        SKIP_ADOPTION,
     ),
     "skip-adoption-before-gaps-are-filled": Mutation(
         "refilled-frames",
         "acknowledged frames .* are lost, and were sent again",
-        [Replacement("registry/frame_sets/sealing.py", "if not self._is_adoptable(series):", "if True:")],
+        SKIP_ADOPTION,
     ),
     "accept-conflicting-duplicate": Mutation(
         "tests/integration/test_main_job.py::test_conflicting_duplicate_is_refused",
