@@ -75,6 +75,7 @@ historical. The current ones are in [performance](../docs/performance.md) and [s
 - [baseline](baseline.md): The first commit that ran the main job, and its figures
 - [scale](scale.md): Each bottleneck in the order met
 - [ten-thousand-workers](ten-thousand-workers.md): Ten thousand workers
+- [cost-of-correctness-fixes](cost-of-correctness-fixes.md): What the checks of 0.3.0 cost on the data path
 - [capacity](capacity.md): When a rate holds, and naming the limiting resource
 - [simulation](simulation.md): The deterministic simulation
 - [history-checker](history-checker.md): Checking the promises on real clusters

@@ -17,3 +17,5 @@ missed if the supervisor gets no signal, or if the main thread blocks the signal
 
 **Tests.** `tests/faults/test_worker_evidence.py`: `test_signal_to_a_native_handler_on_another_thread_fails_the_attempt` and
 `test_result_is_released_if_sigcont_may_have_sent_the_signal_to_an_untraced_thread`.
+
+The open case is expected to fail in `test_signal_to_a_native_handler_on_a_new_thread_fails_the_attempt`.

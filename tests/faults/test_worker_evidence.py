@@ -286,3 +286,16 @@ def test_edited_file_of_one_run_stops_only_that_run_even_with_a_new_worker(pool)
     (pool.directory / "replacement").replace(geometry_path)
     run.wait_until_complete(120)
     assert [bytes(result.payload) for result in run.iter_results()] == [b"original"] * 2
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.xfail(strict=True, reason="a thread that starts during an attempt is not traced")
+def test_signal_to_a_native_handler_on_a_new_thread_fails_the_attempt(pool):
+    append_to_processor(pool, SCOPED_HANDLER_SOURCE + OTHER_THREAD_SOURCE)
+    run = pool.create_run(1, {0: "truncate_on_a_new_thread"})
+    pool.start_worker(OPENBLAS_NUM_THREADS="1")
+    (slot_pid,) = pool.wait_for_processor_pids()
+    pool.fix_processor()
+    os.kill(slot_pid, signal.SIGTERM)
+    run.wait_until_complete(120)
+    assert run.get_result(0).payload != b"partial"

@@ -1,0 +1,14 @@
+# What the checks of 0.3.0 cost on the data path
+
+Three alternating runs of each commit on an idle 32-core VM, with three receivers and all data on tmpfs. The first run of each was cold.
+"Before" is 6e21411, and "after" is 6224938.
+
+| Work | Before | After | Cause |
+|---|---|---|---|
+| 600 frames of 9 MB from one sender, frames/s | 81, 418, 439 | 387, 423, 427 | No change, despite a checksum on each message |
+| 1,000,000 frames of 2 kB, thousand frames/s | 336, 700, 684 | 631, 675, 713 | No change |
+| 1,000 claims and commits in turn with the worker credential, per second | 131, 150, 136 | 96, 98, 95 | Probably the permit: one more call and etcd write, 3 ms a result |
+| `export frames --jobs 1` of 1,000 compressed images of 8 MB, images/s | 233, 375, 464 | 125, 161, 180 | Probably that each image is now decompressed once, to find corrupt blocks |
+
+The causes were not measured one by one. Archivers and the drafts of workers write wedge files with the same code, so they need about
+twice the cores for compressed images. The coordinator's limit in commits a second was not measured again.
