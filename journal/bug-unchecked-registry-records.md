@@ -12,7 +12,7 @@ etcd has checksums on its log but none on its database pages, and a load read fr
 
 A load, or a dump, that does not match tries each member. If none matches, records with a bad checksum are skipped as before; without
 any, no coordinator starts. An answer with a corrupt head counts as a failure of that member. Each guard verifies its member when it becomes
-a voter and then every minute, and rejoins as a learner if it alone is corrupt. A recovery verifies its source, and a restore its dump.
+a voter and then every minute, and rejoins as a learner if it is corrupt and [the leader is not](bug-corrupt-leader-spreads.md). A recovery verifies its source, and a restore its dump.
 
 The cost is 8 bytes for each value, and one hash for each key in the active coordinator's memory.
 

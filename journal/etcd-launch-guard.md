@@ -93,5 +93,5 @@ its slowest acknowledgment took 96 ms.
 - Two or three disks that are all rolled back look consistent. Only the coordinator's rollback detector catches that.
 - One rolled-back disk together with a membership change whose commitment no surviving log shows can need three members
   in the first election, two of which could outvote the newest log. The rollback detector is the defence there too.
-- Later changes: [logs are compared before a rejoin](bug-guard-deletes-intact-log.md), and [a dead voter is removed](bug-restart-with-a-host-down.md).
+- Later changes: [logs are compared before a rejoin](bug-guard-deletes-intact-log.md), and [the leader's database is verified](bug-corrupt-leader-spreads.md). [Removing a dead voter](bug-restart-with-a-host-down.md) was tried and undone.
 - Other versions of etcd: see [etcd-versions.md](etcd-versions.md).

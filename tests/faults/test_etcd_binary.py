@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import signal
 
 import pytest
 
@@ -12,7 +11,6 @@ from tests.support.etcd import EtcdMembers
 from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import EtcdMember, get_etcd_directory
-from wedgeline.cluster.node_process import NodeProcess
 from wedgeline.errors import WedgelineError
 
 
@@ -39,10 +37,6 @@ def test_unsuitable_executable_is_refused_before_any_change(members, tmp_path, k
     members.write_keys(0, range(3))
     # etcd decides the cluster version some seconds after its first election.
     wait_until(lambda: (log := read_log_summary(get_etcd_directory(members.nodes[0]))) and log.cluster_version)
-    # The other guards would remove member 0 as a dead voter.
-    paused_guards = [NodeProcess(members.cluster.directory, f"etcd-{i}") for i in {1, 2} - set(killed_indexes)]
-    for guard in paused_guards:
-        guard.send_signal(signal.SIGSTOP)
     members.kill(*killed_indexes)
     members.start(*killed_indexes[1:])
     log = read_log_summary(get_etcd_directory(members.nodes[0]))
@@ -62,8 +56,6 @@ def test_unsuitable_executable_is_refused_before_any_change(members, tmp_path, k
         members.count_keys(1)
         member_list = asyncio.run(EtcdMember(members.config, members.nodes[1]).list_members())
         assert log.member_id in [member.ID for member in member_list]
-    for guard in paused_guards:
-        guard.send_signal(signal.SIGCONT)
     members.start(0)
     members.wait_for_voters()
     assert members.count_keys(0) == 3

@@ -155,11 +155,21 @@ def test_members_restart_after_the_log_was_compacted_into_a_snapshot(members, lo
 
 
 def test_empty_member_completes_a_quorum_of_two_voters(members):
-    """Member 2 was removed as a dead voter, and then member 1 lost its disk."""
-    members.kill(2)
-    members.write_keys(0, range(5))
-    wait_until(lambda: len(read_log_summary(get_etcd_directory(members.nodes[0])).configurations[-1]) == 2)
-    members.write_keys(0, range(5, 10))
+    """Member 2 was killed between its removal and its promotion, and then member 1 lost its disk."""
+    members.remove_voter(2, 0)
+    members.write_keys(0, range(10))
+    members.kill(1)
+    members.wipe(1)
+
+    members.start(1)
+    assert members.count_keys(1) == 10
+    members.start(2)
+    members.wait_for_voters()
+
+
+def test_restarted_voter_and_empty_member_wait_for_the_removed_third(members):
+    members.remove_voter(2, 0)
+    members.write_keys(0, range(10))
     members.kill(0, 1)
     members.wipe(1)
 

@@ -184,11 +184,24 @@ def test_corrupt_database_with_the_longest_log_blocks_nobody(members):
     assert [members.count_keys(index) for index in range(3)] == [5, 5, 5]
 
 
-@pytest.mark.parametrize("database", ["intact", "corrupt"])
-def test_two_voters_restart_without_a_dead_third(create_cluster, database):
-    members = EtcdMembers(create_cluster(receiver_count=2))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restarted voter waits for one that is down")
+@pytest.mark.timeout(300)
+def test_two_voters_restart_without_a_dead_third(members):
+    def get_settled_report():
+        report = members.get_reports()[1]
+        return report if report and (report.is_voter or report.needs_operator) else None
+
     members.kill(2)
-    wait_until(lambda: len(list_voters(members, 0)) == 2)
+    members.write_keys(0, range(5))
+    members.kill(1)
+    members.start(1)
+    assert wait_until(get_settled_report).is_voter
+
+
+@pytest.mark.parametrize("database", ["intact", "corrupt"])
+def test_two_voters_restart_without_a_removed_third(create_cluster, database):
+    members = EtcdMembers(create_cluster(receiver_count=2))
+    members.remove_voter(2, 0)
     members.write_keys(0, range(5))
     members.kill(1)
     if database == "corrupt":
@@ -204,8 +217,7 @@ def test_two_voters_restart_without_a_dead_third(create_cluster, database):
 def test_two_voters_wait_for_a_removed_third_from_which_the_registry_was_recovered(create_cluster):
     cluster = create_cluster(receiver_count=2)
     members = EtcdMembers(cluster)
-    members.kill(2)
-    wait_until(lambda: len(list_voters(members, 0)) == 2)
+    members.remove_voter(2, 0)
     members.write_keys(0, range(5))
     members.kill(0, 1)
     members.start(2)

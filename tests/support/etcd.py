@@ -1,6 +1,7 @@
 """Direct access to the etcd members of a local cluster."""
 
 import asyncio
+import contextlib
 import shutil
 import signal
 
@@ -8,7 +9,8 @@ from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 from tests.support import wait_until
 from wedgeline.cluster import probes
-from wedgeline.cluster.etcd_member import EtcdMember
+from wedgeline.cluster.etcd_log import read_log_summary
+from wedgeline.cluster.etcd_member import EtcdMember, get_etcd_directory
 from wedgeline.errors import UnavailableError
 
 
@@ -40,12 +42,23 @@ class EtcdMembers:
         return self.call(index, "Range", rpc_pb2.RangeRequest(key=b"test/", range_end=b"test0", count_only=True)).count
 
     def kill(self, *indexes):
-        """Several are paused first, so that a quorum of later ones cannot remove the first as a dead voter."""
-        for index, report in enumerate(self.get_reports() if len(indexes) > 1 else ()):
-            if index in indexes and report and report.etcd_pid:
-                self.cluster.signal_node(f"etcd-{index}", signal.SIGSTOP)
         for index in indexes:
             self.cluster.signal_node(f"etcd-{index}", signal.SIGKILL)
+
+    def remove_voter(self, index, peer_index):
+        """Kill member `index` and remove it through `peer_index`, as a rejoin that is interrupted does."""
+        member_id = read_log_summary(get_etcd_directory(self.nodes[index])).member_id
+        peer = EtcdMember(self.config, self.nodes[peer_index])
+        self.kill(index)
+
+        def attempt_removal():
+            with contextlib.suppress(UnavailableError):
+                if member_id not in [member.ID for member in asyncio.run(peer.list_members())]:
+                    return True
+                asyncio.run(peer.remove_member(member_id))
+            return False
+
+        wait_until(attempt_removal, description=f"the removal of member {index}")
 
     def start(self, *indexes):
         for index in indexes:

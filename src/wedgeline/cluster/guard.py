@@ -1,9 +1,10 @@
 """The launch guard: an etcd member never votes on the strength of its own disk.
 
 If a quorum runs without this member, the guard removes it, sets its log aside, adds it as a learner and promotes
-it once it has caught up. It refuses if that quorum lacks a write which the log shows as confirmed. Without a quorum,
-`launch_policy` decides. Each attempt starts from what etcd and the other guards report, so the guard can be killed at
-any step. A voter's records are verified periodically, and replaced in the same way if they alone are corrupt.
+it once it has caught up. It refuses if that quorum lacks a write which the log shows as confirmed, or has no intact
+database to copy. Without a quorum, `launch_policy` decides. Each attempt starts from what etcd and the other guards
+report, so the guard can be killed at any step. A voter's records are verified periodically, and replaced in the same
+way if they are corrupt.
 
 It changes neither the log nor the membership before the executable has passed a trial launch, and has a version that
 fits the data. Otherwise it ends with a `ConfigurationError`.
@@ -59,7 +60,6 @@ from wedgeline.cluster.probes import get_guard_report, probe_nodes
 from wedgeline.cluster.quorum_rebuild import create_quorum, rebuild_quorum
 from wedgeline.cluster.recovery import collect_seen_epoch
 from wedgeline.cluster.tasks import run_until_first_ends
-from wedgeline.cluster.voter_removal import remove_dead_voters
 from wedgeline.config import ClusterConfig, Role
 from wedgeline.errors import (
     AuthenticationError,
@@ -268,6 +268,11 @@ class LaunchGuard:
         if refusal := rejoin.describe_refusal(relation, self._node.name, directory):
             self._set_wait_reason(refusal, needs_operator=True)
             return None
+        is_log_kept = is_unreadable or relation == rejoin.LogRelation.WRITTEN_OFF
+        if not await rejoin.ensure_intact_leader(self._config, self._peers) and log and not is_log_kept:
+            self._set_wait_reason(rejoin.describe_corrupt_quorum(self._node.name, directory), needs_operator=True)
+            await asyncio.sleep(VERIFICATION_RETRY_DELAY)
+            return None
         self._set_wait_reason(None)
         await self._check_quorum_version(members)
         for member in members:
@@ -275,7 +280,7 @@ class LaunchGuard:
             # etcd admits one learner at a time, so one whose guard has died would block every other node.
             if name == self._node.name or (member.isLearner and name not in reports):
                 await peer.remove_member(member.ID)
-        rejoin.set_log_aside(directory, is_permanent=is_unreadable or relation == rejoin.LogRelation.WRITTEN_OFF)
+        rejoin.set_log_aside(directory, is_permanent=is_log_kept)
         members = await peer.add_learner(own_url)
         logger.info("starting etcd", extra={"action": "REJOIN_AS_LEARNER", "reason": "a quorum runs without it"})
         return self._build_command(member.peerURLs[0] for member in members)
@@ -295,13 +300,13 @@ class LaunchGuard:
         logger.info("etcd is a voter")
         self._is_recovered = False
         self.address_confirmed.set()
-        await run_until_first_ends(self._wait_for_lone_corruption(), remove_dead_voters(self._member, self._peers))
+        await self._wait_for_replaceable_corruption()
         logger.error("replacing the corrupt database from the other members", extra={"error": self._corruption})
         self._is_replacing_records = True
         process.kill()
 
-    async def _wait_for_lone_corruption(self) -> None:
-        """Return when this member's records are corrupt, and each other member is a voter with intact ones."""
+    async def _wait_for_replaceable_corruption(self) -> None:
+        """Return when this member's records are corrupt, the leader's are intact, and no other member rejoins first."""
         own_index = self._config.registry_nodes.index(self._node)
         while True:
             start_time, delay = time.monotonic(), VERIFICATION_RETRY_DELAY
@@ -309,18 +314,12 @@ class LaunchGuard:
                 async with EtcdStore(self._config) as store:
                     self._corruption = await find_corruption(store, own_index)
                     if self._corruption is None:
+                        delay = max(VERIFICATION_INTERVAL, (time.monotonic() - start_time) / VERIFICATION_TIME_SHARE)
                         replaced_directory = rejoin.get_replaced_directory(get_etcd_directory(self._node))
                         await asyncio.to_thread(shutil.rmtree, replaced_directory, ignore_errors=True)
-                        delay = VERIFICATION_INTERVAL
-                    elif await self._are_peers_intact(store):
+                    elif await rejoin.prepare_replacement(self._config, own_index):
                         return
-            await asyncio.sleep(max(delay, (time.monotonic() - start_time) / VERIFICATION_TIME_SHARE))
-
-    async def _are_peers_intact(self, store: EtcdStore) -> bool:
-        for peer in self._peers:
-            if await find_corruption(store, self._config.registry_nodes.index(peer.node)):
-                return False
-        return bool(self._peers) and not any([(await peer.get_status()).isLearner for peer in self._peers])
+            await asyncio.sleep(max(delay, time.monotonic() - start_time))
 
     async def _wait_until_voter(self) -> None:
         while True:

@@ -1,10 +1,11 @@
 """What a guard proves before it gives up its log, or takes the place of another member, to join a running quorum."""
 
+import asyncio
 import contextlib
 import enum
 import shutil
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -20,7 +21,9 @@ from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import ConfigurationError, UnavailableError
 from wedgeline.registry import schema
 from wedgeline.registry.election import decode_head
+from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.machine import MAX_EPOCH_COUNT
+from wedgeline.registry.verification import find_corruption
 from wedgeline.storage.files import sync_directory
 
 
@@ -71,6 +74,54 @@ def describe_refusal(relation: LogRelation, name: str, directory: Path) -> str |
             f"to join it, move {directory} elsewhere"
         )
     return None
+
+
+async def ensure_intact_leader(config: ClusterConfig, members: Sequence[EtcdMember]) -> bool:
+    """Verify the leader's database, which a learner copies. If it is corrupt, transfer leadership to an intact voter.
+
+    Return False if every voter of `members` that answers is corrupt. Raise `UnavailableError` if none is the leader.
+    """
+    replies = await asyncio.gather(*(member.get_status() for member in members), return_exceptions=True)
+    statuses = {
+        member: reply
+        for member, reply in zip(members, replies, strict=True)
+        if not isinstance(reply, BaseException) and not reply.isLearner
+    }
+    leaders = [member for member, status in statuses.items() if status.leader == status.header.member_id]
+    if len(leaders) != 1:
+        raise UnavailableError("the etcd leader does not answer, so its database cannot be verified")
+    (leader,) = leaders
+    async with EtcdStore(config) as store:
+        for member in sorted(statuses, key=lambda member: member is not leader):
+            if await find_corruption(store, config.registry_nodes.index(member.node)) is None:
+                if member is not leader:
+                    request = rpc_pb2.MoveLeaderRequest(targetID=statuses[member].header.member_id)
+                    await leader.call(rpc_pb2_grpc.MaintenanceStub, "MoveLeader", request)
+                return True
+    return False
+
+
+async def prepare_replacement(config: ClusterConfig, member_index: int) -> bool:
+    """Return whether this corrupt member may stop now, to rejoin with a copy of the leader's database.
+
+    Corrupt members rejoin in the order of their indexes, each while all others vote, so the quorum keeps running.
+    """
+    members = [EtcdMember(config, node) for node in config.registry_nodes]
+    if not await ensure_intact_leader(config, members):
+        return False
+    async with EtcdStore(config) as store:
+        for index in range(member_index):
+            if await find_corruption(store, index):
+                return False
+    return not any([(await member.get_status()).isLearner for member in members])
+
+
+def describe_corrupt_quorum(name: str, directory: Path) -> str:
+    return (
+        f"every voter that answers has a corrupt database, and {name} may hold the last intact one; to use it and "
+        f"lose later writes, stop the other registry nodes and run `wedgeline registry recover --name {name}`; "
+        f"to copy the corrupt database, move {directory} elsewhere"
+    )
 
 
 def get_replaced_directory(directory: Path) -> Path:

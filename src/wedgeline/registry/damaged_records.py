@@ -61,7 +61,7 @@ class DamagedRecords:
                 self.undecoded_run_ids.add(collection_id)
         self._has_new_error = True
         self.errors[key] = f"{error!r:.200}"
-        logger.error("cannot load a record", extra={"key": key.decode()}, exc_info=error)
+        logger.error("cannot load a record", extra={"key": key.decode(errors="replace")}, exc_info=error)
 
     @contextmanager
     def record_errors(self, record: schema.RunRecord | schema.FrameSetRecord) -> Iterator[None]:
@@ -105,7 +105,7 @@ class DamagedRecords:
     def describe_errors(self) -> str:
         key, error = next(iter(self.errors.items()))
         others = f", and {len(self.errors) - 1} more" if len(self.errors) > 1 else ""
-        return f"record {key.decode()} cannot be loaded ({error}){others}"
+        return f"record {key.decode(errors='replace')} cannot be loaded ({error}){others}"
 
     def list_findings(self) -> list[Finding]:
         if not self.errors:

@@ -87,14 +87,20 @@ def omit_damaged_records(dump: Dump) -> Dump:
         for key in dump
         if key.startswith(prefix)
     }
+    omitted_keys = set()
     for key, record_type in record_types.items():
+        damaged_keys = [key]  # A changed key leaves its own run without the record, and may hide one of another run.
         try:
             records[key] = record = schema.decode_stored(dump[key], record_type)
             if record.key != key:
+                damaged_keys.append(record.key)
                 raise ValueError(f"its key was {record.key.decode()}")
         except Exception as error:
+            omitted_keys.add(key)
             try:
-                damaged_records.add_error(key, record_type, error)
+                for damaged_key in damaged_keys:
+                    with contextlib.suppress(ValueError):  # The id in the key is not hexadecimal, so it names no run.
+                        damaged_records.add_error(damaged_key, record_type, error)
             except LoadError as load_error:
                 raise PreconditionError(f"cannot omit {load_error}; restore an earlier dump") from error
         else:
@@ -103,7 +109,9 @@ def omit_damaged_records(dump: Dump) -> Dump:
     frame_set_ids = [record.frame_set_id for record in records.values() if isinstance(record, schema.FrameSetRecord)]
     with contextlib.suppress(LoadError):
         damaged_records.validate_load(frame_set_ids)
-    omitted_keys = {key for key, record_type in record_types.items() if damaged_records.is_skipped(key, record_type)}
+    omitted_keys |= {
+        key for key in record_types.keys() - omitted_keys if damaged_records.is_skipped(key, record_types[key])
+    }
     remainder = {key: value for key, value in dump.items() if key not in omitted_keys}
     for key, record in records.items() if damaged_records.collection_ids else ():
         if isinstance(record, schema.ArchiveRecord):  # An archiver must not take the omitted runs for deleted ones.
