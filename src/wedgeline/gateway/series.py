@@ -20,7 +20,7 @@ Rules:
 - A connection is *interrupted* when it ends, its reader ends, or one of its messages is rejected. Unless it delivers a
   later image, the series that it may carry close as *truncated*, as do those of a connection that is silent then. Every
   id from the highest image of a truncated series to the start message's `number_of_images` is skipped. A series that
-  the next one has followed without an end message is truncated too.
+  the next one has followed without an end message is truncated too. One that only `silence_timeout` ends is not.
 
 A connection is an index into `SeriesTracker.endpoints`. The detector deals its messages out to the connections of one
 endpoint in turn, so only one of them gets the start message, and one the end message. The connection of a reader
@@ -427,8 +427,8 @@ class SeriesTracker:
         is_end_lost = series.successor is not None and not series.ended_connections
         series.may_continue = not series.ended_connections or bool(is_interrupted) or self._awaits_last_images(series)
         if (is_interrupted or is_end_lost) and series.may_lack_last_images:
-            # After a stop the detector goes on, and the next gateway saves further images.
-            series.is_truncated = reason != STOP_REASON
+            # After a stop, or a timeout without any sign of the end, the detector can send further images.
+            series.is_truncated = reason != STOP_REASON and bool(series.ending_reason or series.ended_connections)
             if series.is_truncated:
                 series.skipped_ids.add_range(series.extent, series.expected_count or series.extent)
             if is_interrupted:

@@ -169,6 +169,17 @@ def test_last_image_that_is_lost_after_a_stall_is_skipped():
     assert (list(ready_series[0].skipped_ids), ready_series[0].is_truncated) == ([9], True)
 
 
+def test_interruption_between_two_triggers_skips_no_image():
+    tracker, ready_series, _ = create_tracker(endpoints="a")
+    tracker.add_start(0, START, b"start", 0)
+    add_images(tracker, 0, range(3), 0)
+    tracker.record_interruption(0, 0)
+    run_timers(tracker, 0, 11)
+    (series,) = ready_series
+    assert series.close_reason and series.may_continue
+    assert (series.is_truncated, list(series.skipped_ids)) == (False, [])
+
+
 def test_stall_past_the_silence_timeout_leaves_the_count_uncertain():
     tracker, ready_series, _ = create_tracker(endpoints="aa")
     send_all_but_last_image(tracker)
