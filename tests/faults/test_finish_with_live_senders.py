@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import wedgeline
+from tests.faults.test_registry_disks import restart_coordinators
 from tests.support import wait_until
 from wedgeline.cli.common import EXIT_GAPS
 from wedgeline.cli.run import finish_run
@@ -42,6 +43,46 @@ def test_finish_inside_the_block_of_a_sender_excludes_no_buffered_frame(client):
     assert run.get_status().excluded_frame_count == 0
     assert commit_results(client, run.processor, 5) == 500
     assert run.wait_until_complete(60).is_complete
+
+
+@pytest.mark.parametrize("later_step", ["close", "send", "send and idle"])
+def test_close_after_the_finish_excludes_the_frames_that_were_never_sent(client, later_step):
+    name = f"close-after-finish-{later_step.replace(' ', '-')}"
+    run = client.create_run(name, name, on_gap="exclude")
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 50)
+        sender.flush()
+        run.finish(100)
+        if later_step != "close":
+            sender.send_frames(50, [b"frame"] * 10)
+            sender.flush()
+        if later_step == "send and idle":
+            wait_until(lambda: run.get_status().sender_count == 0, 60)
+        assert run.get_status().excluded_frame_count == 0
+    saved_count = 50 if later_step == "close" else 60
+    wait_until(lambda: run.get_status().excluded_frame_count == 100 - saved_count, 30)
+    assert commit_results(client, name, 1) == saved_count
+    assert run.wait_until_complete(60).is_complete
+
+
+def test_run_is_not_complete_after_a_sender_presumed_dead_returns_with_refused_frames(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        command = [sys.executable, "-c", SENDER_SOURCE, cluster.config_path]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as sender:
+            try:
+                assert sender.stdout.readline() == "saved\n"
+                sender.send_signal(signal.SIGSTOP)
+                restart_coordinators(cluster)  # The paused sender cannot connect again.
+                run.finish(timeout=120)
+                assert run.wait_until_complete(60).frame_count == 100
+                print(file=sender.stdin, flush=True)
+                wait_until(lambda: sender.send_signal(signal.SIGCONT) or sender.poll() is not None, 60)
+                assert sender.returncode == 1
+            finally:
+                sender.kill()
+        with pytest.raises(wedgeline.IncompleteRunError, match="--frame-count 100"):
+            run.wait_until_complete(60)
 
 
 def test_finish_waits_for_the_buffer_of_a_paused_sender(cluster):

@@ -53,12 +53,26 @@ class Auditor(Reader):
                 with self.tolerate_replacement(run), contextlib.suppress(InvalidRequestError):
                     status = yield from self.read_status(run)
                     if status.unadopted_frame_count:
+                        self._check_blocking_frames(run, status)
                         self.record_event("user: finish forced", status.summary)
                         frame_count = status.frame_count or self.world.planned_frame_counts.get(run.frame_set_id)
-                        self.history.record_excludable_gaps(run, range(self.world.frame_count_limit))
+                        if run.on_gap == "exclude":  # As for any finish.
+                            self.history.record_excludable_gaps(run, range(frame_count or self.world.frame_count_limit))
                         request = control.FinishRun(run.run_id, frame_count, force=True, frame_set_id=run.frame_set_id)
                         yield from self.registry.call_until_answered(request)
             yield 5.0
+
+    def _check_blocking_frames(self, run, status):
+        """After the last fault, a finish may wait only for a frame that has a corrupt copy and no valid one."""
+        for number in get_gap_frames(status.unadopted_frames):
+            copies = [
+                (series, host.disk.has_valid_copy((series, number)))
+                for host in self.world.hosts.values()
+                for series, other_number in host.disk.records
+                if series.holds_frames and (series.collection_id, other_number) == (run.frame_set_id, number)
+            ]
+            corrupt_series = {series for series, _ in copies} - {series for series, is_valid in copies if is_valid}
+            assert corrupt_series, f"liveness: {run.name} waits for frame {number}, whose copies are {copies}"
 
     def _run_audit(self):
         yield from self._wait_until_clear(self._find_activity)

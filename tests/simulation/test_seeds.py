@@ -152,6 +152,10 @@ def test_replaced_placeholder_is_not_reported_as_deleted():
 
 
 def test_operator_does_not_delete_the_run_whose_id_a_deleted_placeholder_guessed():
+    assert "user: run id names other frames" in World(14184917).run()
+
+
+def test_operator_deletes_a_placeholder_by_its_frame_set_id():
     world = World(0)
     world.history.record_run(control.RunInfo(1, 2, "run", "processor", 100, [], b"{}", {}))
     world.history.deleted_ids.add(4)

@@ -151,6 +151,7 @@ class FrameSetRecord(Record):
     expects_partitions: bool = False  # The sender of one partition gave the frame count before the others had closed.
     is_frame_count_uncertain: bool = False  # Acknowledged frames past it may have been lost before their report.
     abandoned_epoch: int = 0  # The recovery epoch whose forgotten frames a forced finish has stopped waiting for.
+    lost_session_ids: list[int] = []  # Their senders were presumed dead when `frame_count` was fixed.
 
 
 class ArchiveRecord(Record):

@@ -24,6 +24,7 @@ from collections.abc import Hashable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
+from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline import errors
@@ -126,7 +127,7 @@ class SenderCore:
         self._retry_time: float | None = None  # When to repeat `_request`, which the registry could not serve.
         self._is_closing = False
         self._is_reopened = False
-        self._is_sealed = False  # The last session was sealed, and the registry does not know of a close.
+        self._is_close_unreported = False  # The last session was sealed or ended when idle, so a close needs a request.
         self._idle_request_time = math.inf  # When to request a session without having a frame for it.
         self._is_report_urgent = self._was_report_last = self._is_report_awaited = False
         # Senders of other partitions may propose another stripe size. The registry keeps the first.
@@ -424,7 +425,7 @@ class SenderCore:
     def _suspend_batches(self) -> None:
         self._change_state(State.NO_SESSION)
         self._suspended = self._withdraw_batches()
-        self._is_sealed = True
+        self._is_close_unreported = True
         self._registry_progress_time = self._idle_request_time = self._now
 
     def _abort(self, error: errors.WedgelineError) -> None:
@@ -507,7 +508,7 @@ class SenderCore:
                     frame_set_id=self._run.frame_set_id,
                 )
             )
-        elif self._is_closing and self._is_sealed:
+        elif self._is_closing and self._is_close_unreported:
             self._change_state(State.ENDING)
             self._call_registry(self._create_close_request())
         elif self._is_closing:
@@ -522,7 +523,8 @@ class SenderCore:
     def _advance_open_session(self) -> None:
         ledger, idle_seconds = self.ledger, self._now - self._report_time
         # An open session keeps a finished run from draining, so one that nobody asked for ends when it is idle.
-        is_unused = self._is_reopened and ledger.frame_count is not None and idle_seconds >= KEEPALIVE_INTERVAL
+        is_after_finish = self._is_reopened and ledger.frame_count is not None
+        is_unused = is_after_finish and idle_seconds >= KEEPALIVE_INTERVAL
         is_final = not self.has_work and (self._is_closing or is_unused)
         is_urgent = self._is_report_urgent or self._report_waiters or idle_seconds >= self._settings.report_interval
         is_due = (
@@ -546,10 +548,12 @@ class SenderCore:
         elif is_due:
             if is_final:
                 self._change_state(State.ENDING)
+                self._is_close_unreported = not self._is_closing
             self._report_time = self._now
             self._is_report_urgent = False
+            report = ledger.create_report(self.session_id, self.stripe_size, is_final, self._pending_numbers)
             self._call_registry(
-                ledger.create_report(self.session_id, self.stripe_size, is_final, self._pending_numbers)
+                replace(report, is_closing=True) if is_final and is_after_finish and self._is_closing else report
             )
 
     def _handle_answer(self, reply: control.Reply) -> None:
@@ -609,7 +613,7 @@ class SenderCore:
 
     def _start_session(self, opened: control.SessionOpened) -> None:
         self._change_state(State.OPEN)
-        self._is_reopened, self._is_sealed = True, False
+        self._is_reopened, self._is_close_unreported = True, False
         self._report_time = self._acknowledgment_time = self._registry_progress_time = self._now
         self.session_id = opened.session_id
         self.stripe_size = opened.stripe_size or self.stripe_size

@@ -328,6 +328,45 @@ def test_repeated_finish_excludes_the_unsent_frames_of_a_later_partition(harness
         assert [(gap.first_frame, gap.last_frame) for gap in admin.get_status(run).excluded_frames] == excluded_frames
 
 
+@pytest.mark.parametrize("ending", ["close request", "closing report", "close while open", "idle report"])
+def test_close_after_the_finish_excludes_the_unsent_frames(harness, admin, ending):
+    run = admin.create_run(on_gap="exclude")
+    sender, session_id = start_sender(harness, run, [0, 1, 4], 5)
+    finish_during_send(harness, admin, run, sender, session_id)
+    if ending != "close request":
+        session_id = sender.wait_for_reply(format_reopen(sender, run, session_id)).session_id
+    assert admin.get_status(run).excluded_frame_count == 0
+    if ending.endswith("report"):
+        sender.report_frames(session_id, is_final=True, is_closing=ending == "closing report")
+    else:
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
+    harness.advance_time(LONG_WAIT)
+    assert admin.get_status(run).excluded_frame_count == (0 if ending == "idle report" else 2)
+
+
+@pytest.mark.parametrize(("is_presumed_dead", "frame_extent"), [(True, 25), (True, 10), (False, 25)])
+def test_count_is_uncertain_if_a_sender_presumed_dead_returns_with_higher_frames(
+    harness, admin, run, is_presumed_dead, frame_extent
+):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    if is_presumed_dead:
+        sender.disconnect()
+        harness.advance_time(15)
+        admin.finish_run(run)
+        sender.connect()
+    else:
+        finish_during_send(harness, admin, run, sender, session_id)
+    with pytest.raises(SessionSealedError):
+        sender.report_frames(session_id, frame_extent=10)
+    harness.restart_coordinator()
+    sender.connect()
+    sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=frame_extent))
+    assert admin.get_status(run).is_frame_count_uncertain == (is_presumed_dead and frame_extent > 10)
+    admin.finish_run(run, 10)
+    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", frame_extent))
+    assert not admin.get_status(run).is_frame_count_uncertain
+
+
 def test_reported_gaps_concern_only_the_partition_of_their_sender(harness, admin):
     run = admin.create_run(on_gap="exclude")
     sender, session_id = start_sender(harness, run, [], 0, Partition(0, 2))

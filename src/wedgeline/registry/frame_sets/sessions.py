@@ -179,12 +179,22 @@ class Sessions:
             self._request_times[record.session_id] = self._state.clock.service
         else:
             self._request_times.pop(record.session_id, None)
+        if frame_extent > record.frame_extent:
+            self._record_omitted_frames(record, frame_extent)
         if is_state_changed or frame_extent != record.frame_extent:
             record.sender_state, record.frame_extent = sender_state, frame_extent
             self._state.batches.put_record(record)
         if is_state_changed and record.state != SessionState.OPEN:
             self._index_sender(record)
             self._state.notify_frame_set_waiters(self._state.frame_sets[record.frame_set_id])
+
+    def _record_omitted_frames(self, record: SessionRecord, frame_extent: int) -> None:
+        """Mark the frame count as uncertain if a sender that the finish presumed dead has frames past it."""
+        frame_set = self._state.frame_sets[record.frame_set_id]
+        if record.session_id in frame_set.record.lost_session_ids and frame_extent > frame_set.extent:
+            frame_set.record.is_frame_count_uncertain = True
+            self._state.batches.put_record(frame_set.record)
+            self._state.notify_frame_set_waiters(frame_set)
 
     @staticmethod
     def _is_superseded(frame_set: FrameSet, session_id: int, partition: Partition) -> bool:

@@ -10,7 +10,7 @@ Rules:
 - A reprocessed run inherits the exclusions of frames that are still missing, and those that the oldest run over its
   frames makes afterwards. It processes the frames that were late for its source.
 - A stage gets each exclusion of its parent, after the parent. A takeover between the two repeats the second.
-- With `on_gap="exclude"`, a gap is excluded when its sender reports it, or when the run is finished after that sender
+- With `on_gap="exclude"`, a gap is excluded when its sender reports it, or once the run is finished and that sender
   has closed. A gap that a crashed sender leaves is excluded only on request, or by a finish with `stopped_early`.
   So is a gap of a sender from before a recovery, which may have forgotten its crash, or that of a later sender.
 """

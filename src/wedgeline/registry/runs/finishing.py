@@ -16,7 +16,7 @@ Rules:
 - A derived frame count covers the expected frames, unless the caller states that the acquisition stopped early.
 - A derived frame count is *uncertain* if a sender died while two failure domains may have lost its unreported frames,
   or if the caller states `may_lack_last_frames`. Nothing can show that such frames existed, so status says so until a
-  caller confirms the count.
+  caller confirms the count. Any count becomes uncertain if a sender that was presumed dead returns with higher frames.
 """
 
 from collections.abc import Iterable
@@ -34,7 +34,7 @@ from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.exclusion import Excluder
-from wedgeline.registry.schema import PendingFinish, SessionRecord, SessionState
+from wedgeline.registry.schema import PendingFinish, SenderState, SessionRecord, SessionState
 from wedgeline.registry.state import State
 
 
@@ -63,6 +63,7 @@ class Finisher:
         self._state = state
         self._sessions = sessions
         self._examined_versions: dict[int, int] = {}  # Of the frame sets that may have a stored request, by id.
+        self._closed_session_ids: set[int] = set()  # Their senders closed after the finish, and may have unsent frames.
 
     def finish_run(self, call: PendingCall, request: control.FinishRun) -> control.Reply | Topic:
         run = self._state.get_run(request.run_id)
@@ -188,6 +189,23 @@ class Finisher:
         numbers = bitmaps.create_range(0, frame_count) - self._find_stored_frames(frame_set)
         self._excluder.exclude_unsent_frames(frame_set, numbers, stopped_early)
 
+    def record_close(self, session_id: int) -> None:
+        """Exclude what a finish would have excluded, had the sender of `session_id` closed before it."""
+        record = self._sessions.records.get(session_id)
+        if record and self._state.frame_sets[record.frame_set_id].record.frame_count is not None:
+            self._closed_session_ids.add(session_id)
+            self._exclude_after_close(session_id)
+
+    def _exclude_after_close(self, session_id: int) -> None:
+        if record := self._sessions.records.get(session_id):
+            frame_set = self._state.frame_sets[record.frame_set_id]
+            is_sealing = any(each.state == SessionState.SEALING for each in frame_set.active_sessions.values())
+            if is_sealing or self._sessions.awaits_adoption(frame_set):
+                return
+            numbers = bitmaps.create_range(0, frame_set.extent) - self._find_stored_frames(frame_set)
+            self._excluder.exclude_unsent_frames(frame_set, bitmaps.select_partition(numbers, record.partition), False)
+        self._closed_session_ids.remove(session_id)
+
     def _fix_frame_count(
         self, frame_set: FrameSet, finish: PendingFinish, reason: str | None, abandons_partitions: bool
     ) -> None:
@@ -214,6 +232,11 @@ class Finisher:
         has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
         record.expects_partitions = has_unclosed_partition and not abandons_partitions
         record.frame_count = frame_count
+        record.lost_session_ids = [
+            session.session_id
+            for session in partitions.list_latest_sessions(frame_set)
+            if session.sender_state == SenderState.UNKNOWN and not partitions.is_sender_closed(session)
+        ]
         record.finish_reason = reason
         record.pending_finish = None
         self._state.batches.put_record(record)
@@ -227,6 +250,8 @@ class Finisher:
             self._examined_versions[frame_set.frame_set_id] = -1
 
     def apply_pending_finishes(self) -> None:
+        for session_id in sorted(self._closed_session_ids):
+            self._exclude_after_close(session_id)
         for frame_set_id, version in list(self._examined_versions.items()):
             frame_set = self._state.frame_sets.get(frame_set_id)
             finish = frame_set.record.pending_finish if frame_set else None
