@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import Callable
@@ -18,7 +19,7 @@ logger = logging.getLogger(__name__)
 PAUSE_SIZE = 4 << 20  # With this many unsent bytes, no further request is read.
 MAX_UNSENT_SIZE = 4 * MAX_CONTROL_MESSAGE_SIZE  # With this many, the connection is closed.
 MAX_WAITING_SIZE = 64 << 10  # With this many bytes that wait for their turn, no further one is read.
-CALLS_PER_TURN = 64  # After this many calls, other connections have their turn.
+CALLS_PER_TURN = 64  # After this many calls, or TURN_SECONDS, other connections have their turn.
 TURN_SECONDS = 0.02  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
 
 
@@ -74,7 +75,7 @@ class ClientConnection(asyncio.Protocol):
         self.closed.set()
 
     def eof_received(self) -> None:
-        self._process_calls()  # A client may close right after a call whose answer it does not need.
+        self._process_calls(math.inf)  # A client may close right after a call whose answer it does not need.
         self.abort()
 
     def data_received(self, data: bytes) -> None:
@@ -114,23 +115,23 @@ class ClientConnection(asyncio.Protocol):
             self._is_turn_scheduled = True
             self._turns.add_callback(self._process_calls, self.is_worker)
 
-    def _process_calls(self) -> None:
+    def _process_calls(self, time_limit: float = TURN_SECONDS) -> None:
         self._is_turn_scheduled = False
         if self._transport is None or self._transport.is_closing():
             return
         if self._is_writing_paused:
             self._set_reading_paused(True)
             return
-        calls: list[Call] = []
+        deadline, call_count, is_turn_over = time.monotonic() + time_limit, 0, False
         try:
-            while self._parser.buffered_size and len(calls) < CALLS_PER_TURN and (call := next(self._parser, None)):
-                calls.append(call)
+            while not is_turn_over and self._parser.buffered_size and (call := next(self._parser, None)):
+                self.receive_calls([call])
+                call_count += 1
+                is_turn_over = call_count == CALLS_PER_TURN or time.monotonic() >= deadline
         except ProtocolError as error:
             logger.warning("closing a connection that sent invalid bytes", extra={"error": str(error)})
             self.abort()
-        if calls:
-            self.receive_calls(calls)
-        if len(calls) == CALLS_PER_TURN:
+        if is_turn_over and self._parser.buffered_size:
             self._set_reading_paused(True)
             self._schedule_turn()
         elif self._is_reading_paused:
