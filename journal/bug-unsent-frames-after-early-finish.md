@@ -8,8 +8,9 @@ Their wedges got no result until `finish` was repeated.
 **Cause.** Only `finish` excluded unsent frames, and only those of senders that had closed.
 
 **Fix.** A close after the finish excludes the unsent frames of that sender's partition. After a finish, an idle sender also ends
-its session with a final report, and may still send. The report of a close therefore carries `is_closing`, and a sender that
-closes after its idle session has ended sends `CloseSender`.
+its session with a final report, and may still send. The report of a close therefore carries `has_sent_all`, and a sender that
+closes after its idle session has ended sends `CloseSender`. The gateway's senders never set the field: it closes them between
+two triggers of a finished run, and the first version of the fix would have excluded the later images.
 
 **Cost and limit.** One request for such a close. The exclusion waits in memory while a session is being sealed or frames await
 adoption. After a takeover during that wait, the frames stay gaps until `finish` is repeated.

@@ -65,6 +65,19 @@ def test_close_after_the_finish_excludes_the_frames_that_were_never_sent(client,
     assert run.wait_until_complete(60).is_complete
 
 
+def test_close_of_a_sender_with_an_attached_buffer_excludes_nothing(client):
+    """The gateway closes the sender of a finished run between two triggers, and opens another for the next image."""
+    run = client.create_run("close-with-buffer", "close-with-buffer", on_gap="exclude")
+    with run.open_sender() as sender:
+        sender.attach_buffer(lambda: 0.0, lambda *_: None)
+        sender.send_frames(0, [b"frame"] * 50)
+        sender.flush()
+        run.finish(100)
+    with run.open_sender() as sender:
+        sender.send_frames(50, [b"frame"] * 50)
+    assert commit_results(client, run.processor, 1) == 100
+
+
 def test_run_is_not_complete_after_a_sender_presumed_dead_returns_with_refused_frames(cluster):
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", None)

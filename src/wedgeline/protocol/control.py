@@ -609,7 +609,7 @@ class ReportFrames(Message, frozen=True):
     receipt_position: Position = Position()  # From the latest `ReportReceipt` received before this report was built.
     frame_extent: Count = 0  # One more than the highest frame number that the sender has accepted, buffered or not.
     retried_frames: bytes | None = None  # Roaring bitmap that covers the reported gaps which are in the buffer again.
-    is_closing: bool = False  # With `is_final`: the sender has closed, and its run was finished while it was open.
+    has_sent_all: bool = False  # With `is_final`: its run was finished while it was open, and it has closed for good.
 
 
 class CloseSender(Message, frozen=True):
@@ -626,6 +626,7 @@ class CloseSender(Message, frozen=True):
     failures: list[FailedFrames] = []
     unreported_frames: bytes | None = None
     unreported_table: bytes = b""
+    has_sent_all: bool = False
 
 
 class ReportReceipt(Message, frozen=True):

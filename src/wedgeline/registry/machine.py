@@ -386,14 +386,15 @@ class StateMachine:
         if request.failures and not isinstance(reply, Failure):
             frame_set_id = self.sessions.records[request.session_id].frame_set_id
             self.excluder.exclude_reported_gaps(self.state.frame_sets[frame_set_id])
-        if request.is_closing and isinstance(reply, control.ReportReceipt):
+        if request.has_sent_all and isinstance(reply, control.ReportReceipt):
             self._finisher.record_close(request.session_id)
         return reply
 
     def _close_sender(self, _: PendingCall, request: control.CloseSender) -> control.Reply:
         if frame_set := self.sessions.close_sender(request):
             self.excluder.exclude_reported_gaps(frame_set)
-            self._finisher.record_close(request.session_id)
+            if request.has_sent_all:
+                self._finisher.record_close(request.session_id)
         return control.Done()
 
     def _sync_receiver(self, call: PendingCall, request: control.SyncReceiver) -> control.Reply:

@@ -208,8 +208,9 @@ class Sender:
         """For a caller with a buffer of its own, which decides what to drop: a send then blocks, and refuses nothing.
 
         Receivers slow background traffic as `get_occupancy` nears 1. Each frame is in one call of `on_outcome`, which
-        runs like the callback of a future.
+        runs like the callback of a future. Such a caller may continue with another sender, so a close excludes nothing.
         """
+        self._driver.core.may_have_successor = True
         self._driver.get_caller_occupancy = get_occupancy
         self._driver.on_outcome = on_outcome
         self._intake.is_blocking = True

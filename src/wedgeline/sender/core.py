@@ -110,6 +110,7 @@ class SenderCore:
         self.failover = FailoverPolicy(settings.failover)
         self.queue = SendQueue(self._run.wedge_size, self._split_batch)
         self.delays = DelayTracker()
+        self.may_have_successor = False  # Its caller may open another sender, so a close excludes no unsent frames.
         self._now = now
         self._actions: list[events.Action] = []
         self._next_batch_id = settings.first_batch_id
@@ -510,7 +511,7 @@ class SenderCore:
             )
         elif self._is_closing and self._is_close_unreported:
             self._change_state(State.ENDING)
-            self._call_registry(self._create_close_request())
+            self._call_registry(replace(self._create_close_request(), has_sent_all=not self.may_have_successor))
         elif self._is_closing:
             self._change_state(State.CLOSED)
 
@@ -553,7 +554,9 @@ class SenderCore:
             self._is_report_urgent = False
             report = ledger.create_report(self.session_id, self.stripe_size, is_final, self._pending_numbers)
             self._call_registry(
-                replace(report, is_closing=True) if is_final and is_after_finish and self._is_closing else report
+                replace(report, has_sent_all=not self.may_have_successor)
+                if is_final and is_after_finish and self._is_closing
+                else report
             )
 
     def _handle_answer(self, reply: control.Reply) -> None:

@@ -337,9 +337,9 @@ def test_close_after_the_finish_excludes_the_unsent_frames(harness, admin, endin
         session_id = sender.wait_for_reply(format_reopen(sender, run, session_id)).session_id
     assert admin.get_status(run).excluded_frame_count == 0
     if ending.endswith("report"):
-        sender.report_frames(session_id, is_final=True, is_closing=ending == "closing report")
+        sender.report_frames(session_id, is_final=True, has_sent_all=ending == "closing report")
     else:
-        sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
     harness.advance_time(LONG_WAIT)
     assert admin.get_status(run).excluded_frame_count == (0 if ending == "idle report" else 2)
 
