@@ -63,3 +63,35 @@ def test_hung_earlier_archive_does_not_occupy_the_slots(client, archive, start_a
     wait_until(lambda: later_run.get_status().is_archived, 180)
     assert not list(tmp_path.glob("second/run/*_data_*.h5")), "a job has read the earlier archive"
     assert run.get_status().lost_frame_count == 0
+
+
+# Blocks a wedge job that opens a file of the earlier archive. The marker stays readable, so the probe passes.
+BLOCKING_HOOK = """
+import os, pathlib, sys, threading, traceback
+
+def block_read(event, arguments):
+    if event == "open" and str(arguments[0]).startswith({prefix!r}):
+        if any(frame.f_code.co_name == "export_wedge" for frame, _ in traceback.walk_stack(sys._getframe())):
+            pathlib.Path(__file__).with_name(f"blocked-{{os.getpid()}}").touch()
+            threading.Event().wait()
+
+sys.addaudithook(block_read)
+"""
+
+
+@pytest.mark.timeout(420)
+@pytest.mark.xfail(strict=True, reason="a read of an earlier archive that has passed its probe has no timeout")
+def test_earlier_archive_that_hangs_during_a_read_frees_the_slot(
+    client, archive, start_archiver, release_run, tmp_path, monkeypatch
+):
+    run = client.create_run("run", None, WEDGE_SIZE)
+    send_frames(run, range(10))
+    stop_archiver(client, release_run(run))
+    (hook_directory := tmp_path / "hook").mkdir()
+    hook = BLOCKING_HOOK.format(prefix=f"{archive}/run/run_data_")
+    (hook_directory / "sitecustomize.py").write_text(hook)
+    monkeypatch.setenv("PYTHONPATH", str(hook_directory), prepend=os.pathsep)
+    start_archiver("--release", directory=tmp_path / "second")
+    wait_until(lambda: len(list(hook_directory.glob("blocked-*"))) == 2, 120)  # Both slots.
+    later_run = create_run(client, "later", 10)
+    wait_until(lambda: later_run.get_status().is_archived, 20)
