@@ -108,11 +108,13 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [calls-after-main-thread](bug-calls-after-main-thread.md): Reads and commits failed once the main thread had ended
 - [caught-read-error](bug-caught-read-error.md): A caught MemoryError in a frame read committed a partial result
 - [check-passes-for-stuck-run](bug-check-passes-for-stuck-run.md): `status --check` passed for runs that only an operator could end
+- [claims-depose-coordinator](bug-claims-depose-coordinator.md): A burst of claims on one connection deposed the coordinator
 - [close-in-signal-handler](bug-close-in-signal-handler.md): `Sender.close` in a signal handler could wait for ever
 - [concurrent-close](bug-concurrent-close.md): `close` succeeded with frames unsaved while another thread was closing
 - [continuation-angle](bug-continuation-angle.md): A continuation was exported with the angle and time of image 0
 - [corrupt-chunk-in-master](bug-corrupt-chunk-in-master.md): An image with a corrupt compressed block failed reads of the master file
 - [corrupt-database-blocks-restart](bug-corrupt-database-blocks-restart.md): A corrupt database with the longest log kept the registry down
+- [corrupt-leader-spreads](bug-corrupt-leader-spreads.md): Rejoining registry nodes copied a corrupt leader's database
 - [cursor-after-restore](bug-cursor-after-restore.md): A result iterator silently mixed two histories across a restore
 - [dashboard-redirect](bug-dashboard-redirect.md): The dashboard redirected a request without its secret to the secret URL
 - [default-channel-mask](bug-default-channel-mask.md): The default channel got another channel's mask
@@ -122,6 +124,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [detector-link-outage](bug-detector-link-outage.md): An outage of the detector's link lost its queued images
 - [digest-misses-named-files](bug-digest-misses-named-files.md): The code digest missed files that a command names
 - [drain-of-absent-disk](bug-drain-of-absent-disk.md): `drain` retired a receiver whose disk was not mounted
+- [earlier-archive-hangs-during-read](bug-earlier-archive-hangs-during-read.md): An earlier archive that hangs during a read holds a slot (open)
 - [edited-processor](bug-edited-processor.md): An edited processor mixed two programs' results in one run
 - [empty-mount-points](bug-empty-mount-points.md): Receivers acknowledged frames into empty mount points
 - [example-marks-no-hits](bug-example-marks-no-hits.md): `--keep hits` discarded nothing with the tutorial's processor
@@ -147,10 +150,12 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [hung-disk-stays-healthy](bug-hung-disk-stays-healthy.md): A hung disk stayed "Healthy", and kept its repair tasks
 - [hung-earlier-archive](bug-hung-earlier-archive.md): A hung earlier archive occupied every slot of the new one
 - [hung-scratch-disk](bug-hung-scratch-disk.md): A worker with a hung scratch disk renewed its lease for ever
+- [idle-endpoint-drops-series](bug-idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
 - [ignored-sigchld](bug-ignored-sigchld.md): With an inherited ignored SIGCHLD, a crashed program's output was accepted
 - [import-drops-settings](bug-import-drops-settings.md): `run import` dropped the gap policy and the stages
 - [import-of-renamed-run](bug-import-of-renamed-run.md): The import of a run that a restore had renamed dropped its attachments and exclusions
 - [import-output-deadlock](bug-import-output-deadlock.md): A worker hung at its start if its processor printed much at import
+- [intact-old-files-called-damaged](bug-intact-old-files-called-damaged.md): Intact files of 0.2.0 counted as damaged
 - [interrupted-close](bug-interrupted-close.md): One Ctrl-C discarded the buffer without naming it, or made `close` hang
 - [interrupted-restore](bug-interrupted-restore.md): An interrupted restore left an empty registry in service
 - [iterator-stops-at-loss](bug-iterator-stops-at-loss.md): An iterator stopped at one bad frame and omitted the intact ones
@@ -169,6 +174,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [no-dump-unreachable-frames](bug-no-dump-unreachable-frames.md): Without a dump, the loss of every registry disk made intact frames unreachable
 - [nothing-integrated](bug-nothing-integrated.md): A run in which every crystal failed was "ok"
 - [old-disk-keeps-deleted-frames](bug-old-disk-keeps-deleted-frames.md): An old disk kept the frames of a deleted run
+- [old-export-blocks-deletion](bug-old-export-blocks-deletion.md): `run delete` refused every run that 0.2.0 had exported
 - [on-gap-excludes-deliverable-frames](bug-on-gap-excludes-deliverable-frames.md): `on_gap="exclude"` excluded frames that another sender delivered, and kept gaps that nobody would fill
 - [outdated-discards](bug-outdated-discards.md): Outdated discards survived a restore and the upgrade
 - [outdated-master-file](bug-outdated-master-file.md): The archive's master file stayed or became outdated
@@ -183,6 +189,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [receiver-resource-and-name-checks](bug-receiver-resource-and-name-checks.md): Three smaller faults of a receiver
 - [recovered-run-attachments](bug-recovered-run-attachments.md): A recovered run got another run's geometry
 - [recovered-run-lacks-geometry](bug-recovered-run-lacks-geometry.md): A recovered run exports without its mask and geometry (open)
+- [refused-frames-of-returned-sender](bug-refused-frames-of-returned-sender.md): A run stayed complete after it had refused the frames of a returning sender
 - [release-stops-ingest](bug-release-stops-ingest.md): Receivers filled although `archive --release` ran
 - [removed-scratch-directory](bug-removed-scratch-directory.md): A worker failed every wedge after its scratch directory was removed
 - [repeated-series-ids](bug-repeated-series-ids.md): Images were stored in the next series' run
@@ -191,7 +198,8 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [reprocess-blocked-by-excluded-gaps](bug-reprocess-blocked-by-excluded-gaps.md): A reprocessed run blocked on gaps that the original had excluded
 - [reprocessed-archive-needs-original](bug-reprocessed-archive-needs-original.md): A reprocessed run's archive needed the directory of its deleted original
 - [reprocessed-archive-wrong-images](bug-reprocessed-archive-wrong-images.md): A reprocessed run's files had other pixels or the old geometry
-- [restart-with-a-host-down](bug-restart-with-a-host-down.md): With one registry host down, the restart of a second stopped the registry
+- [restart-excludes-later-triggers](bug-restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
+- [restart-with-a-host-down](bug-restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bug-restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
 - [restore-fails-open-sender](bug-restore-fails-open-sender.md): A restore that forgot a run failed its open sender
 - [restore-forgets-earlier-archive](bug-restore-forgets-earlier-archive.md): A restore forgot the frames of an earlier archive
@@ -216,6 +224,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [status-deposes-coordinators](bug-status-deposes-coordinators.md): Status and exclusions deposed each coordinator in turn
 - [stubs-wait-for-dead-receiver](bug-stubs-wait-for-dead-receiver.md): After a restore, one dead receiver blocked a run with discards for ever
 - [surviving-programs](bug-surviving-programs.md): Programs outlived their attempt or their worker
+- [swapped-start-messages](bug-swapped-start-messages.md): Two short series with the same ids swapped their start messages
 - [takeover-keeps-dead-lease](bug-takeover-keeps-dead-lease.md): A takeover kept the lease of a dead worker
 - [timeout-despite-progress](bug-timeout-despite-progress.md): Frames timed out on a slow link while acknowledgments kept arriving
 - [two-markers-at-first-start](bug-two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
@@ -224,6 +233,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [unchecked-registry-records](bug-unchecked-registry-records.md): One flipped bit in one etcd database gave a wedge a second result
 - [unobserved-signals](bug-unobserved-signals.md): A signal that the worker did not see truncated an accepted result
 - [unseekable-standard-output](bug-unseekable-standard-output.md): A program could no longer write HDF5 to its standard output
+- [unsent-frames-after-early-finish](bug-unsent-frames-after-early-finish.md): A finish before the sender's close excluded no unsent frames
 - [unverified-hdf5-metadata](bug-unverified-hdf5-metadata.md): Damaged HDF5 metadata passed verification, or made it hang
 - [upgrade-into-another-archive](bug-upgrade-into-another-archive.md): An upgrade into another archive kept symbolic links
 - [upgrade-keeps-symbolic-links](bug-upgrade-keeps-symbolic-links.md): The upgrade kept the symbolic links of a run with its deleted original's name
