@@ -140,7 +140,9 @@ class IncomingEntry:
             if len(held_rows) and len(conflicts := np.setdiff1d(held_rows, self.rows)):
                 raise InvalidRequestError(f"record {conflicts['number'][0]} is already stored with different bytes")
             outcome: Future[EntryLocation | StorageError] = Future()
-            context.store.append(self.series, self.table, self.buffer.view, outcome.set_result, is_repair=is_repair)
+            context.store.append(
+                self.series, self.table, self.buffer.view, outcome.set_result, is_repair=is_repair, owner=self.buffer
+            )
             if isinstance(location := outcome.result(), StorageError):
                 raise location
         finally:

@@ -79,6 +79,7 @@ class Ingest:
 
     def run_maintenance(self) -> None:
         """Call several times a second."""
+        self._context.store.abort_hung_appends()
         self._update_credits()
         self._forwarder.reset_stalled_peers()
 
@@ -147,7 +148,7 @@ class Ingest:
         if error := context.admission.check_write(batch.series) or entry.check_checksums():
             on_done(error)
         else:
-            context.store.append(batch.series, batch.table, entry.buffer.view, on_done)
+            context.store.append(batch.series, batch.table, entry.buffer.view, on_done, owner=entry.buffer)
 
     def _answer_batch(
         self,

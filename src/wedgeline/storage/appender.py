@@ -24,7 +24,7 @@ from wedgeline.storage.catalog import Catalog, Collection
 from wedgeline.storage.directory import DataDirectory, describe_problems
 from wedgeline.storage.reader import RecordReader
 from wedgeline.storage.segment import Entry
-from wedgeline.storage.writer import Append, DirectoryWriter, DoneCallback, EntryLocation
+from wedgeline.storage.writer import Append, BufferOwner, DirectoryWriter, DoneCallback, EntryLocation
 from wedgeline.units import format_size
 
 REPEAT_THREAD_COUNT = 4
@@ -35,6 +35,7 @@ class Write(NamedTuple):
     table: bytes
     buffer: memoryview
     is_repair: bool
+    owner: BufferOwner | None
 
 
 class Appender:
@@ -68,6 +69,12 @@ class Appender:
         except RuntimeError as error:
             if completion_lock.acquire(blocking=False):
                 on_done(StorageError(f"the store is closed or lacks a thread: {error}"))
+
+    def abort_hung_appends(self) -> None:
+        for writer in self._writers:
+            directory = writer.directory
+            if directory.is_hung and any(other.accepts_writes for other in self._directories):
+                writer.abort_appends(directory.describe_problem() or "the disk did not respond")
 
     def close(self) -> None:
         """Complete the pending appends and finalize every segment."""
@@ -113,7 +120,7 @@ class Appender:
         confirmed, disk_id = BitMap(), ""
         for segment_id in np.unique(locations["segment_id"]).tolist():
             segment = self._catalog.get_segment(segment_id)
-            if segment and not segment.directory.problem:
+            if segment and segment.directory.accepts_writes:
                 disk_id = segment.directory.metadata.disk_id
                 for step in self._reader.scan_records(write.series, locations[locations["segment_id"] == segment_id]):
                     confirmed |= step.valid
@@ -130,7 +137,7 @@ class Appender:
         writers.sort(key=lambda writer: (writer.directory.pending_bytes, writer.directory.used_bytes))
         for writer in writers:
             if writer.directory.reserve_space(entry.used_bytes, may_use_reserve):
-                writer.submit_append(collection, Append(entry, on_done), write.is_repair)
+                writer.submit_append(collection, Append(entry, on_done, write.owner), write.is_repair)
                 return
         if not writers:
             on_done(StorageError(describe_problems(self._directories) or "the disk did not respond"))

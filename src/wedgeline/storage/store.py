@@ -24,7 +24,7 @@ from wedgeline.storage.reader import ReadPlan, RecordReader, ScanResult
 from wedgeline.storage.reclaimer import Reclaimer
 from wedgeline.storage.recovery import RecoveredPage, SegmentRecovery
 from wedgeline.storage.segment import DROPPED_SUFFIX, QUARANTINED_SUFFIX, SEGMENT_SUFFIX, Segment, parse_segment_name
-from wedgeline.storage.writer import DoneCallback, EntryLocation, handle_write_error
+from wedgeline.storage.writer import BufferOwner, DoneCallback, EntryLocation, handle_write_error
 
 __all__ = ["EntryLocation", "ReadPlan", "ScanResult", "Space", "Store"]
 
@@ -167,15 +167,27 @@ class Store:
         return None
 
     def append(
-        self, series: Series, table: bytes, buffer: memoryview, on_done: DoneCallback, *, is_repair: bool = False
+        self,
+        series: Series,
+        table: bytes,
+        buffer: memoryview,
+        on_done: DoneCallback,
+        *,
+        is_repair: bool = False,
+        owner: BufferOwner | None = None,
     ) -> None:
         """Store one entry. `on_done` is called once, when it is durable and indexed or has failed.
 
         `buffer` is page-aligned and holds the verified payloads at `layout.get_payload_offset`. The store writes the
         rest of the entry into it, and uses it until `on_done`. A record that is stored intact is not appended again.
-        Frames and repair copies never use the result reserve.
+        Frames and repair copies never use the result reserve. `owner` is required for a buffer that is reused after
+        `on_done`: an aborted write retains it until the disk responds.
         """
-        self._appender.submit_write(Write(series, table, buffer, is_repair), on_done)
+        self._appender.submit_write(Write(series, table, buffer, is_repair, owner), on_done)
+
+    def abort_hung_appends(self) -> None:
+        """Fail the appends of each hung directory, if another directory can take their retries. Never blocks."""
+        self._appender.abort_hung_appends()
 
     def locate(self, collection_id: int, origin: int | None, rows: RecordArray) -> RecordArray:
         """Return the location of each record that has a row's number, size and checksum, in the order of `rows`.

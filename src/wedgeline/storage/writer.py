@@ -12,7 +12,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from wedgeline.errors import DiskFullError, StorageError
 from wedgeline.storage import files
@@ -41,9 +41,25 @@ class EntryLocation(NamedTuple):
 DoneCallback = Callable[[EntryLocation | StorageError], None]
 
 
+class BufferOwner(Protocol):
+    """The reference count of a pooled buffer."""
+
+    def retain(self) -> object: ...
+
+    def release(self) -> None: ...
+
+
 class Append(NamedTuple):
     entry: Entry
     on_done: DoneCallback
+    owner: BufferOwner | None
+
+
+def _complete_append(append: Append, outcome: EntryLocation | StorageError) -> None:
+    try:
+        append.on_done(outcome)
+    except Exception:
+        logger.exception("on_done of an append raised")
 
 
 class _AppendQueue:
@@ -80,6 +96,11 @@ class _AppendQueue:
                 self._appends[collection] = queued
             return collection, group
 
+    def take_all_appends(self) -> list[Append]:
+        with self._condition:
+            queues, self._appends = self._appends, {}
+        return [append for queued in queues.values() for append in queued]
+
     def close(self) -> None:
         with self._condition:
             self.is_closed = True
@@ -92,6 +113,22 @@ class _WriterThread:
         self._catalog = catalog
         self._queue = queue
         self._writers: dict[Collection, SegmentWriter] = {}  # Least recently used first.
+        self._group_lock = threading.Lock()
+        self._abortable_group: list[Append] = []
+        self._is_aborted = False
+
+    def abort_group(self) -> list[Append]:
+        """Return the appends that are being written, for the caller to fail. They will not be indexed.
+
+        Their buffers are retained until the write ends.
+        """
+        with self._group_lock:
+            group, self._abortable_group = self._abortable_group, []
+            for append in group:
+                self._is_aborted = True
+                if append.owner:
+                    append.owner.retain()
+        return group
 
     def run(self) -> None:
         maintenance_time = 0.0
@@ -112,6 +149,8 @@ class _WriterThread:
         entries = [append.entry for append in group]
         size = sum(entry.used_bytes for entry in entries)
         outcomes: list[EntryLocation | StorageError]
+        with self._group_lock:
+            self._abortable_group, self._is_aborted = group, False
         try:
             with self._directory.write_watchdog.watch_operation():
                 outcomes = [*self._write_entries(collection, entries, size)]
@@ -119,12 +158,14 @@ class _WriterThread:
             failure = self._handle_error(error)
             outcomes = [failure for _ in group]
             self._close_segment(collection)  # The file may hold part of the group, so nothing may follow it.
+        with self._group_lock:
+            self._abortable_group = []
         self._directory.release_space(size)
         for append, outcome in zip(group, outcomes, strict=True):
-            try:
-                append.on_done(outcome)
-            except Exception:
-                logger.exception("on_done of an append raised")
+            if not self._is_aborted:
+                _complete_append(append, outcome)
+            elif append.owner:
+                append.owner.release()
         if collection in self._writers and self._writers[collection].is_full:
             self._close_segment(collection)
         if len(self._writers) > MAX_OPEN_SEGMENT_COUNT:
@@ -138,11 +179,21 @@ class _WriterThread:
             segment = Segment(self._catalog.allocate_segment_id(), self._directory, collection.collection_id)
             segment.is_open = True
             writer = self._writers[collection] = SegmentWriter(segment)
-            self._catalog.add_segment(collection, segment)
+            with self._group_lock:
+                self._require_not_aborted()
+                self._catalog.add_segment(collection, segment)
         written = writer.write_entries(entries)
+        with self._group_lock:
+            self._require_not_aborted()
+            self._abortable_group = []
         self._catalog.add_extents(collection, writer.segment, [extent for _, extent in written], size)
         disk_id = self._directory.metadata.disk_id
         return [EntryLocation(disk_id, writer.segment.segment_id, offset) for offset, _ in written]
+
+    def _require_not_aborted(self) -> None:
+        """An aborted group has lost its claim on the records and on the collection, so it must not change either."""
+        if self._is_aborted:
+            raise StorageError("the write was aborted")
 
     def _handle_error(self, error: Exception) -> StorageError:
         if isinstance(error, StorageError):
@@ -206,9 +257,12 @@ class DirectoryWriter:
         self._bulk_queue = _AppendQueue()
         self._express_queue = _AppendQueue()
         self._repair_queue = _AppendQueue()
-        self._threads = [
-            threading.Thread(target=_WriterThread(directory, catalog, queue).run, name="storage-writer", daemon=True)
+        self._writer_threads = [
+            _WriterThread(directory, catalog, queue)
             for queue in [self._express_queue, self._repair_queue] + [self._bulk_queue] * BULK_THREAD_COUNT
+        ]
+        self._threads = [
+            threading.Thread(target=writer.run, name="storage-writer", daemon=True) for writer in self._writer_threads
         ]
         for thread in self._threads:
             thread.start()
@@ -220,6 +274,15 @@ class DirectoryWriter:
         if not queue.put_append(collection, append):
             self.directory.release_space(append.entry.used_bytes)
             append.on_done(StorageError("the store is closed"))
+
+    def abort_appends(self, reason: str) -> None:
+        """Fail the appends that are queued or being written, without waiting for the disk."""
+        queues = self._bulk_queue, self._express_queue, self._repair_queue
+        appends = [append for queue in queues for append in queue.take_all_appends()]
+        self.directory.release_space(sum(append.entry.used_bytes for append in appends))
+        appends += [append for writer in self._writer_threads for append in writer.abort_group()]
+        for append in appends:
+            _complete_append(append, StorageError(reason))
 
     def close(self) -> None:
         """Complete the queued appends and finalize every segment."""

@@ -3,6 +3,7 @@
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 from pyroaring import BitMap
@@ -57,12 +58,53 @@ def test_other_disk_takes_writes_and_deletions_until_the_hung_one_responds(tmp_p
         wait_until(lambda: not get_segment_paths(tmp_path / "hung") and store.get_space().problem is None)
 
 
+@pytest.mark.parametrize("hung_call", ["open", "fdatasync"])
+def test_aborted_appends_are_retried_on_the_other_disk_and_retain_their_buffers(tmp_path, monkeypatch, hung_call):
+    paths = tmp_path / "hung", tmp_path / "healthy"
+    release, entered, call, owners = threading.Event(), threading.Event(), getattr(os, hung_call), [Mock(), Mock()]
+
+    def block_first_call(*arguments, **options):
+        if not entered.is_set():
+            entered.set()
+            assert release.wait(TIMEOUT)
+        return call(*arguments, **options)
+
+    with RecordingStore(*paths) as store:
+        hung, healthy = store._directories
+        monkeypatch.setattr(os, hung_call, block_first_call)
+        try:
+            with monkeypatch.context() as patch:
+                patch.setattr(healthy, "reserve_space", lambda *_: False)
+                # The repair queue has one thread, so the second append stays queued.
+                writing = store.submit_records(FRAMES, {0: RECORDS[0]}, is_repair=True, owner=owners[0])
+                assert entered.wait(TIMEOUT)
+                queued = store.submit_records(FRAMES, {1: RECORDS[1]}, is_repair=True, owner=owners[1])
+            store.abort_hung_appends()
+            assert not writing.done() and not queued.done()
+            expire_operations(hung.write_watchdog)
+            store.abort_hung_appends()
+            store.abort_hung_appends()
+            assert all("has not responded" in str(future.result(0)) for future in (writing, queued))
+            assert store.write_records(FRAMES, RECORDS).disk_id == healthy.metadata.disk_id
+            locations = store.get_locations(FRAMES)
+            assert [name for name, *_ in owners[0].method_calls] == ["retain"]
+        finally:
+            release.set()
+        wait_until(lambda: owners[0].release.called)
+        assert [[name for name, *_ in owner.method_calls] for owner in owners] == [["retain", "release"], []]
+        assert (store.get_locations(FRAMES), store.get_pending_write_bytes()) == (locations, 0)
+        assert store.get_space().problem is None
+    with RecordingStore(*paths) as store:
+        assert store.read_records(FRAMES) == RECORDS
+
+
 def test_store_whose_only_disk_hangs_refuses_appends(store, monkeypatch):
     gate = SyncGate(monkeypatch)
     pending = store.submit_records(FRAMES, {0: b"pending"})
     gate.wait_for_call()
     expire_operations(store._directories[0].write_watchdog)
     try:
+        store.abort_hung_appends()
         with pytest.raises(StorageError, match="has not responded"):
             store.write_records(FRAMES, {1: b"refused"})
         assert (store.accepts_writes, store.get_space().free_bytes) == (False, 0)
