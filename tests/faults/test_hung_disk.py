@@ -1,6 +1,9 @@
 """A receiver stays up while its disk completes no write."""
 
 import signal
+import tomllib
+
+import tomli_w
 
 import wedgeline
 from tests.support import hanging_disk_receiver, wait_until
@@ -32,4 +35,30 @@ def test_hung_disk_is_reported_and_its_records_get_two_other_copies(cluster):
                 cluster.signal_node(name, signal.SIGKILL)
         finally:
             flag_path.unlink()
+        assert [frame.payload for frame in run.iter_frames(range(len(payloads)))] == payloads
+
+
+def test_open_sender_continues_on_the_other_disk_of_a_required_receiver(create_cluster):
+    cluster = create_cluster(receiver_count=2)
+    cluster.signal_node("receiver-0", signal.SIGKILL)
+    (second_directory := cluster.directory / "second-disk").mkdir(mode=0o700)
+    config = tomllib.loads(cluster.config_path.read_text())
+    config["receiver"][0]["data_directories"].append(str(second_directory))
+    cluster.config_path.write_text(tomli_w.dumps(config))
+    cluster.receiver_command = hanging_disk_receiver.COMMAND
+    cluster.start()
+    payloads = [bytes([number]) * 600_000 for number in range(12)]
+    flag_path = second_directory / hanging_disk_receiver.FLAG_NAME
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        with run.open_sender() as sender:
+            sender.send_frame(0, payloads[0]).result(60)
+            flag_path.touch()
+            try:
+                for number in range(1, len(payloads)):  # The directory with fewer bytes takes the next frame.
+                    sender.send_frame(number, payloads[number]).result(60)
+                wait_until(lambda: "repair the hung disk of receiver-0" in " ".join(client.get_status().problems))
+            finally:
+                flag_path.unlink()
+        cluster.signal_node("receiver-1", signal.SIGKILL)
         assert [frame.payload for frame in run.iter_frames(range(len(payloads)))] == payloads

@@ -33,6 +33,8 @@ class StorageStatus:
     expected_bytes: float | None  # What the runs with a sender have yet to send. None if one has not announced it.
     archive: ArchiveStatus | None
     fill_bytes_per_second: float | None = None  # Ingest less releases. None until it is measured.
+    unaccepted_disk_receivers: Sequence[str] = ()  # Those that take no writes until `receiver accept-disks`.
+    hung_disk_receivers: Sequence[str] = ()  # Their copies do not count as replicas.
 
     @property
     def seconds_until_full(self) -> float | None:

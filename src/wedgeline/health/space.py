@@ -137,9 +137,18 @@ def _describe_space_remedy(archive: ArchiveStatus | None) -> str:
 def describe_storage_remedy(storage: StorageStatus) -> str:
     """Return how to get space for two copies. A deletion helps only while two failure domains are writable."""
     remedies = [_describe_space_remedy(storage.archive)] if storage.writable_domain_count >= 2 else []
+    if storage.hung_disk_receivers:
+        remedies.insert(0, f"repair the hung disk of {format_list(storage.hung_disk_receivers)}")
     if storage.down_receivers:
         remedies.append(f"restart {format_list(storage.down_receivers)}")
-    return ", or ".join([*remedies, "add a receiver"])
+    if names := storage.unaccepted_disk_receivers:
+        remedies.append(
+            f"mount the old disks of {format_list(names)} and restart, or, if they were replaced, "
+            f"run `wedgeline receiver accept-disks {names[0] if len(names) == 1 else 'NAME'}`"
+        )
+    else:
+        remedies.append("add a receiver")
+    return ", or ".join(remedies)
 
 
 def find_storage_outage(storage: StorageStatus) -> Finding | None:

@@ -256,6 +256,7 @@ class ModelReceiver:
             corrupt_record_count=self.corrupt_record_count,
             connection_count=0,
             problem=None,
+            accepts_frames=not (self.directive and self.directive.disk_refusal),
         )
         added, removed = subtract_inventories(current, self._reported), subtract_inventories(self._reported, current)
         fields = (self._stream_key, self._sequence, added, removed, True, self.applied_position, health)

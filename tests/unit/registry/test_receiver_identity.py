@@ -74,3 +74,17 @@ def test_receivers_under_one_kernel_share_a_domain_unless_each_names_its_own(con
     harness.restart_coordinator()
     harness.advance_time(1)
     assert [info.failure_domain for info in harness.receivers[1].directive.membership.receivers] == expected
+
+
+def test_run_summary_names_accept_disks_while_receivers_await_it(harness, admin):
+    run = admin.create_run()
+    admin.open_session(run)
+    for receiver in harness.receivers[:2]:
+        receiver.stop()
+    for receiver in harness.receivers[:2]:
+        receiver.mount_point = "/"
+        receiver.start(is_wiped=True)
+    harness.advance_time(10)
+    summary = admin.get_status(run).summary
+    assert "receiver-0, receiver-1" in summary and "`wedgeline receiver accept-disks NAME`" in summary
+    assert "add a receiver" not in summary

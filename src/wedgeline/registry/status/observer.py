@@ -269,6 +269,12 @@ class Observer:
             down_receivers=[
                 name for name in self._list_silent_nodes() if name in receivers and name not in unconfirmed_nodes
             ],
+            unaccepted_disk_receivers=[
+                name
+                for name, other in receivers.items()
+                if other.disk_refusal and other.is_up and other.info.state == ReceiverState.ACTIVE
+            ],
+            hung_disk_receivers=[name for name, other in receivers.items() if other.has_hung_disk and other.is_up],
             is_confirmed=is_confirmed,
             is_registry_full=self._store_status.quota.is_full,
             writable_domain_count=len(free_bytes),
