@@ -1,4 +1,4 @@
-"""Real receivers return to their target, and drains leave space for new frames."""
+"""Real receivers return to their target, drains leave space for new frames, and repair for open senders."""
 
 import signal
 
@@ -7,6 +7,7 @@ from tests.faults.test_receiver_faults import (
     QUICK_REPAIR,
     check_complete_run,
     create_complete_run,
+    create_payload,
     create_pinned_run,
     send_frames,
 )
@@ -43,15 +44,35 @@ def test_second_copies_take_the_last_space_and_a_drain_does_not(create_cluster):
     cluster = create_cluster(receiver_settings={"capacity": "30MB", "result_reserve": "2MB"})
     with connect(cluster.config_path) as client:
         with pin_placement():
-            send_frames(client.create_run("run", None), range(54))
+            send_frames(run := client.create_run("run", "run", wedge_size=10), range(54))
         drain = run_cli("drain", "receiver-0", expected_status=1, cluster=cluster)
         assert "for the copies on receiver-0" in drain.stderr
         assert client.get_status().receivers[0].state == "active"
-        send_frames(client.create_run("next", None), range(2), timeout=30)
-        drain = run_cli("drain", "receiver-0", "--dead", expected_status=1, cluster=cluster)
-        assert "receiver-0 is retired, but the other receivers lack" in drain.stderr
-        assert any("repair lacks" in problem for problem in client.get_status().problems)
-        wait_until(lambda: all(entry.health.free_bytes < 2 * FRAME_SIZE for entry in client.get_status().receivers[1:]))
+
+        def is_free_space_below(byte_count):
+            return all(entry.health.free_bytes < byte_count for entry in client.get_status().receivers[1:])
+
+        live_run = client.create_run("live", None, expected_frame_count=5)
+        with live_run.open_sender(timeout=60) as sender:
+            for number in range(2):
+                sender.send_frame(number, create_payload(number)).result(60)
+            wait_until(lambda: live_run.get_status().saved_frame_count == 2)
+            drain = run_cli("drain", "receiver-0", "--dead", expected_status=1, cluster=cluster)
+            assert "receiver-0 is retired, but the other receivers lack" in drain.stderr
+            assert any("repair lacks" in problem for problem in client.get_status().problems)
+            wait_until(lambda: is_free_space_below(8 * FRAME_SIZE))  # Repair leaves space for 3 frames, and a margin.
+            sender.send_frames(2, [create_payload(number) for number in range(2, 5)])
+        assert live_run.get_status().saved_frame_count == 5
+
+        wait_until(lambda: is_free_space_below(2 * FRAME_SIZE))
+        client.claim_wedge("run", timeout=60).commit(b"result")
+        assert [result.payload for result in run.iter_results()] == [b"result"]
+        with client.create_run("late", None).open_sender(timeout=120) as sender:
+            future = sender.send_frame(0, bytes(3 * FRAME_SIZE))
+            wait_until(lambda: "the disk is full" in (sender.get_status().problem or ""))
+            assert "delete a run" in sender.get_status().problem and not future.done()
+            run.delete(force=True)
+            future.result(120)
 
 
 def test_cancelled_drain_returns_the_receiver_to_service(cluster):

@@ -239,10 +239,13 @@ def test_repair_leaves_the_space_that_an_open_run_expects(harness, admin, run, s
     session_id = admin.open_session(live)
     harness.store_frames(live, session_id, [0], holders=(1, 2))
     admin.report_frames(session_id, [0])
-    harness.receivers[2].free_bytes = 93_000
+    admin.save_frames(run, range(10, 40))  # Over 1% of the receiver, so that the repair yields.
+    harness.advance_time(1)
+    reserved_bytes = 91_800 + (2 << 20)  # For 90 frames, with their overhead and the margin.
+    harness.receivers[2].free_bytes = reserved_bytes + 3000
     admin.call(control.DrainReceiver("receiver-0", is_dead=True))
     harness.advance_time(2)
-    assert (count_damage(admin, run), harness.receivers[2].free_bytes) == ((7, 0), 90_000)
+    assert (count_damage(admin, run), harness.receivers[2].free_bytes) == ((37, 0), reserved_bytes)
     admin.report_frames(session_id, is_final=True)
     harness.wait_until(lambda: count_damage(admin, run) == (0, 0))
 

@@ -20,6 +20,8 @@ MAX_HEADROOM = 100_000_000_000
 SMALL_REPAIR_SHARE = 0.01  # Of a receiver's size. A repair that is no larger does not yield to open senders.
 RELEASE_HEADROOM_SHARE = 0.25  # The most that ingest needs while an archive releases frames, since their space returns.
 INGEST_HORIZON = 20.0  # Seconds of ingest that are assumed to remain in a run without an expected frame count.
+INGEST_OVERHEAD_FACTOR = 1.02  # For the headers, padding and indexes of entries.
+INGEST_MARGIN = 2 << 20  # A receiver refuses frames once less than 1 MiB is free.
 
 
 class SpaceBudget:
@@ -38,7 +40,8 @@ class SpaceBudget:
                 byte_count += remaining_count * frame_set.saved_bytes / saved_count
             else:
                 byte_count += INGEST_HORIZON * frame_set.byte_rate.get_rate(state.clock.monotonic)
-        return int(COPY_COUNT * byte_count / max(receiver_count, 1))
+        share_bytes = int(INGEST_OVERHEAD_FACTOR * COPY_COUNT * byte_count / max(receiver_count, 1))
+        return share_bytes + INGEST_MARGIN if share_bytes else 0
 
     def compute_spare_bytes(self, receiver: Receiver, ingest_bytes: int, keeps_headroom: bool) -> int:
         if (health := receiver.health) is None:
