@@ -3,6 +3,7 @@
 Rules:
 - Writes between two calls of `end_group` are in one batch. The stored state is consistent after each group, and so
   after any prefix of the batches.
+- etcd refuses a transaction with a put under a prefix that it deletes. Such a put therefore ends the group.
 - A reply is in the batch of the last write before it, or in a later one. It is released when that batch is confirmed.
 - A batch that has been taken accepts nothing more, so it began after each of its requests arrived.
 """
@@ -47,14 +48,20 @@ class BatchQueue:
         return not (self._closed or self._open.writes or self._open.deleted_prefixes or self._open.answers)
 
     def put_record(self, record: Record) -> None:
-        self._open.writes[record.key] = value = encode_stored(record)
+        key = record.key
+        if self._is_under_deleted_prefix(key):
+            self._close_batch()
+        self._open.writes[key] = value = encode_stored(record)
         self._open.byte_count += len(value)
 
     def delete_key(self, key: bytes) -> None:
-        self._open.writes[key] = None
+        if not self._is_under_deleted_prefix(key):
+            self._open.writes[key] = None
+
+    def _is_under_deleted_prefix(self, key: bytes) -> bool:
+        return key.startswith(tuple(self._open.deleted_prefixes))
 
     def delete_prefix(self, prefix: bytes) -> None:
-        """The rest of the group must not write under `prefix`: etcd refuses a put that overlaps a deletion."""
         self._open.writes = {key: value for key, value in self._open.writes.items() if not key.startswith(prefix)}
         self._open.deleted_prefixes.append(prefix)
 

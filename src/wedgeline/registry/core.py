@@ -208,6 +208,8 @@ class CoordinatorCore:
     # Connections
 
     def receive_call(self, connection_id: int, role: Role, call: control.Call) -> None:
+        if self.machine and self.is_active and connection_id in self._client_ids:
+            self.machine.sessions.calling_client_ids.add(self._client_ids[connection_id])
         try:
             request = _decode_request(call)
             if type(request) not in WORKER_REQUEST_TYPES and role != Role.ADMIN:

@@ -117,7 +117,7 @@ class StateMachine:
         self._archive = archive = ArchiveScheduler(state, destinations, retention)
         self._observer = Observer(state, store_status, scheduler, sessions, self._sealer, archive)
         reporter = RunReporter(state, self._observer, scheduler)
-        queries = RunQueries(state, reporter)
+        queries = RunQueries(state, sessions, reporter)
         deleter = Deleter(state, sessions, scheduler, guard, discards)
         self.overview = overview = Overview(state, store_status, reporter, self._observer, self.reconciler)
         self._timer_failures = store_status.timer_failures

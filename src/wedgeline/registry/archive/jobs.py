@@ -152,6 +152,9 @@ class Jobs:
         for directory in () if job.key.export_id else directories:
             copies = state.copies.get_frame_copies(directory.frame_set_id)
             copies.get_stubs(directory).update_numbers(state.batches, stub_frames & copies.discarded.numbers)
+        if job.plan and not job.key.export_id and state.awaits_adoption(run.frame_set):
+            for member in state.list_runs(run.frame_set):  # Only a run job after the comparison completes the adoption.
+                self.invalidate_run_files(member)
         self._planner.finish_job(job.key, run, state.clock.service - job.start_time)
         return is_resolved and request.is_complete
 

@@ -9,6 +9,7 @@ from is alive: neither a disconnect nor silence at the coordinator seals it.
 A seal ends a session, but not its sender, which may have buffered frames. A sender that has reported is therefore
 *awaited* after a seal, until it opens its next session, states that it is idle or closed, is replaced by another
 sender, or has lost its connection. The kernel keeps the connection of a paused process, so silence alone never ends it.
+A recovery may have forgotten its close, so the wait also ends if its client keeps making calls, and it makes none.
 """
 
 import math
@@ -47,6 +48,8 @@ MAX_REPORT_FAILURE_SIZE = 2 << 20
 CATCH_UP_REPORT_COUNT = 10
 # How long a new session waits for their adoption, from a takeover or a receiver's first inventory after it.
 FORGOTTEN_FRAMES_TIMEOUT = 60.0
+# A client with a call or a ping in this many distinct seconds is not paused, so each of its senders would have called.
+CLIENT_ACTIVITY_SECOND_COUNT = 5
 
 
 @dataclass(eq=False, slots=True)
@@ -81,6 +84,8 @@ class Sessions:
         self._connection_times: dict[int, float] = {}  # When each awaited sender was last connected, by session id.
         self._request_times: dict[int, float] = {}  # Of the senders that are active, by session id.
         self._restart_time = 0.0
+        self.calling_client_ids: set[str] = set()  # With a call or a ping since the last `seal_silent_sessions`.
+        self._client_activity_seconds: dict[int, set[int]] = {}  # While a sender is silent, by session id.
 
     def finish_restore(self) -> None:
         """Seal the sessions from before `registry recover`. Their senders would not repeat a forgotten report."""
@@ -518,6 +523,25 @@ class Sessions:
             elif now - connection_time >= SENDER_SILENCE_TIMEOUT:
                 self._update_sender(self.records[session_id], SenderState.UNKNOWN)
                 self._state.batches.end_group()
+        self._expire_restored_senders()
+
+    def _expire_restored_senders(self) -> None:
+        """Stop awaiting each sender from before a recovery that stays silent while its client is running."""
+        state, earlier_seconds = self._state, self._client_activity_seconds
+        self._client_activity_seconds = {}
+        for session_id in list(filter(self._predates_recovery, self._connection_times)):
+            record = self.records[session_id]
+            # A sender whose latest session is forgotten does not name `record` in the request for its next one.
+            calls = state.parked.by_client.get(record.client_id, ())
+            if not self.is_silent(record) or any(isinstance(call.request, control.OpenSession) for call in calls):
+                continue
+            seconds = self._client_activity_seconds[session_id] = earlier_seconds.get(session_id, set())
+            if record.client_id in self.calling_client_ids:
+                seconds.add(int(state.clock.service))
+            if len(seconds) >= CLIENT_ACTIVITY_SECOND_COUNT:
+                self._update_sender(record, SenderState.UNKNOWN)
+                state.batches.end_group()
+        self.calling_client_ids.clear()
 
     def record_disconnect(self, client_id: str) -> None:
         """Have `seal_silent_sessions` seal the sessions of a disconnected client once no receiver hears from them."""

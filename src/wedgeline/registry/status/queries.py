@@ -14,6 +14,7 @@ from wedgeline.registry.frame_sets.report_barrier import (
     request_frame_reports,
     request_reports,
 )
+from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet, list_gaps, parse_rows, sort_unique_rows
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
@@ -47,8 +48,9 @@ def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> list[
 
 
 class RunQueries:
-    def __init__(self, state: State, reporter: RunReporter) -> None:
+    def __init__(self, state: State, sessions: Sessions, reporter: RunReporter) -> None:
         self._state = state
+        self._sessions = sessions
         self._reporter = reporter
 
     def get_frame_table(self, call: PendingCall, request: control.GetFrameTable) -> control.Reply | Topic:
@@ -58,6 +60,8 @@ class RunQueries:
         numbers = bitmaps.create_range(request.first_frame, stop)
         is_reader = not (request.is_for_repeats or request.is_for_archive)
         if is_reader and numbers.intersect(self._state.find_withheld_frames(frame_set)):
+            return INVENTORY_TOPIC
+        if is_reader and request.awaits_reports and self._select_undetermined_frames(frame_set, numbers):
             return INVENTORY_TOPIC
         is_current = False
         if request.awaits_reports and frame_set.active_sessions and (unsaved := numbers - frame_set.saved):
@@ -71,6 +75,14 @@ class RunQueries:
             locate_archived_frames(self._state, frame_set, numbers),
             self._encode_final_losses(call, frame_set, numbers),
         )
+
+    def _select_undetermined_frames(self, frame_set: FrameSet, numbers: BitMap) -> BitMap:
+        """Return the unsaved frames among `numbers` whose acknowledgment a recovery may have forgotten."""
+        return numbers - frame_set.saved if self._sessions.awaits_adoption(frame_set) else BitMap()
+
+    def _find_pending_frames(self, call: PendingCall, frame_set: FrameSet) -> BitMap:
+        undetermined_frames = self._select_undetermined_frames(frame_set, bitmaps.create_range(0, frame_set.extent))
+        return find_unconfirmed_frames(self._state, call, frame_set) | undetermined_frames
 
     def _encode_final_losses(self, call: PendingCall, frame_set: FrameSet, numbers: BitMap) -> bytes | None:
         locations = self._state.locations
@@ -98,7 +110,7 @@ class RunQueries:
             return Topic(TopicKind.DRAINED, run.run_id)
         if self._reporter.awaits_copy_count(run):
             return INVENTORY_TOPIC
-        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        unconfirmed_frames = self._find_pending_frames(call, run.frame_set)
         if request.gap_limit and self._state.lost_results.is_awaited(run):
             return Topic(TopicKind.PACKED_PART)
         [status] = self._reporter.describe_runs([run], request.gap_limit)
@@ -111,7 +123,7 @@ class RunQueries:
         first_frame = min(request.first_frame, limits.MAX_FRAME_COUNT)
         if request.is_excluded:
             return control.GapList(list_gaps(run.classify_exclusions(), first_frame, request.limit))
-        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        unconfirmed_frames = self._find_pending_frames(call, run.frame_set)
         gap_classes = self._reporter.classify_lost_frames(run) if request.is_lost else run.frame_set.classify_gaps()
         gaps = list_gaps(gap_classes, first_frame, request.limit)
         mark_pending_gaps(unconfirmed_frames, gaps)
@@ -120,7 +132,7 @@ class RunQueries:
     def list_faults(self, call: PendingCall, request: control.ListFaults) -> control.Reply:
         limits.validate_range("limit", request.limit, 0, limits.MAX_FAULT_PAGE_SIZE)
         run = self._state.get_run(request.run_id)
-        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        unconfirmed_frames = self._find_pending_frames(call, run.frame_set)
         faults = self._reporter.list_faults(run, min(request.first_frame, limits.MAX_FRAME_COUNT), request.limit)
         mark_pending_gaps(unconfirmed_frames, faults.missing_frames, faults.lost_frames)
         return faults
@@ -176,7 +188,7 @@ class RunQueries:
         run = self._state.get_run(request.run_id)
         wedge_count = run.wedge_count
         limits.validate_range("the wedge count of a wedge map", wedge_count, 0, MAX_MAP_WEDGE_COUNT)
-        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        unconfirmed_frames = self._find_pending_frames(call, run.frame_set)
         states = np.full(wedge_count, WedgeState.GAP, np.uint8)
         blocking_frames = run.frame_set.find_final_gaps() - run.find_optional_frames() - unconfirmed_frames
         expected_frames = bitmaps.create_range(0, wedge_count * run.info.wedge_size) - blocking_frames

@@ -1,0 +1,106 @@
+"""A restore causes no transaction that etcd refuses, no denial of a saved frame, and no wait for a closed sender."""
+
+import random
+
+import pytest
+
+from tests.unit.registry.harness import REPAIR_DELAY, MemoryStore, create_rows
+from tests.unit.registry.model_archiver import ModelArchiver
+from tests.unit.registry.test_restored_runs import complete_adoption, forget_released_frames
+from tests.unit.registry.test_retention import release_frames, restore_registry
+from wedgeline.protocol import control
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.records import pack_rows
+from wedgeline.registry.batches import BatchQueue
+from wedgeline.registry.schema import HEAD_KEY, ExclusionRecord, encode_stored
+from wedgeline.registry.store import Transaction
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_any_sequence_of_writes_gives_valid_transactions(seed):
+    generator, batches, expected_values = random.Random(seed), BatchQueue(Position()), {}
+    for step in range(60):
+        record = ExclusionRecord(generator.randrange(2), generator.randrange(3), str(step), b"")
+        operation = generator.choice(["put", "put", "put", "delete_key", "delete_prefix", "end_group"])
+        if operation == "put":
+            batches.put_record(record)
+            expected_values[record.key] = encode_stored(record)
+        elif operation == "delete_key":
+            batches.delete_key(record.key)
+            expected_values.pop(record.key, None)
+        elif operation == "delete_prefix":
+            batches.delete_prefix(prefix := ExclusionRecord.format_key(record.run_id))
+            expected_values = {key: value for key, value in expected_values.items() if not key.startswith(prefix)}
+        else:
+            batches.end_group()
+    store = MemoryStore()  # It asserts that no write is under a deleted prefix.
+    while not batches.is_empty:
+        batch = batches.take_batch()
+        store.execute(Transaction(store.values.get(HEAD_KEY), b"head", batch.writes, batch.deleted_prefixes))
+    assert store.values == expected_values | {HEAD_KEY: b"head"}
+
+
+def test_read_waits_for_released_frames_that_a_restore_has_forgotten(harness, admin, run):
+    ModelArchiver(harness)
+    admin.save_frames(run, [9])
+    archiver, _ = forget_released_frames(harness, admin, run, dict(harness.store.values), range(9))
+    read = harness.create_client().send(control.GetFrameTable(run.run_id, 0, 9))
+    harness.advance_time(70)
+    assert read.reply is None
+    assert [gap.is_pending for gap in admin.get_status(run).gaps] == [True]
+    complete_adoption(harness, archiver)
+    assert read.reply.table == pack_rows(create_rows(range(9)))
+    assert admin.wait_for_reply(control.GetFrameTable(run.run_id, 10, 10)).table == b""
+
+
+def test_read_waits_for_two_absent_domains_that_may_hold_forgotten_frames(harness, admin, run):
+    dump = dict(harness.store.values)
+    admin.save_frames(run, range(10))
+    for receiver in harness.receivers[:2]:
+        receiver.stop()
+    restore_registry(harness, dump)
+    read = harness.create_client().send(control.GetFrameTable(run.run_id, 0, 10))
+    harness.advance_time(70)
+    assert read.reply is None
+    for receiver in harness.receivers[:2]:
+        receiver.start()
+    harness.wait_until(lambda: read.reply)
+    assert read.reply.table == pack_rows(create_rows(range(10)))
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_finish_awaits_a_restored_sender_only_while_its_client_is_paused(harness, admin, run, is_restored):
+    sender = harness.create_client("gateway")
+    session_id = sender.open_session(run)
+    harness.store_frames(run, session_id, range(10))
+    sender.report_frames(session_id, range(5))
+    if is_restored:
+        dump = dict(harness.store.values)
+        sender.report_frames(session_id, range(5, 10), is_final=True)
+        restore_registry(harness, dump)
+        sender = harness.create_client("gateway")
+        sender.connect()
+    harness.advance_time(REPAIR_DELAY + 60)
+    finish = harness.create_client().send(control.FinishRun(run.run_id, None))
+    sender.call(control.Ping())
+    harness.advance_time(60)
+    assert finish.reply is None
+    for _ in range(6):
+        sender.call(control.Ping())
+        harness.advance_time(3)
+    assert finish.reply == (control.Done() if is_restored else None)
+    assert admin.get_status(run).frame_count == (10 if is_restored else None)
+
+
+def test_adoption_completes_after_a_wedge_job_that_changes_no_file(harness, admin):
+    run = admin.create_run("forgotten", processor=None)
+    admin.save_frames(run, range(20))
+    dump = dict(harness.store.values)
+    archiver = release_frames(harness)
+    admin.save_frames(run, range(20, 30))
+    archiver.complete_jobs()
+    restore_registry(harness, dump)
+    harness.advance_time(2)
+    complete_adoption(harness, archiver)
+    assert admin.wait_for_reply(control.FinishRun(run.run_id, None)) == control.Done()
+    assert admin.get_status(run).frame_count == 30
