@@ -148,7 +148,7 @@ def test_operator_gives_up_the_corrupt_last_copy_of_an_unacknowledged_frame(seed
 
 
 def test_replaced_placeholder_is_not_reported_as_deleted():
-    assert "user: recovered run has lost its id" in World(14116955).run()
+    assert "user: recovered run has lost its id" in World(14118536).run()
 
 
 def test_operator_does_not_delete_the_run_whose_id_a_deleted_placeholder_guessed():
