@@ -104,6 +104,26 @@ def test_series_within_one_second_keep_their_start_messages(connection_count, im
     assert_whole_series(ready_series, starts, image_count)
 
 
+@pytest.mark.parametrize(
+    ("has_earlier_series", "early_ids"), [(False, [0, 2]), (True, [0, 2]), (True, [0, 2, 4, 6, 8])]
+)
+def test_reordered_start_with_an_approximate_arm_date_joins_its_series(has_earlier_series, early_ids):
+    tracker, ready_series, _ = create_tracker(endpoints="aa")
+    earlier_start, start = create_starts(10, "xy")
+    if has_earlier_series:
+        for index, message in enumerate(("start", *range(10), "end")):
+            deliver_message(tracker, index % 2, earlier_start, message, 0)
+    date = (start.arm_date - timedelta(seconds=0.2)).isoformat()
+    for image_id in early_ids:
+        tracker.add_images(0, start.series, ImageBatch([image_id], [b"image"]), 0, date)
+    tracker.add_start(0, start, b"start", 0)
+    for image_id in sorted(set(range(10)) - set(early_ids)):
+        tracker.add_images(image_id % 2, start.series, ImageBatch([image_id], [b"image"]), 0, date)
+    tracker.close_all()
+    contents = [(series.start, list(series.received_ids)) for series in ready_series if series.key == start.series]
+    assert contents == [(start, list(range(10)))]
+
+
 def deliver_aborted_series(tracker, connection, series_id, now):
     start = parse_start(create_series(10, series_id=series_id).encode_start())
     for message in ("start", 0, "end"):
