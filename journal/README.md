@@ -98,6 +98,7 @@ historical. The current ones are in [performance](../docs/performance.md) and [s
 
 One file for each bug: who found it, its cause, its fix and its test. The README lists those that are open.
 
+- [adoption-never-completed](bug-adoption-never-completed.md): An adoption from the archive never completed
 - [archive-marker-without-identity](bug-archive-marker-without-identity.md): Frames were released onto the wrong file system
 - [archive-unreadable-to-group](bug-archive-unreadable-to-group.md): The archiver's service file hid the archive from the group
 - [archiver-resumes-in-old-copy](bug-archiver-resumes-in-old-copy.md): A paused archiver resumed in the old copy of a moved archive
@@ -150,6 +151,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [hung-disk-stays-healthy](bug-hung-disk-stays-healthy.md): A hung disk stayed "Healthy", and kept its repair tasks
 - [hung-earlier-archive](bug-hung-earlier-archive.md): A hung earlier archive occupied every slot of the new one
 - [hung-scratch-disk](bug-hung-scratch-disk.md): A worker with a hung scratch disk renewed its lease for ever
+- [hung-second-disk-stops-sender](bug-hung-second-disk-stops-sender.md): One hung disk of a receiver with two stopped an open sender
 - [idle-endpoint-drops-series](bug-idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
 - [ignored-sigchld](bug-ignored-sigchld.md): With an inherited ignored SIGCHLD, a crashed program's output was accepted
 - [import-drops-settings](bug-import-drops-settings.md): `run import` dropped the gap policy and the stages
@@ -186,12 +188,15 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [prefetch-timeout-under-gil](bug-prefetch-timeout-under-gil.md): Every attempt failed if native code held the GIL for 30 s
 - [priority-change-starves-run](bug-priority-change-starves-run.md): A lowered priority starved a run
 - [put-back-file-replaces-releases](bug-put-back-file-replaces-releases.md): Putting a lost file back destroyed what had been released since
+- [put-under-deleted-prefix](bug-put-under-deleted-prefix.md): One transaction that etcd refuses stopped the registry for good
 - [receiver-resource-and-name-checks](bug-receiver-resource-and-name-checks.md): Three smaller faults of a receiver
 - [recovered-run-attachments](bug-recovered-run-attachments.md): A recovered run got another run's geometry
 - [recovered-run-lacks-geometry](bug-recovered-run-lacks-geometry.md): A recovered run exports without its mask and geometry (open)
 - [refused-frames-of-returned-sender](bug-refused-frames-of-returned-sender.md): A run stayed complete after it had refused the frames of a returning sender
 - [release-stops-ingest](bug-release-stops-ingest.md): Receivers filled although `archive --release` ran
 - [removed-scratch-directory](bug-removed-scratch-directory.md): A worker failed every wedge after its scratch directory was removed
+- [reordered-start-splits-series](bug-reordered-start-splits-series.md): A reordered start message split a series with unique ids
+- [repair-takes-last-frames-space](bug-repair-takes-last-frames-space.md): Repair on full disks left an open sender too little for its last frames
 - [repeated-series-ids](bug-repeated-series-ids.md): Images were stored in the next series' run
 - [repeats-of-released-frames-dropped](bug-repeats-of-released-frames-dropped.md): Acknowledged repeats of released or discarded frames were dropped
 - [replaced-host-and-concurrent-recovery](bug-replaced-host-and-concurrent-recovery.md): Registry hosts evicted each other, and two recoveries deadlocked
@@ -201,10 +206,12 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [restart-excludes-later-triggers](bug-restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
 - [restart-with-a-host-down](bug-restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bug-restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
+- [restore-denied-released-frames](bug-restore-denied-released-frames.md): After a restore, acknowledged frames read as not saved
 - [restore-fails-open-sender](bug-restore-fails-open-sender.md): A restore that forgot a run failed its open sender
 - [restore-forgets-earlier-archive](bug-restore-forgets-earlier-archive.md): A restore forgot the frames of an earlier archive
 - [restore-forgets-released-frames](bug-restore-forgets-released-frames.md): A restore made released frames unreadable
 - [restore-reactivates-receivers](bug-restore-reactivates-receivers.md): A restore returned retired receivers to service
+- [restore-revived-closed-sender](bug-restore-revived-closed-sender.md): A restore revived a closed sender, which blocked the finish
 - [restored-run-reads-successor](bug-restored-run-reads-successor.md): A restored run read the frames of a later run of its name
 - [restored-run-refuses-results](bug-restored-run-refuses-results.md): A deleted run that a restore brought back never completed
 - [results-name-other-images](bug-results-name-other-images.md): The results of a reprocessed run named another run's images
@@ -223,6 +230,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [starved-reads](bug-starved-reads.md): Reads starved beside ingest
 - [status-deposes-coordinators](bug-status-deposes-coordinators.md): Status and exclusions deposed each coordinator in turn
 - [stubs-wait-for-dead-receiver](bug-stubs-wait-for-dead-receiver.md): After a restore, one dead receiver blocked a run with discards for ever
+- [summary-omits-accept-disks](bug-summary-omits-accept-disks.md): A stalled run advised adding a receiver while receivers awaited `accept-disks`
 - [surviving-programs](bug-surviving-programs.md): Programs outlived their attempt or their worker
 - [swapped-start-messages](bug-swapped-start-messages.md): Two short series with the same ids swapped their start messages
 - [takeover-keeps-dead-lease](bug-takeover-keeps-dead-lease.md): A takeover kept the lease of a dead worker
