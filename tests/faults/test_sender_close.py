@@ -31,6 +31,24 @@ with wedgeline.connect(sys.argv[1]) as client, client.get_run("run").open_sender
     if sys.argv[2] == "inside":
         signal.raise_signal(signal.SIGINT)
 """
+# Another thread takes SIGINT once the main thread waits, so that no system call of the main thread is interrupted.
+MISSED_INTERRUPT_PROGRAM = """
+import os, signal, sys, threading, time, wedgeline
+
+def interrupt():
+    time.sleep(1)
+    signal.pthread_kill(threading.get_ident(), signal.SIGINT)
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+sender = wedgeline.connect(sys.argv[1]).get_run("run").open_sender(buffer_bytes=1 << 20, timeout=None)
+sender.send_frame(0, bytes(1 << 20))
+try:
+    threading.Thread(target=interrupt).start()
+    sender.flush() if sys.argv[2] == "flush" else sender.send_frame(1, bytes(1 << 20))
+    os._exit(1)
+except KeyboardInterrupt:
+    os._exit(130)
+"""
 
 
 @pytest.fixture
@@ -86,6 +104,12 @@ def test_first_interrupt_during_the_flush_saves_the_buffer(blocked_run):
         cluster.signal_node("receiver-1", signal.SIGCONT)
         assert process.communicate(timeout=TIMEOUT)[1].endswith("KeyboardInterrupt\n")
     assert run.get_status().saved_frame_count == 200
+
+
+@pytest.mark.parametrize("call", ["flush", "send_frame"])
+def test_interrupt_that_does_not_wake_the_main_thread_ends_its_wait(blocked_run, call):
+    command = [sys.executable, "-c", MISSED_INTERRUPT_PROGRAM, blocked_run[0].config_path, call]
+    assert subprocess.run(command, timeout=TIMEOUT, check=False).returncode == 130
 
 
 @pytest.mark.parametrize("mode", ["inside", "after"])

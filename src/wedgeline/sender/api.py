@@ -30,6 +30,7 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 from wedgeline.sender import events
 from wedgeline.sender.driver import OutcomeCallback, SenderDriver
 from wedgeline.sender.futures import FutureList
+from wedgeline.sender.intake import wait_for_item
 from wedgeline.sender.pool import is_pooled
 from wedgeline.sender.remote import RemotePayload
 
@@ -350,7 +351,7 @@ class Sender:
         """Return a queue that gets an item when the registry knows the outcomes."""
         waiter: queue.SimpleQueue[None] = queue.SimpleQueue()
         self._intake.post_event(events.FlushRequested(waiter, is_final))
-        waiter.get()
+        wait_for_item(waiter)
         return waiter
 
     def _abort(self) -> None:

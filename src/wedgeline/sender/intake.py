@@ -23,6 +23,16 @@ from wedgeline.sender.remote import RemotePayload
 
 MIN_STRIPE_BYTES = 64 << 10  # Frames whose stripe would be smaller share a batch with those of other stripes.
 MIN_REPEAT_BUFFER_BYTES = 64 << 20
+SIGNAL_CHECK_INTERVAL = 0.2
+
+
+def wait_for_item(waiter: queue.SimpleQueue[None]) -> None:
+    """A signal that arrives just before `get` blocks, or on another thread, is handled only when `get` returns."""
+    while True:
+        try:
+            return waiter.get(timeout=SIGNAL_CHECK_INTERVAL)
+        except queue.Empty:
+            pass
 
 
 class Reservation:
@@ -350,7 +360,7 @@ class Intake:
                 if self._can_admit(usage, size, frame_count):
                     return
                 self._space_waiters.append(waiter)
-            waiter.get()
+            wait_for_item(waiter)
 
     def _handle_overflow(self, usage: BufferUsage, number: int, size: int) -> FrameFuture | None:
         """Return the future of the refused frame, or None once the frame may fit."""
