@@ -4,7 +4,7 @@
 its first wait.
 
 **Cause.** Python runs a signal's handler between bytecodes of the main thread. A signal that arrives after the last such check and before
-the thread blocks, or that another thread takes, wakes nobody. `flush`, `close` and a blocking send waited without a timeout, so the
+the thread blocks, or that another thread takes, wakes nobody. `flush`, `close`, a blocking send and a future waited without a timeout, so the
 interrupt took effect only when the receivers answered.
 
 **Fix.** Those waits return to the interpreter every 0.2 s.

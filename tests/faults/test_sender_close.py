@@ -40,11 +40,12 @@ def interrupt():
     signal.pthread_kill(threading.get_ident(), signal.SIGINT)
 
 signal.signal(signal.SIGINT, signal.default_int_handler)
-sender = wedgeline.connect(sys.argv[1]).get_run("run").open_sender(buffer_bytes=1 << 20, timeout=None)
-sender.send_frame(0, bytes(1 << 20))
+sender = wedgeline.connect(sys.argv[1]).get_run("run").open_sender(buffer_bytes=1 << 20)
+future = sender.send_frame(0, bytes(1 << 20))
+calls = {"flush": sender.flush, "result": future.result, "send_frame": lambda: sender.send_frame(1, bytes(1 << 20))}
 try:
     threading.Thread(target=interrupt).start()
-    sender.flush() if sys.argv[2] == "flush" else sender.send_frame(1, bytes(1 << 20))
+    calls[sys.argv[2]]()
     os._exit(1)
 except KeyboardInterrupt:
     os._exit(130)
@@ -106,7 +107,7 @@ def test_first_interrupt_during_the_flush_saves_the_buffer(blocked_run):
     assert run.get_status().saved_frame_count == 200
 
 
-@pytest.mark.parametrize("call", ["flush", "send_frame"])
+@pytest.mark.parametrize("call", ["flush", "result", "send_frame"])
 def test_interrupt_that_does_not_wake_the_main_thread_ends_its_wait(blocked_run, call):
     command = [sys.executable, "-c", MISSED_INTERRUPT_PROGRAM, blocked_run[0].config_path, call]
     assert subprocess.run(command, timeout=TIMEOUT, check=False).returncode == 130

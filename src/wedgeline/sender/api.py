@@ -29,8 +29,7 @@ from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 from wedgeline.sender import events
 from wedgeline.sender.driver import OutcomeCallback, SenderDriver
-from wedgeline.sender.futures import FutureList
-from wedgeline.sender.intake import wait_for_item
+from wedgeline.sender.futures import FutureList, wait_for_item
 from wedgeline.sender.pool import is_pooled
 from wedgeline.sender.remote import RemotePayload
 

@@ -15,6 +15,7 @@ import contextlib
 import functools
 import itertools
 import logging
+import math
 import queue
 import threading
 import time
@@ -28,6 +29,21 @@ from wedgeline.errors import WedgelineError
 logger = logging.getLogger(__name__)
 
 DoneCallback = Callable[[Future[None]], object]
+SIGNAL_CHECK_INTERVAL = 0.2
+
+
+def wait_for_item(waiter: queue.SimpleQueue[None], deadline: float = math.inf) -> None:
+    """Take an item from `waiter`, or return at `deadline`.
+
+    Each `get` is short, because a signal that arrives just before it blocks, or on another thread, is handled only when
+    it returns. The first has no wait: CPython can ignore a timeout that expires in the first `get` of a new queue.
+    """
+    timeout = 0.0
+    while timeout >= 0:
+        with contextlib.suppress(queue.Empty):
+            waiter.get(timeout=timeout)
+            return
+        timeout = min(deadline - time.monotonic(), SIGNAL_CHECK_INTERVAL)
 
 
 def _complete_future(future: Future[None], error: WedgelineError | None) -> None:
@@ -134,18 +150,17 @@ class FrameFuture(Future[None]):
         return own_error
 
     def _wait_until_done(self, timeout: float | None) -> None:
-        deadline = None if timeout is None else time.monotonic() + timeout
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
         outcome, waiter = self._outcome, queue.SimpleQueue[None]()
         while True:
             with outcome.lock:
                 outcome.waiters.discard(waiter)
                 if self.done():
                     return
-                if deadline is not None and time.monotonic() >= deadline:
+                if time.monotonic() >= deadline:
                     raise TimeoutError
                 outcome.waiters.add(waiter)
-            with contextlib.suppress(queue.Empty):
-                waiter.get(timeout=None if deadline is None else max(deadline - time.monotonic(), 0))
+            wait_for_item(waiter, deadline)
 
 
 class FutureList(UserList[Future[None]]):

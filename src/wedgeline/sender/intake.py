@@ -18,21 +18,11 @@ from wedgeline.protocol.records import Payload
 from wedgeline.sender import events
 from wedgeline.sender.batch import MAX_BUFFERED_FRAME_COUNT, BufferUsage, FrameBatch
 from wedgeline.sender.core import OVERFLOW_MESSAGE, SenderCore
-from wedgeline.sender.futures import BatchOutcome, FrameFuture
+from wedgeline.sender.futures import BatchOutcome, FrameFuture, wait_for_item
 from wedgeline.sender.remote import RemotePayload
 
 MIN_STRIPE_BYTES = 64 << 10  # Frames whose stripe would be smaller share a batch with those of other stripes.
 MIN_REPEAT_BUFFER_BYTES = 64 << 20
-SIGNAL_CHECK_INTERVAL = 0.2
-
-
-def wait_for_item(waiter: queue.SimpleQueue[None]) -> None:
-    """A signal that arrives just before `get` blocks, or on another thread, is handled only when `get` returns."""
-    while True:
-        try:
-            return waiter.get(timeout=SIGNAL_CHECK_INTERVAL)
-        except queue.Empty:
-            pass
 
 
 class Reservation:

@@ -90,3 +90,11 @@ def test_acknowledgment_while_wait_locks_the_futures_of_a_batch_does_not_deadloc
     waiter.start()
     waiter.join(20)
     assert results == [(set(futures), set())]
+
+
+@pytest.mark.timeout(60)
+def test_timeout_that_expires_as_the_wait_starts_is_not_infinite():
+    future = FrameFuture(BatchOutcome(), 0)
+    for index in range(100_000):
+        with pytest.raises(TimeoutError):
+            future.result(index % 5000 / 1e9)
