@@ -288,6 +288,147 @@ def test_edited_file_of_one_run_stops_only_that_run_even_with_a_new_worker(pool)
     assert [bytes(result.payload) for result in run.iter_results()] == [b"original"] * 2
 
 
+def send_second_wedge(run):
+    with run.open_sender() as sender:
+        sender.send_frames(WEDGE_SIZE, [b"frame"] * WEDGE_SIZE)
+    run.finish()
+
+
+def assert_second_wedge_is_refused(run, worker):
+    def is_refused():
+        return any("--no-hash-code" in event["reason"] for event in worker.list_events("no_work")) or any(
+            "not committed" in event["reason"] for event in worker.list_events("failed")
+        )
+
+    send_second_wedge(run)
+    wait_until(lambda: run.get_result(1) or is_refused())
+    assert run.get_result(1) is None
+
+
+@pytest.mark.parametrize(
+    ("name", "first_text", "second_text"),
+    [
+        ("detector.geom", "original", "edited"),
+        ("detector.geom", None, "added"),
+        ("detector.geom", "original", None),
+        ("{run}.geom", None, "added"),
+        ("{run}.geom", "original", None),
+    ],
+)
+def test_file_that_is_missing_at_the_start_of_the_worker_is_pinned(pool, name, first_text, second_text):
+    worker = start_script(pool, f"cat {name} || echo default", "--slots", 1)
+    worker.wait_for_events("no_work")
+    run = pool.create_run(0, is_finished=False)
+    path = pool.directory / name.format(run=run.name)
+
+    def replace_file(text):
+        if text is None:
+            path.unlink(missing_ok=True)
+        else:
+            (pool.directory / "replacement").write_text(text)
+            (pool.directory / "replacement").replace(path)
+
+    replace_file(first_text)
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * WEDGE_SIZE)
+    worker.wait_for_events("commit_accepted")
+    replace_file(second_text)
+    assert_second_wedge_is_refused(run, worker)
+
+    worker.terminate()
+    worker.wait(60)
+    replace_file(first_text)
+    start_script(pool, f"cat {name} || echo default")
+    run.wait_until_complete(120)
+    assert [bytes(result.payload).decode() for result in run.iter_results()] == [first_text or "default\n"] * 2
+
+
+def test_file_that_appears_during_an_attempt_reaches_no_result_of_an_older_run(pool):
+    run = pool.create_run(1, is_finished=False)
+    wait_in_second_wedge = f"[ {{wedge}} = 0 ] || ({RECORD_PIDS}; until [ -e fixed ]; do sleep 0.02; done)"
+    worker = start_script(pool, f"{wait_in_second_wedge}; cat {{run}}.geom || echo default")
+    worker.wait_for_events("commit_accepted")
+    send_second_wedge(run)
+    pool.wait_for_processor_pids()
+    (pool.directory / f"{run.name}.geom").write_text("added")
+    pool.fix_processor()
+    wait_until(lambda: run.get_result(1) or worker.list_events("failed"))
+    assert run.get_result(1) is None
+
+
+def test_edited_file_with_a_space_in_the_value_of_an_option_stops_the_run(pool):
+    path = pool.directory / "beam time.geom"
+    path.write_text("original")
+    run = pool.create_run(1, is_finished=False)
+    command = shlex.join(["sh", "-c", 'cat "${1#*=}"', "sh", f"--geometry={path}"])
+    worker = pool.start_worker("--command", command, "--scratch", pool.directory / "scratch")
+    worker.wait_for_events("commit_accepted")
+    path.write_text("edited")
+    assert_second_wedge_is_refused(run, worker)
+
+
+@pytest.mark.parametrize("name", ["detector.geom", "{run}.geom"])
+@pytest.mark.parametrize("condition", ["false", '[ -e "$1" ]'], ids=["each time", "cache"])
+def test_file_that_the_program_creates_blocks_no_run_even_with_a_new_worker(pool, name, condition):
+    script = f'f() {{ {condition} || (printf text > new; mv new "$1"); cat "$1"; }}; f {name}'
+    run = pool.create_run(1, is_finished=False)
+    worker = start_script(pool, script, "--slots", 1)
+    worker.wait_for_events("commit_accepted")
+    worker.terminate()
+    worker.wait(60)
+    send_second_wedge(run)
+    start_script(pool, script, "--slots", 1)
+    run.wait_until_complete(120)
+    assert [bytes(result.payload) for result in run.iter_results()] == [b"text"] * 2
+
+
+def test_output_with_the_suffix_of_a_parameter_file_fails_no_attempt(pool):
+    script = 'f() { echo {wedge} > $$; mv $$ "$1"; echo {wedge} >> "$2"; }; f refined.geom {run}.log'
+    worker = start_script(pool, script, "--slots", 2)
+    worker.wait_for_events("no_work")
+    pool.create_run(8).wait_until_complete(120)
+    assert not worker.list_events("failed")
+
+
+def test_trial_succeeds_if_the_program_creates_a_cache(pool):
+    command = "sh -c 'test -e cache.cell || touch cache.cell; echo whole'"
+    assert pool.run_worker("--command", command, "--try", f"{pool.create_run(1).name}:0").stdout == "whole\n"
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.xfail(strict=True, reason="a new file that is written during every execution counts as an output")
+def test_new_file_that_another_process_edits_during_every_execution_is_pinned(pool):
+    script = "touch waiting; while [ -e waiting ]; do sleep 0.02; done; cat detector.geom"
+    worker = start_script(pool, script, "--slots", 1)
+    worker.wait_for_events("no_work")
+    run = pool.create_run(2)
+
+    def edit_until_outcome():
+        if (pool.directory / "waiting").exists():
+            with (pool.directory / "detector.geom").open("a") as file:
+                file.write("edit\n")
+            (pool.directory / "waiting").unlink()
+        return worker.list_events("failed") or len(worker.list_events("commit_accepted")) == 2
+
+    wait_until(edit_until_outcome)
+    assert len({bytes(result.payload) for result in run.iter_results()}) <= 1
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.xfail(strict=True, reason="a file that exists at the start of a worker counts as an input")
+def test_output_with_the_suffix_of_a_parameter_file_stops_no_later_worker(pool):
+    (pool.directory / "step.sh").write_text('echo "$2" > "$1"')
+    run = pool.create_run(1, is_finished=False)
+    worker = start_script(pool, "sh step.sh refined.geom {wedge}")
+    worker.wait_for_events("commit_accepted")
+    worker.terminate()
+    worker.wait(60)
+    send_second_wedge(run)
+    worker = start_script(pool, "sh step.sh refined.geom {wedge}")
+    wait_until(lambda: run.get_result(1) or worker.list_events("no_work"))
+    assert run.get_result(1)
+
+
 @pytest.mark.timeout(180)
 @pytest.mark.xfail(strict=True, reason="a thread that starts during an attempt is not traced")
 def test_signal_to_a_native_handler_on_a_new_thread_fails_the_attempt(pool):

@@ -22,6 +22,8 @@ FILES = {
     "pipeline/inner/refine.sh": "",
     "base.cell": "",
     "lyso.cell": "",
+    "beam time/detector.geom": "",
+    "beam time/refine": "",
 }
 PIPELINE_FILES = {"pipeline/main.py", "pipeline/helper.py"}
 
@@ -58,6 +60,15 @@ def load_files(script, run_name=None):
         ("cp -t {scratch} lyso.cell", {"lyso.cell"}),
         ("pipeline/inner/refine.sh step", {"pipeline/inner/refine.sh"}),
         ("cp lyso.cell {scratch}/a.cell\ncat base.cell", {"base.cell", "lyso.cell"}),
+        ("indexamajig --geometry='beam time/detector.geom'", {"beam time/detector.geom"}),
+        ('indexamajig -g "$HOME/beam time/detector.geom";true', {"beam time/detector.geom"}),
+        (r"indexamajig -gbeam\ time/detector.geom -pbase.cell", {"beam time/detector.geom", "base.cell"}),
+        ("cd 'beam time' && python refine", {"beam time/refine"}),
+        ("env '--chdir=beam time' sh -c 'cat detector.geom'", {"beam time/detector.geom"}),
+        ("cat base.cell # Don't fail.", {"base.cell"}),
+        ("cat base.cell > 'beam time/detector.geom'", {"base.cell"}),
+        ('cp base.cell "beam time"/detector.geom; cat "beam time/detector.geom"', {"base.cell"}),
+        ("sh -c 'cat base.cell > lyso.cell'; echo 'done'", {"base.cell"}),
     ],
 )
 def test_digest_covers_the_files_that_a_command_reads(script, expected_names):
@@ -67,6 +78,20 @@ def test_digest_covers_the_files_that_a_command_reads(script, expected_names):
         Path(name).write_text(f"{text}# edited\n")
         names |= {name} if load_files(script).compute_digest() != digest else set()
     assert names == expected_names
+
+
+@pytest.mark.parametrize(
+    ("script", "name"),
+    [("cat new.geom", "new.geom"), ("cd new && sh step", "new/step"), ("./index", "thresholds.py")],
+)
+def test_file_that_appears_after_the_scan_is_reported(script, name):
+    Path(name).unlink(missing_ok=True)
+    code_files = load_files(f"{script} --log progress.log > output.geom")
+    assert not code_files.find_new_files()
+    for path in map(Path, [name, "progress.log", "output.geom"]):
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+    assert list(code_files.find_new_files()) == [Path.cwd() / name]
 
 
 def test_digest_changes_if_two_files_swap_their_contents():

@@ -3,6 +3,7 @@
 import contextlib
 import faulthandler
 import functools
+import hashlib
 import importlib
 import os
 import select
@@ -226,7 +227,8 @@ class JobServer:
         self._is_command = isinstance(setup.processor, messages.CommandProcessor)
         self._code_files = CodeFiles()
         self._run_files = CodeFiles()  # Those of the present job's run, such as {run}.geom.
-        self._generated_paths: set[Path] = set()  # The parameter files that the program itself writes again.
+        self._generated_paths: set[Path] = set()  # The files that the program itself writes again.
+        self._new_path: Path | None = None  # A file that the program may have read, and that the fingerprint lacks.
         processor, fingerprint = load_processor(setup, self._code_files)
         if path := self._code_files.find_changed_file(checks_imported=True):
             raise ConfigurationError(f"{path} changed while it was loaded; if it is generated, pass --no-hash-code")
@@ -274,17 +276,33 @@ class JobServer:
         """Runs the job again after a rewrite that may be a reverted edit. A rewrite that recurs is the program's."""
         self._code_files.refresh_signatures()
         settings = self._setup.processor
-        command = settings.command if isinstance(settings, messages.CommandProcessor) else ""
-        if self._setup.hashes_code and RUN_PLACEHOLDER in command:
-            self._run_files.add_command(shlex.split(command), job.run.name)
+        is_hashed = self._setup.hashes_code
+        command = settings.command if is_hashed and isinstance(settings, messages.CommandProcessor) else ""
+        self._load_run_files(command, job)
         rewritten_paths: set[Path] = set()
         while True:
+            signatures = self._code_files.find_new_files()
             reply, result = self._runner.run_job(job)
+            if self._run_files.find_new_files():
+                self._load_run_files(command, job)
+                continue
             paths = self._code_files.refresh_signatures() | self._run_files.refresh_signatures()
+            paths |= {path for path, _ in signatures.items() ^ self._code_files.find_new_files().items()}
             self._generated_paths |= paths & rewritten_paths
-            if paths <= self._generated_paths:
-                return replace(reply, run_files_digest=self._run_files.compute_digest()), result
+            self._new_path = min(signatures.keys() - paths, default=None)
+            if self._new_path or paths <= self._generated_paths:
+                return replace(reply, run_files_digest=self._compute_run_digest(paths) if command else None), result
             rewritten_paths |= paths
+
+    def _load_run_files(self, command: str, job: messages.Job) -> None:
+        self._run_files = CodeFiles()
+        if RUN_PLACEHOLDER in command:
+            self._run_files.add_command(shlex.split(command), job.run.name)
+
+    def _compute_run_digest(self, generated_paths: set[Path]) -> bytes:
+        """Also covers whether the fingerprint has input files, because one without a digest matches every digest."""
+        has_input_files = self._code_files.has_other_files(generated_paths)
+        return hashlib.sha256(bytes([has_input_files]) + (self._run_files.compute_digest() or b"")).digest()
 
     def _find_restart_reason(self, has_subprocesses: bool) -> str | None:
         if (directory := self._setup.scratch_directory) and not os.path.isdir(directory):
@@ -293,6 +311,11 @@ class JobServer:
             return (
                 f"{path} has changed, so the result may be from other code and is discarded; "
                 "if the processor writes that file, pass --no-hash-code"
+            )
+        if self._new_path:
+            return (
+                f"{self._new_path} was created after the worker started, so the result is discarded and the file is "
+                "added to the fingerprint; if the processor writes that file, pass --no-hash-code"
             )
         return None
 

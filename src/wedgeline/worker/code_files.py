@@ -6,6 +6,7 @@ Rules:
 - A command line brings the scripts, parameter files and executables that it names. Executables that come from PATH or
   from the system, and Python itself, are left out for the same reason. So is a file that the command line itself
   writes. A relative path is looked up in the working directory, and in each directory that the command changes to.
+- A file that appears after the scan is not in the digest, so no result may depend on it: see `find_new_files`.
 - The digest covers only the contents and the order in which they are found, so each copy of a directory has the same.
 - A file's signature is taken before it is read, and compared after each use. A result thus never has an older digest
   than its code. Equal contents do not prove that, because an edit may have been reverted.
@@ -19,6 +20,7 @@ import importlib.util
 import itertools
 import os
 import re
+import shlex
 import shutil
 import sys
 from collections.abc import Iterator, Sequence
@@ -33,16 +35,61 @@ SYSTEM_DIRECTORIES = ("/usr", "/bin", "/sbin")
 PACKAGE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
 _WORD_SEPARATOR = re.compile(r"""[\s=;|&<>()'"]+""")  # An argument may be an option or the script of `sh -c`.
 _INTERPRETER = re.compile(r"(?:.*/)?(?:(?:\w+\.)?python[\d.]*|(?:ba|c|tc|z)?sh|perl|julia|Rscript|source)")
+_OPTION = re.compile(r"(?:([\w.-]+)=|(-[A-Za-z]))(.+)")
+_SHELL_WORD = r"""(?:"[^"]*"|'[^']*'|\\.|[^\s;|&<>()'"\\])+"""
 # Group 1 is the target of a redirection, and group 2 the last argument of a program that writes it.
 _OUTPUT_PATH = re.compile(
-    r""">\s*([^\s;|&<>()]+)|(?<![\w.-])(?:cp|mv|tee)\s(?!-t)[^;|&<>()\n]*?([^\s;|&<>()]+)\s*(?:\d?>|[;|&<)\n]|$)"""
+    rf">\s*({_SHELL_WORD})|(?<![\w.-])(?:cp|mv|tee)\s(?!-t)[^;|&<>()\n]*?({_SHELL_WORD})\s*(?:\d?>|[;|&<)\n]|$)"
 )
 
 _Signature = tuple[int, int, int] | None
 
 
+class _CommandLine:
+    """The files that `arguments` name. With `run_name`, only those whose path depends on the placeholder {run}."""
+
+    def __init__(self, arguments: Sequence[str], run_name: str | None) -> None:
+        self._run_name = run_name
+        words = [word for argument in arguments for word in _WORD_SEPARATOR.split(argument)]
+        shell_words = list(_iter_shell_words(arguments))
+        self._pair_lists = [list(itertools.pairwise(words)), list(itertools.pairwise(shell_words))]
+        word_pairs = list(itertools.chain(*self._pair_lists))
+        names = [*arguments, *words, *shell_words]
+        if arguments[0].endswith(CODE_SUFFIXES):
+            names.append(shutil.which(arguments[0]) or "")
+        matches = (match for word in shell_words for match in _OUTPUT_PATH.finditer(word))
+        output_paths = {Path(name) for match in matches for name in _split_script(match[1] or match[2])}
+        self._names = [name for name in dict.fromkeys(names) if Path(name) not in output_paths]
+        self._script_names = {word for program, word in word_pairs if _INTERPRETER.fullmatch(program)}
+        self.module_names = [word for option, word in word_pairs if option == "-m" and "/" not in word]
+
+    def list_directories(self, run_name: str | None) -> list[Path]:
+        return list(
+            dict.fromkeys(path for pairs in self._pair_lists for path in _list_working_directories(pairs, run_name))
+        )
+
+    def list_shared_directories(self) -> list[Path]:
+        return self.list_directories(None) if self._run_name else []
+
+    def list_paths(self) -> list[Path]:
+        """Return the scripts, parameter files and executables that exist now."""
+        paths, shared_directories = [], self.list_shared_directories()
+        for name, directory in itertools.product(self._names, self.list_directories(self._run_name)):
+            if directory in shared_directories and RUN_PLACEHOLDER not in name:
+                continue
+            path = _expand_path(directory, name, self._run_name)
+            with contextlib.suppress(PermissionError, FileNotFoundError):
+                if os.path.isfile(path) and (
+                    path.suffix in CODE_SUFFIXES or name in self._script_names or _is_own_executable(path)
+                ):
+                    paths.append(path)
+        return paths
+
+
 class CodeFiles:
     def __init__(self) -> None:
+        self._command: _CommandLine | None = None
+        self._missing_modules: set[Path] = set()  # Files that an import would find if they existed.
         self._signatures: dict[Path, _Signature] = {}
         self._digests: dict[Path, bytes] = {}
         self._unimported_modules: dict[Path, str] = {}  # The name of each module that was not seen in memory yet.
@@ -57,29 +104,23 @@ class CodeFiles:
 
     def add_command(self, arguments: Sequence[str], run_name: str | None = None) -> None:
         """With `run_name`, add only the files whose path depends on the placeholder {run}."""
-        words = [word for argument in arguments for word in _WORD_SEPARATOR.split(argument)]
-        word_pairs = list(itertools.pairwise(words))
-        names = [*arguments, *words]
-        if arguments[0].endswith(CODE_SUFFIXES):
-            names.append(shutil.which(arguments[0]) or "")
-        script_names = {word for program, word in word_pairs if _INTERPRETER.fullmatch(program)}
-        matches = (match for argument in arguments for match in _OUTPUT_PATH.finditer(argument))
-        output_paths = {Path((match[1] or match[2]).strip("'\"")) for match in matches}
-        module_names = [word for option, word in word_pairs if option == "-m" and "/" not in word]
-        directories = _list_working_directories(word_pairs, run_name)
-        shared_directories = _list_working_directories(word_pairs, None) if run_name else []
-        for name, directory in itertools.product(names, directories):
-            if Path(name) in output_paths or (directory in shared_directories and RUN_PLACEHOLDER not in name):
-                continue
-            path = _expand_path(directory, name, run_name)
-            with contextlib.suppress(PermissionError):
-                if os.path.isfile(path) and (
-                    path.suffix in CODE_SUFFIXES or name in script_names or _is_own_executable(path)
-                ):
-                    self._add_imports(path.resolve().parent, self._add_file(path, []))
-        for directory in directories:
-            if directory not in shared_directories:
-                self._add_imports(directory, [[*name.split("."), "__main__"] for name in module_names])
+        self._command = command = _CommandLine(arguments, run_name)
+        for path in command.list_paths():
+            with contextlib.suppress(PermissionError, FileNotFoundError):
+                self._add_imports(path.resolve().parent, self._add_file(path, []))
+        for directory in command.list_directories(run_name):
+            if directory not in command.list_shared_directories():
+                self._add_imports(directory, [[*name.split("."), "__main__"] for name in command.module_names])
+
+    def find_new_files(self) -> dict[Path, _Signature]:
+        """Return the signature of each readable file that `add_command` would add now, and did not add."""
+        paths = [*self._command.list_paths(), *self._missing_modules] if self._command else []
+        return {
+            path: signature for path in paths if path not in self._signatures and (signature := _read_signature(path))
+        }
+
+    def has_other_files(self, paths: set[Path]) -> bool:
+        return bool(self._signatures.keys() - paths)
 
     def compute_digest(self) -> bytes | None:
         return hashlib.sha256(b"".join(self._digests.values())).digest() if self._digests else None
@@ -121,6 +162,8 @@ class CodeFiles:
                 if os.path.isfile(path := Path(stem + ending)):
                     self._unimported_modules[path] = name
                     names += self._add_file(path, parts if ending.startswith("/") else parts[:-1])
+                elif ending.endswith(".py") and os.path.isdir(os.path.dirname(stem)):
+                    self._missing_modules.add(path)
 
     def _add_file(self, path: Path, package: list[str]) -> list[list[str]]:
         """Return the names that a new Python file imports."""
@@ -131,6 +174,26 @@ class CodeFiles:
         self._digests[path] = hashlib.sha256(content).digest()
         may_be_python = path.suffix == ".py" or (path.suffix not in CODE_SUFFIXES and b"\0" not in content)
         return list(_iter_imported_names(content, package)) if may_be_python else []
+
+
+def _split_script(script: str) -> list[str]:
+    """Return the words of `script` without their quotes, up to any quote that is not closed."""
+    lexer = shlex.shlex(script, posix=True, punctuation_chars=True)
+    lexer.whitespace_split, lexer.commenters = True, ""
+    words = []
+    with contextlib.suppress(ValueError):
+        while (word := lexer.get_token()) is not None:
+            words.append(word)
+    return words
+
+
+def _iter_shell_words(words: Sequence[str]) -> Iterator[str]:
+    """Yield each of `words`, its name and value if it is an option, and its own words if it is a script."""
+    for word in words:
+        yield word
+        if match := _OPTION.fullmatch(word):
+            yield from filter(None, match.groups())
+        yield from _iter_shell_words([part for part in _split_script(word) if part != word])
 
 
 def _list_working_directories(word_pairs: list[tuple[str, str]], run_name: str | None) -> list[Path]:

@@ -1,6 +1,7 @@
 """`worker --try`: one wedge through the processor, without a lease or a commit."""
 
 import contextlib
+import dataclasses
 
 from pyroaring import BitMap
 
@@ -24,7 +25,7 @@ def try_wedge(
     run = client.get_run(run_name)
     grant = _create_grant(client, run, wedge_index)
     credential = client.registry.credential
-    with contextlib.closing(ChildProcess(settings, credential)) as child:
+    with contextlib.closing(ChildProcess(dataclasses.replace(settings, hashes_code=False), credential)) as child:
         child.wait_for_reply(lambda: False)
         child.receive_fingerprint()
         child.send_message(messages.Job(run.info, grant, client.registry.get_membership()))

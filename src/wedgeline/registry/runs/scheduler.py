@@ -311,8 +311,9 @@ class Scheduler:
             self._state.batches.put_record(run.record)
         elif digest != run.record.run_files_digest:
             raise InvalidRequestError(
-                f"a file that --command names with {{run}} has changed since the first result of run {run.info.name}; "
-                "restore it, or use `wedgeline run reprocess`, or `worker --no-hash-code` if the edit changes no result"
+                "a file that --command names was added or removed, or one with {run} has changed, "
+                f"since the first result of run {run.info.name}; "
+                "undo that, or use `wedgeline run reprocess`, or `worker --no-hash-code` if the edit changes no result"
             )
 
     def _pin_fingerprint(self, run: Run, fingerprint: str | None) -> None:
