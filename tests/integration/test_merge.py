@@ -10,7 +10,7 @@ import pytest
 from tests.support import run_cli
 from tests.support.crystals import create_random_crystals, encode_stream
 from wedgeline.client.archive_reader import ArchiveReadError
-from wedgeline.errors import RegistryMismatchError, StorageError, UnavailableError
+from wedgeline.errors import InvalidRequestError, RegistryMismatchError, StorageError, UnavailableError
 from wedgeline.merging import Merger, follow_runs
 
 WEDGE_SIZE = 4
@@ -18,13 +18,13 @@ WEDGE_SIZE = 4
 
 @pytest.fixture
 def create_run(client):
-    def create(wedge_count, group_by=None):
+    def create(wedge_count, group_by=None, create_frame=lambda number: b"frame"):
         """Return a finished run, and a lease for each of its wedges."""
         name = f"merge-{uuid.uuid4().hex}"
         run = client.create_run(name, processor=name, wedge_size=WEDGE_SIZE, group_by=group_by)
         with run.open_sender() as sender:
             for number in range(wedge_count * WEDGE_SIZE):
-                sender.send_frame(number, b"frame")
+                sender.send_frame(number, create_frame(number))
         run.finish()
         return run, [client.claim_wedge(name, timeout=60, lease_duration=600) for _ in range(wedge_count)]
 
@@ -106,6 +106,52 @@ def test_archive_that_is_not_mounted_is_an_error_and_no_loss(client, create_run,
     monkeypatch.setattr(type(run), "read_results", Mock(side_effect=ArchiveReadError("mount the archive")))
     with pytest.raises(StorageError, match="on this host: mount the archive"):
         list(follow_runs(client, [run.name], Merger("P43212")))
+
+
+def test_run_and_its_import_are_refused(client, shared_cluster, create_run, merge, tmp_path):
+    run, (lease,) = create_run(1, create_frame=lambda number: b"frame %d" % number)
+    commit_crystals(lease, 0)
+    run_cli("export", "frames", run.name, tmp_path, cluster=shared_cluster)
+    run_cli("run", "import", tmp_path, "--name", f"{run.name}-b", cluster=shared_cluster)
+    commit_crystals(client.claim_wedge(run.processor, timeout=60), 0)
+    assert "have the same frames" in merge(run.name, f"{run.name}-b", expected_status=2).stderr
+
+
+def test_partial_copy_that_arrives_during_a_merge_is_refused(client, create_run):
+    run, leases = create_run(2, create_frame=lambda number: b"frame %d" % number)
+    for seed, lease in enumerate(leases):
+        commit_crystals(lease, seed)
+    copy_run = client.create_run(f"{run.name}-b", f"{run.name}-b", wedge_size=1)
+    merger = Merger("P43212")
+    reports = follow_runs(client, [run.name, copy_run.name], merger)
+    assert next(reports).total.crystal_count == 2 * WEDGE_SIZE
+    with copy_run.open_sender() as sender:
+        for number in (2, 7):
+            sender.send_frame(number, b"frame %d" % number)
+    commit_crystals(client.claim_wedge(copy_run.processor, timeout=60), 0)
+    with pytest.raises(InvalidRequestError, match="have the same frames"):
+        next(reports)
+    assert merger.crystal_count == 2 * WEDGE_SIZE
+
+
+def test_runs_with_equal_blank_frames_are_merged(client, create_run):
+    names = []
+    for seed, frames in enumerate([[b"dark", b"flat", b"a", b"b"], [b"dark", b"flat", b"c", b"d"], [b"dark"] * 4]):
+        run, (lease,) = create_run(1, create_frame=frames.__getitem__)
+        commit_crystals(lease, seed)
+        names.append(run.name)
+    (statistics,) = follow_runs(client, names, Merger("P43212"), follow=False)
+    assert statistics.total.crystal_count == 3 * WEDGE_SIZE
+
+
+def test_merge_continues_after_the_deletion_of_a_drained_run(client, create_run):
+    (first_run, (first_lease,)), (second_run, (second_lease,)) = create_run(1), create_run(1)
+    commit_crystals(first_lease, 0)
+    reports = follow_runs(client, [first_run.name, second_run.name], Merger("P43212"))
+    assert next(reports).runs[first_run.name].is_drained
+    first_run.delete(force=True)
+    commit_crystals(second_lease, 1)
+    assert list(reports)[-1].total.crystal_count == 2 * WEDGE_SIZE
 
 
 def test_invalid_input_is_refused(create_run, merge, tmp_path):

@@ -12,22 +12,75 @@ from wedgeline.client.archive_reader import ArchiveReadError
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.client.run_reader import Result
-from wedgeline.errors import InvalidRequestError, RegistryMismatchError, StorageError, UnavailableError
+from wedgeline.errors import (
+    InvalidRequestError,
+    RegistryMismatchError,
+    RunNotFoundError,
+    StorageError,
+    UnavailableError,
+)
 from wedgeline.merging.merger import Merger
 from wedgeline.merging.statistics import HistoryPoint, MergeStatistics, RunProgress, create_history_point
-from wedgeline.protocol.control import AcceptedResult
-from wedgeline.protocol.records import format_numbers
+from wedgeline.protocol.control import AcceptedResult, FrameTable, GetFrameTable
+from wedgeline.protocol.limits import MAX_WEDGE_SIZE
+from wedgeline.protocol.records import format_numbers, unpack_rows
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 
 POLL_INTERVAL = 0.5
 BACKLOG_REPORT_INTERVAL = 2.0  # Seconds of merging between two reports while results are waiting.
 HISTORY_GROWTH = 1.15  # The ratio of the crystal counts of consecutive points. A million crystals give under 100.
+COMPARISON_MARGIN = 100  # Frames on each side of a wedge that are compared too, because a wedge can have only one.
+
+
+class _DuplicateDetector:
+    """Refuses two runs with equal frames in different frame sets, such as a run and its import.
+
+    The saved frames decide, so this also covers two imports of one directory. An import can be incomplete or still
+    arriving, so a pair of runs is compared before each of their results until their common frames show a difference.
+    """
+
+    def __init__(self, runs: list[Run]) -> None:
+        self._undecided_runs = {run.name: {other.name: other for other in runs if other is not run} for run in runs}
+
+    def validate_wedge(self, run: Run, wedge_index: int) -> None:
+        first_frame = max(0, wedge_index * run.wedge_size - COMPARISON_MARGIN)
+        frame_count = min(run.wedge_size + 2 * COMPARISON_MARGIN, MAX_WEDGE_SIZE)
+        other_runs = self._undecided_runs[run.name]
+        checksums = _fetch_checksums(run, first_frame, frame_count) if other_runs else {}
+        for other in list(other_runs.values()):
+            try:
+                other_checksums = _fetch_checksums(other, first_frame, frame_count)
+            except RunNotFoundError:  # A drained run can be deleted during the merge.
+                del other_runs[other.name]
+                continue
+            pairs = {(checksums[number], other_checksums[number]) for number in checksums.keys() & other_checksums}
+            if any(first != second for first, second in pairs):
+                del other_runs[other.name], self._undecided_runs[other.name][run.name]
+            elif len(pairs) > 1:  # One repeated payload, such as a blank image, can be in unrelated runs.
+                raise _create_duplicate_error(other, run)
+
+
+def _fetch_checksums(run: Run, first_frame: int, frame_count: int) -> dict[int, tuple[int, int]]:
+    """Return the size and checksum of each saved frame by number, except where the registry has lost them."""
+    info = run.info
+    request = GetFrameTable(info.run_id, first_frame, frame_count, awaits_reports=False, frame_set_id=info.frame_set_id)
+    rows = unpack_rows(run.registry.call(request, FrameTable, DEFAULT_TIMEOUT).table)
+    return {number: (size, checksum) for number, size, checksum in rows if size}
+
+
+def _create_duplicate_error(first: Run, second: Run) -> InvalidRequestError:
+    return InvalidRequestError(
+        f"runs {first.name} and {second.name} have the same frames, so their crystals would be merged twice; "
+        "name only one of them"
+    )
 
 
 class _RunCursor:
     """Yields each accepted result of a run once. A result that is unreadable is tried again at each poll."""
 
-    def __init__(self, client: Client, run: Run, awaits_receivers: bool) -> None:
+    def __init__(self, client: Client, run: Run, awaits_receivers: bool, detector: _DuplicateDetector) -> None:
         self.run = run
+        self._detector = detector
         self._awaits_receivers = awaits_receivers
         self._client = client
         self._last_entry: AcceptedResult | None = None
@@ -56,6 +109,7 @@ class _RunCursor:
             self._read_results,
             is_lost,
         ):
+            self._detector.validate_wedge(self.run, entry.wedge_index)
             del self._pending_entries[entry.wedge_index]
             self._read_wedges.add(entry.wedge_index)
             yield result
@@ -104,7 +158,8 @@ def follow_runs(
     """
     runs = [client.get_run(name) for name in run_names]
     _validate_runs(runs)
-    cursors = [_RunCursor(client, run, awaits_receivers=follow) for run in runs]
+    detector = _DuplicateDetector(runs)
+    cursors = [_RunCursor(client, run, awaits_receivers=follow, detector=detector) for run in runs]
     reporter = _Reporter(merger, cursors, records_history=follow)
     while True:
         outage_warnings: list[str] = []
@@ -136,10 +191,7 @@ def _validate_runs(runs: list[Run]) -> None:
             raise InvalidRequestError(f"run {run.name} has no processor, so it has no results to merge")
     for first, second in itertools.combinations(runs, 2):
         if first.info.frame_set_id == second.info.frame_set_id:
-            raise InvalidRequestError(
-                f"runs {first.name} and {second.name} have the same frames, so their crystals would be merged twice; "
-                "name only one of them"
-            )
+            raise _create_duplicate_error(first, second)
         if len({first.info.group_by, second.info.group_by} - {None}) > 1:
             raise InvalidRequestError(
                 f"run {first.name} is grouped by {first.info.group_by!r} and run {second.name} by "
