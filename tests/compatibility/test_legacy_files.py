@@ -100,3 +100,19 @@ def test_master_file_without_a_link_to_an_exported_wedge_fails_the_verification(
     with h5py.File(layout.master_path, "r+") as file:
         del file["/entry/frames/wedges/000001"]
     assert not is_verified_master(layout, start)
+
+
+@pytest.mark.parametrize("name", ["is_finished", "wedge_size", "sources/channel_0_000001%%"])
+def test_master_file_with_a_damaged_link_name_fails_the_verification(tmp_path, name):
+    layout, start = unpack_export(tmp_path, "0.2.0")
+    with h5py.File(layout.master_path, "r+") as file:
+        file["/entry/frames"].move(name, f"{name[:-1]}x")
+    assert not is_verified_master(layout, start)
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_master_file_with_another_wedge_size_fails_the_verification(tmp_path, version):
+    layout, start = unpack_export(tmp_path, version)
+    with h5py.File(layout.master_path, "r+") as file:
+        file["/entry/frames/wedge_size"][()] += 1
+    assert not is_verified_master(layout, start)

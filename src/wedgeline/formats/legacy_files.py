@@ -40,6 +40,8 @@ START_PATHS = ("/entry/instrument", "/entry/sample", "/entry/source", "/entry/st
 SAMPLE_NAME_PATH = "/entry/sample/name"
 LIMIT_PATHS = (f"{DETECTOR_PATH}/underload_value", f"{DETECTOR_PATH}/saturation_value")
 CALIBRATION_PATHS = (f"{DETECTOR_PATH}/pixel_mask", f"{DETECTOR_PATH}/flatfield")
+REQUIRED_MASTER_NAMES = {"frame_count", "gaps", "is_finished", "wedge_size", "wedges"}
+OPTIONAL_MASTER_NAMES = {"excluded", "expected_frame_count", "finish_reason", "has_metadata", "sources"}
 MAX_OPEN_WEDGE_COUNT = 64  # HDF5 keeps each source of a virtual dataset open.
 _ERRORS = (*CORRUPTION_ERRORS, StorageError, ProtocolError)
 
@@ -71,10 +73,14 @@ def is_complete_master(layout: ExportLayout, lists: FrameLists, start: StartMess
         return lists.data_name == (layout.data_name or layout.run_name) and (lists.has_start_message or not start)
     try:
         with h5py.File(layout.master_path, "r", locking=False) as file:
+            if not _has_master_links(file[FRAMES_PATH]):
+                return False
             group, wedges = file[f"{FRAMES_PATH}/wedges"], {}
             for name in group:
                 path = layout.get_wedge_path(int(name))
                 if group.get(name, getlink=True).filename != path.name or not (contents := read_contents(path)):
+                    return False
+                if contents.first_frame != int(name) * int(file[FRAMES_PATH]["wedge_size"][()]):
                     return False
                 wedges[path] = contents
             linked_frames = BitMap().union(*(BitMap(wedge.index["number"].tolist()) for wedge in wedges.values()))
@@ -93,6 +99,15 @@ def is_complete_master(layout: ExportLayout, lists: FrameLists, start: StartMess
         )
     except (*_ERRORS, AttributeError):  # Only an external link has `filename`.
         return False
+
+
+def _has_master_links(group: h5py.Group) -> bool:
+    """Check the link names at `FRAMES_PATH`, for which there is no outline. In 0.2.0, each source has three names."""
+    names, source_names = set(group), set(group.get("sources", ()))
+    suffixes = ("", "%", "%%") if "excluded" in names else ("",)
+    return REQUIRED_MASTER_NAMES <= names <= REQUIRED_MASTER_NAMES | OPTIONAL_MASTER_NAMES and source_names == {
+        name.rstrip("%") + suffix for name in source_names for suffix in suffixes
+    }
 
 
 def _has_master_values(
