@@ -202,6 +202,7 @@ class Slot:
             self._create_commit(job.token, [files]),
             frames=frames.serialize(),
             stub_frames=stub_frames.serialize(),
+            outdated_frames=files.list_outdated_frames().serialize(),
             objects=objects,
             is_complete=is_complete,
         )

@@ -65,6 +65,10 @@ class MasterWriter:
     def wedge_indexes(self) -> list[int]:
         return list(self._summaries)
 
+    @property
+    def summaries(self) -> list[WedgeSummary]:
+        return list(self._summaries.values())
+
     def list_frames(self) -> BitMap:
         """Return the frames in the indexes of the wedge files, as of the last scan."""
         return BitMap.union(BitMap(), *(summary.frames for summary in self._summaries.values()))

@@ -98,6 +98,11 @@ class RunFiles:
                 )
             self.master_writer.add_summary(outcome.wedge_index, summary)
 
+    def list_outdated_frames(self) -> BitMap:
+        """Return the frames of the wedge files that the next job for them rewrites, as of the last scan."""
+        summaries = filter(self.exporter.is_outdated, self.master_writer.summaries)
+        return BitMap().union(*(summary.frames for summary in summaries))
+
     def link_absent_files(self, sources: Iterable[ExportDirectory], wedge_indexes: list[int] | None = None) -> None:
         for source in sources:
             if source.path != self.directory.path:

@@ -3,7 +3,8 @@
 Rules:
 - A frame counts as exported only if it was restored from the synced file, read from the disk and not from the page
   cache, and has the size and checksum that the registry pinned.
-- A file with intact frames is also replaced if its other bytes are damaged, or if it lacks the run's start message.
+- A file with intact frames is also replaced if its other bytes are damaged, or if it lacks the run's start message
+  or has the time origin of another image.
 - A file gets its final name only after that check, so a killed export leaves whole files only.
 - A replacement keeps every intact frame and stub of the old file, which can be the last copy. That includes frames
   which the registry has forgotten. If the old file may hold anything else, it is kept under another name.
@@ -36,6 +37,7 @@ from wedgeline.client.client import Client
 from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.lease import Frame, iter_table_frames
 from wedgeline.errors import StorageError
+from wedgeline.formats.continuation import get_first_image_id
 from wedgeline.formats.legacy_files import is_complete_file
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.stream_v2 import StartMessage
@@ -129,7 +131,12 @@ class WedgeExporter:
         self._directory = directory
         self.start = load_start_message(directory.read_attachments(run_info), run_info.metadata_json)
         self._required_start = self.start if directory.has_own_wedge_files else None
+        self._is_continuation = bool(self._required_start and get_first_image_id(run_info.metadata_json))
         self.origin = FileOrigin(client.registry.registry_id or "", run_info.frame_set_id)
+
+    def is_outdated(self, summary: WedgeSummary) -> bool:
+        """Before 0.3.0, the files of a continuation had the time and the angles of image 0 of the series."""
+        return self._is_continuation and summary.origin is None and bool(summary.channels)
 
     def export_wedge(
         self,
@@ -191,6 +198,8 @@ class WedgeExporter:
         rows, stubs, summary, is_damaged = (
             _read_file(path, self._required_start) if path.exists() else (set(), [], None, False)
         )
+        if summary and self.is_outdated(summary) and summary.frames == _get_numbers(rows):
+            is_damaged = True
         # After the read, because another writer can have written the file from a newer table.
         table = self._fetch_table(frame_numbers)
         saved_rows = restore_lost_rows(unpack_rows(table.table), rows)

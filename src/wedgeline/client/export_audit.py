@@ -22,6 +22,7 @@ from wedgeline.client.archive_reader import (
 )
 from wedgeline.client.run_reader import RunReader
 from wedgeline.errors import ProtocolError, StorageError, UnavailableError
+from wedgeline.formats.continuation import get_first_image_id
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
 from wedgeline.formats.legacy_files import is_complete_file, is_complete_master
 from wedgeline.formats.master_file import read_frame_lists
@@ -132,8 +133,25 @@ class ExportAudit:
                 listed_frames = self._list_master_frames(location, load_start_message(own_attachments))
                 if found_frames - listed_frames:
                     self._problems.append(f"{layout.master_path} is absent, damaged or out of date")
+                if load_start_message(file_attachments) and (
+                    path := self._find_other_time_origin(location, found_frames)
+                ):
+                    self._problems.append(f"{path} has the time and angles of image 0, unlike the other files")
+                    continue
                 verified_frames |= found_frames & listed_frames
         return verified_frames
+
+    def _find_other_time_origin(self, location: control.FrameLocation, frames: BitMap) -> Path | None:
+        """Return a file of a continuation from before 0.3.0, if the directory also has one of a later version."""
+        if not get_first_image_id(self._run.metadata_json):
+            return None
+        layout = get_layout(location)
+        lists = read_frame_lists(layout.master_path)
+        paths = {lists.data_name is None: layout.master_path} if lists else {}  # By whether the file is that old.
+        for path in map(layout.get_wedge_path, find_wedges(frames, location.wedge_size)):
+            if (contents := read_contents(path)) and contents.channels:
+                paths.setdefault(contents.origin is None, path)
+        return paths[True] if len(paths) == 2 else None
 
     def _read_start_attachment(self, locations: list[control.FrameLocation]) -> dict[str, bytes]:
         pointer = self._run.attachments.get(START_ATTACHMENT)

@@ -527,6 +527,7 @@ class CommitArchiveJob(Message, frozen=True):
     objects: list[RecordSet] = []  # The results and attachments that were read back from disk during this lease.
     is_complete: bool = True  # False if lost records were skipped.
     has_written_wedge: bool = False
+    outdated_frames: bytes = EMPTY_BITMAP  # Those of a run job whose files are readable, but need a wedge job.
 
 
 class ArchivedFrames(msgspec.Struct, frozen=True):

@@ -1,0 +1,19 @@
+# A continuation had files with two time origins after the upgrade
+
+**Found by** an independent tester (a model).
+
+**Symptom.** 0.2.0 had written the first wedge files with the time and angles of image 0 of the series. The later files and the master
+file had those of `first_image_id`, and `run delete` accepted the mixture.
+
+**Cause.** Only a wedge job rewrites such a file. A whole export has one for each wedge, but an archiver has them only from the scrub,
+which can take months. The check before a deletion accepts each file by the rules of its own version.
+
+**Fix.** A run job reports the old image files of a continuation in `outdated_frames`, and the registry grants a wedge job for each. A deletion
+refuses a directory with files of both kinds. One that only 0.2.0 wrote is consistent, and is still accepted.
+
+**Rejected.** Leaving the old files out of the master file, or failing them in the audit: their released frames would be listed as lost.
+
+**Cost.** One optional field of `CommitArchiveJob`, and one rewrite of each such file. The deletion of a continuation reads the metadata of
+its files again.
+
+**Tests.** tests/compatibility/test_continuation_origin.py.
