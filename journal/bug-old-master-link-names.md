@@ -11,4 +11,4 @@ through which dxtbx counts the images.
 
 **Cost.** None. The values of `is_finished`, `finish_reason` and `expected_frame_count` stay unverified, because no other file has them.
 
-**Tests.** The last two in tests/compatibility/test_legacy_files.py.
+**Tests.** `test_master_file_with_a_damaged_link_name_fails_the_verification` and the next in tests/compatibility/test_legacy_files.py.

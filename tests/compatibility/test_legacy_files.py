@@ -116,3 +116,11 @@ def test_master_file_with_another_wedge_size_fails_the_verification(tmp_path, ve
     with h5py.File(layout.master_path, "r+") as file:
         file["/entry/frames/wedge_size"][()] += 1
     assert not is_verified_master(layout, start)
+
+
+@pytest.mark.parametrize(("name", "value"), [("expected_frame_count", 10), ("finish_reason", "end message")])
+def test_master_file_of_0_1_with_an_optional_field_is_verified(tmp_path, name, value):
+    layout, start = unpack_export(tmp_path, "0.1.0-0490d7a")
+    with h5py.File(layout.master_path, "r+") as file:
+        file["/entry/frames"][name] = value
+    assert is_verified_master(layout, start)

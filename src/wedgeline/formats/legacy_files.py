@@ -19,7 +19,7 @@ from wedgeline.errors import ProtocolError, StorageError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.frame_metadata import PRESENCE_PATH, write_metadata
 from wedgeline.formats.hdf5 import create_file, h5py
-from wedgeline.formats.master_file import FrameLists
+from wedgeline.formats.master_file import MASTER_NAMES, REQUIRED_MASTER_NAMES, FrameLists
 from wedgeline.formats.nxmx import DATA_PATH, Channel, get_array_types, get_channel_path, write_entry, write_times
 from wedgeline.formats.nxmx_detector import DETECTOR_PATH
 from wedgeline.formats.stream_v2 import StartMessage
@@ -40,8 +40,6 @@ START_PATHS = ("/entry/instrument", "/entry/sample", "/entry/source", "/entry/st
 SAMPLE_NAME_PATH = "/entry/sample/name"
 LIMIT_PATHS = (f"{DETECTOR_PATH}/underload_value", f"{DETECTOR_PATH}/saturation_value")
 CALIBRATION_PATHS = (f"{DETECTOR_PATH}/pixel_mask", f"{DETECTOR_PATH}/flatfield")
-REQUIRED_MASTER_NAMES = {"frame_count", "gaps", "is_finished", "wedge_size", "wedges"}
-OPTIONAL_MASTER_NAMES = {"excluded", "expected_frame_count", "finish_reason", "has_metadata", "sources"}
 MAX_OPEN_WEDGE_COUNT = 64  # HDF5 keeps each source of a virtual dataset open.
 _ERRORS = (*CORRUPTION_ERRORS, StorageError, ProtocolError)
 
@@ -105,7 +103,7 @@ def _has_master_links(group: h5py.Group) -> bool:
     """Check the link names at `FRAMES_PATH`, for which there is no outline. In 0.2.0, each source has three names."""
     names, source_names = set(group), set(group.get("sources", ()))
     suffixes = ("", "%", "%%") if "excluded" in names else ("",)
-    return REQUIRED_MASTER_NAMES <= names <= REQUIRED_MASTER_NAMES | OPTIONAL_MASTER_NAMES and source_names == {
+    return REQUIRED_MASTER_NAMES <= names <= MASTER_NAMES and source_names == {
         name.rstrip("%") + suffix for name in source_names for suffix in suffixes
     }
 

@@ -9,7 +9,9 @@ from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, FRAMES_PATH, has_readable_metadata
 
 OTHER_FORMAT_REASON = "exported, but not a decodable image with the channels of the other images"
-_VERSION_0_1_NAMES = {"frame_count", "gaps", "is_finished", "sources", "wedge_size", "wedges"}
+REQUIRED_MASTER_NAMES = {"frame_count", "gaps", "is_finished", "wedge_size", "wedges"}  # At `FRAMES_PATH`.
+_VERSION_0_1_NAMES = REQUIRED_MASTER_NAMES | {"expected_frame_count", "finish_reason", "sources"}
+MASTER_NAMES = _VERSION_0_1_NAMES | {"excluded", "has_metadata"}
 
 
 @dataclass
