@@ -12,8 +12,7 @@ reappears at the next start, as a duplicate. A repeated write does not count a c
 disk as the first remedy. The sender is unchanged: ending its wait there would only have queued retries behind the claim.
 
 **Cost.** Three uncontended locks for each group. With two failure domains, frames still wait for the watchdog's 20 s.
-The retained buffers are missing from their pool, so a hung write that holds a whole pool, or its one oversize buffer,
-still blocks the batches that need it.
+The retained buffers [no longer block their pool](bug-hung-disk-holds-buffer-pool.md).
 
 **Tests.** `test_open_sender_continues_on_the_other_disk_of_a_required_receiver` in `tests/faults/test_hung_disk.py`, and
 `tests/unit/storage/test_hung_disk.py`.

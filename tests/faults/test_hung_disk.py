@@ -2,7 +2,9 @@
 
 import signal
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 import tomli_w
 
 import wedgeline
@@ -38,8 +40,9 @@ def test_hung_disk_is_reported_and_its_records_get_two_other_copies(cluster):
         assert [frame.payload for frame in run.iter_frames(range(len(payloads)))] == payloads
 
 
-def test_open_sender_continues_on_the_other_disk_of_a_required_receiver(create_cluster):
-    cluster = create_cluster(receiver_count=2)
+def create_cluster_with_second_disk(create_cluster, **options):
+    """Return a cluster of two receivers, and the second data directory of receiver-0."""
+    cluster = create_cluster(receiver_count=2, **options)
     cluster.signal_node("receiver-0", signal.SIGKILL)
     (second_directory := cluster.directory / "second-disk").mkdir(mode=0o700)
     config = tomllib.loads(cluster.config_path.read_text())
@@ -47,6 +50,11 @@ def test_open_sender_continues_on_the_other_disk_of_a_required_receiver(create_c
     cluster.config_path.write_text(tomli_w.dumps(config))
     cluster.receiver_command = hanging_disk_receiver.COMMAND
     cluster.start()
+    return cluster, second_directory
+
+
+def test_open_sender_continues_on_the_other_disk_of_a_required_receiver(create_cluster):
+    cluster, second_directory = create_cluster_with_second_disk(create_cluster)
     payloads = [bytes([number]) * 600_000 for number in range(12)]
     flag_path = second_directory / hanging_disk_receiver.FLAG_NAME
     with wedgeline.connect(cluster.config_path) as client:
@@ -62,3 +70,49 @@ def test_open_sender_continues_on_the_other_disk_of_a_required_receiver(create_c
                 flag_path.unlink()
         cluster.signal_node("receiver-1", signal.SIGKILL)
         assert [frame.payload for frame in run.iter_frames(range(len(payloads)))] == payloads
+
+
+@pytest.mark.timeout(300)
+def test_other_disk_takes_frames_while_a_hung_write_holds_the_oversize_buffer(create_cluster):
+    cluster, second_directory = create_cluster_with_second_disk(
+        create_cluster, receiver_settings={"buffer_pool": "16MiB"}
+    )
+    payloads = [bytes([number]) * 6_000_000 for number in range(8)]  # Over half of the ingest and the copy pool.
+    flag_path = second_directory / hanging_disk_receiver.FLAG_NAME
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        with run.open_sender() as sender:
+            sender.send_frame(0, payloads[0]).result(60)
+            flag_path.touch()
+            try:
+                for number in range(1, len(payloads)):
+                    sender.send_frame(number, payloads[number]).result(60)
+            finally:
+                flag_path.unlink()
+        cluster.signal_node("receiver-1", signal.SIGKILL)
+        assert [frame.payload for frame in run.iter_frames(range(len(payloads)))] == payloads
+
+
+@pytest.mark.timeout(300)
+def test_other_disk_serves_reads_while_a_hung_read_holds_the_oversize_buffer(create_cluster):
+    cluster, second_directory = create_cluster_with_second_disk(
+        create_cluster, receiver_settings={"buffer_pool": "16MiB", "scrub_rate": 0}
+    )
+    payloads = [bytes([number]) * 6_000_000 for number in range(2)]  # Too large for the cache and the read pool.
+    flag_path = second_directory / hanging_disk_receiver.READ_FLAG_NAME
+    with wedgeline.connect(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:
+        run = client.create_run("run", None)
+        with run.open_sender() as sender:
+            sender.send_frame(0, payloads[0]).result(60)
+            hung_number, healthy_number = (0, 1) if any(second_directory.glob("*.segment")) else (1, 0)
+            sender.send_frame(1, payloads[1]).result(60)  # The directory with fewer bytes takes it.
+        cluster.signal_node("receiver-1", signal.SIGKILL)
+        flag_path.touch()
+        try:
+            hung_read = executor.submit(list, run.iter_frames(range(hung_number, hung_number + 1), timeout=120))
+            wait_until(lambda: "has not responded" in " ".join(client.get_status().problems))
+            (frame,) = run.iter_frames(range(healthy_number, healthy_number + 1), timeout=60)
+            assert frame.payload == payloads[healthy_number]
+        finally:
+            flag_path.unlink()
+        assert [frame.payload for frame in hung_read.result()] == [payloads[hung_number]]

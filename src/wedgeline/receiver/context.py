@@ -3,9 +3,11 @@
 import itertools
 import operator
 import threading
+import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
+from contextlib import contextmanager
 
 import numpy as np
 import xxhash
@@ -21,7 +23,7 @@ from wedgeline.receiver.cache import RecentEntries
 from wedgeline.receiver.inventory import InventoryChanges
 from wedgeline.receiver.scheduling import SchedulerDriver
 from wedgeline.receiver.senders import SenderActivity
-from wedgeline.storage import layout
+from wedgeline.storage import layout, watchdog
 from wedgeline.storage.store import EntryLocation, Store
 from wedgeline.transport.buffer_pool import Buffer, BufferPool
 from wedgeline.transport.connection import Connection, is_local_host
@@ -69,10 +71,25 @@ class ReceiverContext:
         self.cache = RecentEntries(self.ingest_pool)
         self.totals: Counter[str] = Counter()
         self._totals_lock = threading.Lock()
+        self._read_start_times: dict[Buffer, float] = {}
 
     def add_total(self, name: str, amount: int) -> None:
         with self._totals_lock:
             self.totals[name] += amount
+
+    @contextmanager
+    def watch_disk_read(self, buffer: Buffer) -> Iterator[None]:
+        self._read_start_times[buffer] = time.monotonic()
+        try:
+            yield
+        finally:
+            del self._read_start_times[buffer]
+
+    def mark_stalled_reads(self) -> None:
+        """Keep reads of the other disks from waiting for the buffers of reads that are older than `DISK_TIMEOUT`."""
+        for buffer, start_time in self._read_start_times.copy().items():
+            if time.monotonic() - start_time > watchdog.DISK_TIMEOUT:
+                buffer.mark_stalled()
 
     def populate_pools(self) -> None:
         """Blocks until the cache has filled the initial pool, so that an idle receiver takes no more memory."""

@@ -71,7 +71,8 @@ def serve_records(
             plan = ReadPlan(locations.take(indexes))
             buffer = context.read_pool.allocate(plan.buffer_size)
             buffers.callback(buffer.release)
-            offsets, is_valid = context.store.read(plan, buffer.view)
+            with context.watch_disk_read(buffer):
+                offsets, is_valid = context.store.read(plan, buffer.view)
             context.add_total("disk_read_bytes", plan.buffer_size)
             spans, bounds = _split_into_spans(plan.locations.compress(is_valid), indexes[is_valid])
             firsts = np.flatnonzero(is_valid)[bounds[:-1]]

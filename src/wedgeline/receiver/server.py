@@ -81,6 +81,7 @@ class Receiver:
         listening = asyncio.create_task(self._listener.serve_forever())
         while not is_stopping.is_set() and not listening.done():
             self._ingest.run_maintenance()
+            context.mark_stalled_reads()
             await asyncio.sleep(MAINTENANCE_INTERVAL)
         context.store.finish_appends()  # Other threads use the directories until the exit unlocks them.
         logger.info("stopped")

@@ -46,6 +46,10 @@ class Appender:
         self._sequences = itertools.count(first_sequence)
         self._writers = [DirectoryWriter(directory, catalog) for directory in directories if not directory.problem]
         self._repeat_executor = LoggingExecutor(REPEAT_THREAD_COUNT, "storage-repeat")
+        # A hung read must hold neither the claim nor the buffer of a repeat, nor a thread that other disks need.
+        self._read_executors = {
+            directory: LoggingExecutor(REPEAT_THREAD_COUNT, "storage-confirm") for directory in directories
+        }
 
     def submit_write(self, write: Write, on_done: DoneCallback) -> None:
         try:
@@ -79,6 +83,8 @@ class Appender:
     def close(self) -> None:
         """Complete the pending appends and finalize every segment."""
         self._repeat_executor.shutdown()
+        for executor in self._read_executors.values():
+            executor.shutdown(wait=False)
         for writer in self._writers:
             writer.close()
 
@@ -121,8 +127,10 @@ class Appender:
         for segment_id in np.unique(locations["segment_id"]).tolist():
             segment = self._catalog.get_segment(segment_id)
             if segment and segment.directory.accepts_writes:
-                disk_id = segment.directory.metadata.disk_id
-                for step in self._reader.scan_records(write.series, locations[locations["segment_id"] == segment_id]):
+                steps = self._reader.scan_records(write.series, locations[locations["segment_id"] == segment_id])
+                future = self._read_executors[segment.directory].submit(list, steps)
+                for step in segment.directory.read_watchdog.wait_for_result(future) or ():
+                    disk_id = segment.directory.metadata.disk_id
                     confirmed |= step.valid
         return confirmed, disk_id
 

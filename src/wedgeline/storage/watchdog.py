@@ -27,6 +27,14 @@ class Watchdog:
         now = time.monotonic()
         return now - min(self._start_times.copy().values(), default=now) > DISK_TIMEOUT
 
+    def wait_for_result(self, future: Future[_Value]) -> _Value | None:
+        """Return the result of `future`, or None once the disk hangs."""
+        while not future.done():
+            if self.is_expired:
+                return None
+            wait([future], POLL_INTERVAL)
+        return future.result()
+
     @contextmanager
     def watch_operation(self) -> Iterator[None]:
         self._start_times[threading.get_ident()] = time.monotonic()
@@ -45,12 +53,7 @@ class DiskExecutor:
 
     def run_task(self, task: Callable[[], _Value]) -> _Value | None:
         """Return the result of `task`, or None once the disk hangs. The task then runs when the disk responds."""
-        future: Future[_Value] = self._executor.submit(self._watch_task, task)
-        while not future.done():
-            if self._watchdog.is_expired:
-                return None
-            wait([future], POLL_INTERVAL)
-        return future.result()
+        return self._watchdog.wait_for_result(self._executor.submit(self._watch_task, task))
 
     def _watch_task(self, task: Callable[[], _Value]) -> _Value:
         with self._watchdog.watch_operation():

@@ -48,6 +48,8 @@ class BufferOwner(Protocol):
 
     def release(self) -> None: ...
 
+    def mark_stalled(self) -> None: ...
+
 
 class Append(NamedTuple):
     entry: Entry
@@ -128,6 +130,7 @@ class _WriterThread:
                 self._is_aborted = True
                 if append.owner:
                     append.owner.retain()
+                    append.owner.mark_stalled()
         return group
 
     def run(self) -> None:

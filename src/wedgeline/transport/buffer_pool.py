@@ -14,7 +14,7 @@ _POPULATE_STEP = 16 << 20
 class Buffer:
     """Reference-counted. No view may be used after the last `release`."""
 
-    __slots__ = ("_pool", "memory", "offset", "reference_count", "size")
+    __slots__ = ("_pool", "is_stalled", "memory", "offset", "reference_count", "size")
 
     def __init__(self, pool: "BufferPool", memory: SharedMemory, offset: int | None, size: int) -> None:
         self._pool = pool
@@ -22,6 +22,7 @@ class Buffer:
         self.offset = offset  # None outside the arena.
         self.size = size
         self.reference_count = 1
+        self.is_stalled = False
 
     @property
     def view(self) -> memoryview:
@@ -36,12 +37,17 @@ class Buffer:
     def release(self) -> None:
         self._pool.release_buffer(self)
 
+    def mark_stalled(self) -> None:
+        """Declare that an operation which may never end holds a reference, so that no allocation waits for it."""
+        self._pool.mark_buffer_stalled(self)
+
 
 class BufferPool:
     """First fit, with waiters served in order.
 
     The pool uses the first `size` bytes of an arena of `size_limit`, and `grow` raises `size` to that.
-    A buffer larger than half of `size` is a temporary mapping, of which there is one at a time.
+    A buffer larger than half of `size` is a temporary mapping, of which there is one at a time, apart from
+    stalled ones. While the arena holds a stalled buffer, an allocation that does not fit takes that mapping too.
     `reclaim` is called under `lock` when nothing fits. It releases one buffer, or returns False.
     """
 
@@ -56,6 +62,7 @@ class BufferPool:
         self._waiters: deque[object] = deque()
         self._has_oversize_buffer = False
         self._oversize_waiter_count = 0
+        self._stalled_count = 0  # Of buffers in the arena.
 
     @property
     def has_waiters(self) -> bool:
@@ -86,21 +93,39 @@ class BufferPool:
             self._waiters.append(ticket := object())
             try:
                 while self._waiters[0] is not ticket or (offset := self._take_range(size)) is None:
-                    if self._waiters[0] is not ticket or not self.reclaim():
+                    if self._waiters[0] is not ticket:
                         self._changed.wait()
+                    elif not self.reclaim():
+                        if self._stalled_count and not self._has_oversize_buffer:
+                            break
+                        self._changed.wait()
+                else:
+                    return Buffer(self, self._arena, offset, size)
             finally:
                 self._waiters.remove(ticket)
                 self._notify_waiters()
-            return Buffer(self, self._arena, offset, size)
+        return self._allocate_oversize(size)
+
+    def mark_buffer_stalled(self, buffer: Buffer) -> None:
+        with self.lock:
+            if buffer.reference_count and not buffer.is_stalled:
+                buffer.is_stalled = True
+                if buffer.offset is None:
+                    self._has_oversize_buffer = False
+                else:
+                    self._stalled_count += 1
+                self._notify_waiters()
 
     def release_buffer(self, buffer: Buffer) -> None:
         with self.lock:
             buffer.reference_count -= 1
             if buffer.reference_count == 0:
                 if buffer.offset is None:
-                    self._has_oversize_buffer = False
+                    if not buffer.is_stalled:
+                        self._has_oversize_buffer = False
                     buffer.memory.free_pages(0, buffer.size)  # Without the GIL, the mapping itself may be freed late.
                 else:
+                    self._stalled_count -= buffer.is_stalled
                     self._free_range(buffer.offset, buffer.offset + buffer.size)
             self._notify_waiters()  # Also at a higher count: the buffer may have become reclaimable.
 

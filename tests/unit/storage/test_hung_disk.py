@@ -87,11 +87,12 @@ def test_aborted_appends_are_retried_on_the_other_disk_and_retain_their_buffers(
             assert all("has not responded" in str(future.result(0)) for future in (writing, queued))
             assert store.write_records(FRAMES, RECORDS).disk_id == healthy.metadata.disk_id
             locations = store.get_locations(FRAMES)
-            assert [name for name, *_ in owners[0].method_calls] == ["retain"]
+            assert [name for name, *_ in owners[0].method_calls] == ["retain", "mark_stalled"]
         finally:
             release.set()
         wait_until(lambda: owners[0].release.called)
-        assert [[name for name, *_ in owner.method_calls] for owner in owners] == [["retain", "release"], []]
+        call_names = [[name for name, *_ in owner.method_calls] for owner in owners]
+        assert call_names == [["retain", "mark_stalled", "release"], []]
         assert (store.get_locations(FRAMES), store.get_pending_write_bytes()) == (locations, 0)
         assert store.get_space().problem is None
     with RecordingStore(*paths) as store:
@@ -131,3 +132,20 @@ def test_hung_read_fails_later_reads_and_quarantines_nothing(store, monkeypatch)
             release.set()
         assert reading.result(TIMEOUT) == RECORDS
     assert (store.has_hung_disk, store.corrupt_record_count) == (False, 0)
+
+
+def test_repeat_is_stored_on_the_other_disk_if_the_read_of_its_copy_hangs(tmp_path, monkeypatch):
+    release, preadv = threading.Event(), os.preadv
+    with RecordingStore(tmp_path / "a", tmp_path / "b") as store:
+        disk_id = store.write_records(FRAMES, RECORDS).disk_id
+        hung, healthy = sorted(store._directories, key=lambda directory: directory.metadata.disk_id != disk_id)
+        monkeypatch.setattr(os, "preadv", lambda *arguments: release.wait(2 * TIMEOUT) and preadv(*arguments))
+        try:
+            repeat = store.submit_records(FRAMES, RECORDS)
+            wait_until(lambda: hung.read_watchdog._start_times)
+            expire_operations(hung.read_watchdog)
+            assert repeat.result(TIMEOUT).disk_id == healthy.metadata.disk_id
+        finally:
+            release.set()
+        wait_until(lambda: not store.has_hung_disk)
+        assert (store.read_records(FRAMES), store.corrupt_record_count) == (RECORDS, 0)

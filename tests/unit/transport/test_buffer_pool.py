@@ -2,6 +2,8 @@ import mmap
 import random
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from tests.support import wait_until
 from wedgeline.receiver.cache import RecentEntries, Span
 from wedgeline.storage.store import EntryLocation
@@ -34,6 +36,31 @@ def test_allocation_waits_for_the_last_reference():
         wait_until(lambda: pool.has_waiters)
         held[0].release()
         assert waiting.result(60).offset == 0
+
+
+@pytest.mark.parametrize("page_counts", [[2, 2], [3]], ids=["arena", "oversize"])
+def test_stalled_buffers_are_replaced_by_one_temporary_mapping_at_a_time(page_counts):
+    pool, size = BufferPool(4 * PAGE_SIZE), page_counts[0] * PAGE_SIZE
+    with ThreadPoolExecutor(1) as executor:
+        for _ in range(2):  # The second round starts with no stalled buffer.
+            stalled_buffers = [pool.allocate(count * PAGE_SIZE) for count in page_counts]
+            waiting = executor.submit(pool.allocate, size)
+            wait_until(lambda: pool.has_waiters)
+            for buffer in stalled_buffers * 2:
+                buffer.mark_stalled()
+            replacement = waiting.result(60)
+            assert replacement.offset is None
+            waiting = executor.submit(pool.allocate, size)
+            wait_until(lambda: pool.has_waiters)
+            replacement.release()
+            replacement = waiting.result(60)
+            for buffer in stalled_buffers:
+                buffer.release()
+                buffer.mark_stalled()
+            waiting = executor.submit(pool.allocate, 3 * PAGE_SIZE)
+            wait_until(lambda: pool.has_waiters)
+            replacement.release()
+            waiting.result(60).release()
 
 
 def test_cache_yields_to_ingest_and_readers_pin_at_most_a_quarter():
