@@ -150,6 +150,39 @@ def test_start_message_that_arrives_after_the_run_was_created_is_not_lost(
     assert_images(run, series, range(28))
 
 
+def send_late_store_only_start(start_gateway, detector, other, client, series):
+    """Send 25 images before the start message. Return the gateway, and the run that it has finished."""
+    gateway = start_gateway(other.endpoint, "--buffer", "4MiB")
+    detector.send_images(series, range(25))  # They take more than three quarters of the buffer.
+    run = wait_for_saved_frames(gateway, client, 25)
+    other.send_messages(series.encode_start(pixel_mask=None, user_data={"store_only": True}), series.encode_end())
+    gateway.wait_for_events("run_finished")
+    return gateway, run
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run is created before its label is known")
+@pytest.mark.timeout(300)
+def test_late_store_only_leaves_no_run_with_a_processor(start_gateway, detector, client):
+    series = create_series(25, shape=(256, 256), compression=None)
+    with Detector() as other:
+        gateway, _ = send_late_store_only_start(start_gateway, detector, other, client, series)
+    assert {run.processor for run in client.list_runs() if run.name.startswith(gateway.prefix)} == {None}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_continuation_after_a_late_store_only_has_no_processor(start_gateway, detector, client, is_restarted):
+    series = create_series(28, shape=(256, 256), compression=None)
+    with Detector() as other:
+        gateway, run = send_late_store_only_start(start_gateway, detector, other, client, series)
+        if is_restarted:
+            gateway.stop()
+            gateway = start_gateway(prefix=gateway.prefix)
+        detector.send_images(series, range(25, 28))
+        wait_until(lambda: any(other_run.name == f"{run.name}-part2" for other_run in client.list_runs()))
+    continuation = client.get_run(f"{run.name}-part2")
+    assert (continuation.processor, START_ATTACHMENT in continuation.attachments) == (None, True)
+
+
 def test_continuation_is_exported_with_its_own_angle_and_time(
     start_gateway, detector, client, shared_cluster, tmp_path
 ):

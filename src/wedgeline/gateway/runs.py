@@ -233,31 +233,41 @@ class SeriesRuns:
                     timeout += ATTACHMENT_POLL_INTERVAL
         return attachments
 
+    def _find_run_with_start(self) -> Run:
+        """Return the oldest run over the frames of the series that has its start message, or else the first run."""
+        first_run = self.parts[0].run
+        if START_ATTACHMENT in first_run.attachments:
+            return first_run
+        frame_set_ids = {part.run.info.frame_set_id for part in self.parts}
+        runs = (run for run in self._client.list_runs(NO_TIMEOUT) if run.info.frame_set_id in frame_set_ids)
+        return next((run for run in runs if run.metadata.get("start_message") == START_ATTACHMENT), first_run)
+
     def _create_part(self, image_id: int) -> RunPart:
         series, settings, start = self._series, self._settings, self._series.start
         metadata: dict[str, Any]
         if self.parts:
-            first_run = self.parts[0].run
+            first_run, source_run = self.parts[0].run, self._find_run_with_start()
             earlier_parts = [part for part in self.parts if part.first_image_id <= image_id]
             previous = max(reversed(earlier_parts), key=lambda part: part.first_image_id)
             first_image_id = previous.image_ids.stop
             base_name = f"{settings.truncate_run_name(first_run.name, 112)}-part{len(self.parts) + 1}"
-            metadata = first_run.metadata | {"continues": previous.run.name}
+            metadata = source_run.metadata | {"continues": previous.run.name}
             processor = first_run.processor
             wedge_size = first_run.wedge_size
-            attachments = self._copy_attachments(first_run)
+            attachments = self._copy_attachments(source_run)
         else:
             first_image_id = 0
             base_name = format_run_name(settings.name_template, series.key, start, series.arrival_time)
             base_name = settings.truncate_run_name(base_name, MAX_BASE_NAME_LENGTH)
             metadata = {"source": SOURCE, **series.key._asdict(), "chain_id": secrets.token_hex(8)}
             metadata |= _describe_start(start) | {"endpoints": list(settings.endpoints)}
-            processor = None if is_store_only(metadata) else settings.processor
+            processor = settings.processor
             wedge_size = settings.wedge_size
             attachments = self._wait_for_attachment_files()
         if start and series.start_payload is not None and START_ATTACHMENT not in attachments:
             metadata |= _describe_start(start)
             attachments[START_ATTACHMENT] = series.start_payload
+        processor = None if is_store_only(metadata) else processor
         metadata |= {"part": len(self.parts) + 1, "first_image_id": first_image_id}
         armed_count = metadata["number_of_images"]
         is_count_valid = armed_count is not None and 0 <= armed_count <= MAX_FRAME_COUNT
