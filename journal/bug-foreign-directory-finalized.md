@@ -9,6 +9,8 @@ directory's own receiver would do after a crash: it finalizes open segments and 
 
 **Not fixed.** Waiting for the registry would stop reads from a receiver that restarts in an outage. The other way is to recover
 without writing, and to recover the open segments again after the first directive. That changes every restart, for a fault that
-loses nothing, and was not attempted.
+loses nothing, and was not attempted. It would have to defer the trailers, the filler file, the repair of the metadata, the lists of
+dropped and quarantined records, and the removal of duplicates. Asking the registry once before recovery is smaller, but misses a
+receiver that starts with its cluster, and delays each restart during an outage.
 
 **Test.** `tests/faults/test_foreign_directory.py`, expected to fail.

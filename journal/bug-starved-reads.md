@@ -17,9 +17,10 @@ of 89%.
 
 **Open.** Beside a link that is five times slower, the backlog still grows ([scheduler.md](scheduler.md#open)). An audit also
 found, in a unit test only, that healthy receivers yield while a slow peer's batches are almost as late as the sender's buffer is
-deep: the lowest delay and the lowest time to overflow of an interval come from different batches. Pairing them was not tried,
-because reading more can refuse frames, and that needs trials on capped links. The second case of the last test below is expected
-to fail.
+deep: the lowest delay and the lowest time to overflow of an interval come from different batches. Deriving the time from the lowest
+buffer depth and the lowest delay passes that test and the scheduler's model, but was rejected: beside a sender with a delay of
+0.05 s, reads no longer yield to one that is 0.03 s from refusing frames (its overflow pressure falls from 2.0 to 0.08). A fix needs
+a standing load for each sender, and trials on capped links. The second case of the last test below is expected to fail.
 
 **Tests.**
 

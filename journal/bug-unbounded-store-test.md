@@ -13,6 +13,19 @@ repeated write claims its records later, on another thread, and so created the c
 submission. A test that runs for 240 s prints the stack of every thread, and `.ci/run` prints the slowest tests, the load, and
 the free memory and disk space.
 
+**Check of the cause.** The test ran with `faulthandler` on an ext4 loop device that was frozen for 12 s once the store had opened.
+
+| Version | Disk | Runs | Peak resident memory | Failures or crashes |
+|---|---|---|---|---|
+| c7a183d | Frozen | 3 | 428, 1,033 and 1,143 MiB | 0 |
+| With the fix | Frozen | 5 | 75 to 79 MiB | 0 |
+| With the fix | tmpfs, 50 runs in each process | 2,000 | Under 100 MiB | 0 |
+
+So the unbounded allocation is confirmed and gone. The death of the process was not reproduced, and its cause remains an
+inference. The assertions, data and threads are those of c7a183d, and each append still races a scan, a read and a deletion. The
+added wait also requires every append to end. It leaves at most two appends of the deleted collection pending, where a slow disk
+used to queue thousands. That backlog is what exposed the late repeat, which the second test below forces.
+
 **Cost.** One counter for each deleted collection, until the receiver restarts.
 
 **Tests.** `tests/unit/storage/test_store.py::test_concurrent_appends_scans_and_deletes` and
