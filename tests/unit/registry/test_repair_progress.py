@@ -67,6 +67,22 @@ def test_second_copy_takes_the_headroom(harness, admin, run, has_open_sender):
     harness.wait_until(lambda: count_single_copies(admin) == 0, timeout=5)
 
 
+def test_small_repair_leaves_the_space_of_an_open_sender_whose_frames_fit(harness, admin, run):
+    admin.save_frames(run, range(10))
+    live = admin.create_run("live", expected_frame_count=91)
+    session_id = admin.open_session(live)
+    harness.store_frames(live, session_id, [0], holders=(1, 2))
+    admin.report_frames(session_id, [0])
+    reserved_bytes = 91_800 + (2 << 20)  # For 90 frames, with their overhead and the margin.
+    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 100_000_000, reserved_bytes + 3000
+    harness.advance_time(1)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.advance_time(2)
+    assert (count_single_copies(admin), harness.receivers[2].free_bytes) == (7, reserved_bytes)
+    admin.report_frames(session_id, is_final=True)
+    harness.wait_until(lambda: count_single_copies(admin) == 0)
+
+
 @pytest.mark.parametrize("fault", ["replaced disk", "corrupt record", "takeover"])
 def test_unreported_single_copy_counts_from_the_message_that_shows_it(harness, admin, run, fault):
     series = Series(run.frame_set_id, admin.open_session(run))

@@ -1,7 +1,7 @@
 """How much of the receivers' free space repair may take.
 
-A refused frame is lost for certain, so what the open senders will still write comes first, unless so few records have
-one copy that their repair makes no difference to the senders. A second copy outranks the headroom for later runs.
+A refused frame is lost for certain, so what the open senders will still write comes first, unless it does not fit
+anyway and few records have one copy. A second copy outranks the headroom for later runs.
 Drains and further copies of metadata leave that headroom free.
 """
 
@@ -17,7 +17,7 @@ from wedgeline.registry.state import State
 
 HEADROOM_SHARE = 0.1  # Of a receiver's size. It stays free for the next run, also while no sender is open.
 MAX_HEADROOM = 100_000_000_000
-SMALL_REPAIR_SHARE = 0.01  # Of a receiver's size. A repair that is no larger does not yield to open senders.
+SMALL_REPAIR_SHARE = 0.01  # Of a receiver's size. A repair that is no larger does not yield to senders that lack more.
 RELEASE_HEADROOM_SHARE = 0.25  # The most that ingest needs while an archive releases frames, since their space returns.
 INGEST_HORIZON = 20.0  # Seconds of ingest that are assumed to remain in a run without an expected frame count.
 INGEST_OVERHEAD_FACTOR = 1.02  # For the headers, padding and indexes of entries.
@@ -51,7 +51,8 @@ class SpaceBudget:
             ingest_bytes = min(ingest_bytes, int(RELEASE_HEADROOM_SHARE * size))
         if keeps_headroom:
             return max(health.free_bytes - max(min(int(HEADROOM_SHARE * size), MAX_HEADROOM), ingest_bytes), 0)
-        if ingest_bytes and self._is_repair_within(SMALL_REPAIR_SHARE * size):
+        small_repair_bytes = SMALL_REPAIR_SHARE * size
+        if ingest_bytes - health.free_bytes > small_repair_bytes and self._is_repair_within(small_repair_bytes):
             return health.free_bytes
         return max(health.free_bytes - ingest_bytes, 0)
 
