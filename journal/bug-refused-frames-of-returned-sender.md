@@ -14,7 +14,8 @@ the end, because the finish covered its buffer.
 
 **Rejected.** Marking the count at the finish itself would require a confirmation after every crash of a sender.
 
-**Cost and limit.** One list in the frame set's record. The frames are still refused, and the run is complete until the sender returns.
+**Cost and limit.** One list in the frame set's record. The frames are still refused. For the time until the sender returns, see
+[the later fix](bug-complete-while-sender-is-presumed-dead.md).
 
 **Tests.** `test_run_is_not_complete_after_a_sender_presumed_dead_returns_with_refused_frames` and
 `test_count_is_uncertain_if_a_sender_presumed_dead_returns_with_higher_frames`.

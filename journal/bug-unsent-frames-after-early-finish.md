@@ -12,8 +12,8 @@ its session with a final report, and may still send. The report of a close there
 closes after its idle session has ended sends `CloseSender`. The gateway's senders never set the field: it closes them between
 two triggers of a finished run, and the first version of the fix would have excluded the later images.
 
-**Cost and limit.** One request for such a close. The exclusion waits in memory while a session is being sealed or frames await
-adoption. After a takeover during that wait, the frames stay gaps until `finish` is repeated.
+**Cost and limit.** One request for such a close. The exclusion waits while a session is being sealed or frames await
+adoption, [also across a takeover](bug-takeover-loses-exclusion.md).
 
 **Tests.** `test_close_after_the_finish_excludes_the_frames_that_were_never_sent` and
 `test_close_after_the_finish_excludes_the_unsent_frames`.

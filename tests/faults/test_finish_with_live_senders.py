@@ -88,7 +88,8 @@ def test_run_is_not_complete_after_a_sender_presumed_dead_returns_with_refused_f
                 sender.send_signal(signal.SIGSTOP)
                 restart_coordinators(cluster)  # The paused sender cannot connect again.
                 run.finish(timeout=120)
-                assert run.wait_until_complete(60).frame_count == 100
+                with pytest.raises(wedgeline.IncompleteRunError, match="--frame-count 100"):
+                    run.wait_until_complete(60)
                 print(file=sender.stdin, flush=True)
                 wait_until(lambda: sender.send_signal(signal.SIGCONT) or sender.poll() is not None, 60)
                 assert sender.returncode == 1
@@ -96,6 +97,19 @@ def test_run_is_not_complete_after_a_sender_presumed_dead_returns_with_refused_f
                 sender.kill()
         with pytest.raises(wedgeline.IncompleteRunError, match="--frame-count 100"):
             run.wait_until_complete(60)
+
+
+def test_run_of_a_killed_sender_is_complete_without_a_confirmation(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        command = [sys.executable, "-c", SENDER_SOURCE, cluster.config_path]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as sender:
+            try:
+                assert sender.stdout.readline() == "saved\n"
+            finally:
+                sender.kill()
+        run.finish(timeout=120)
+        assert run.wait_until_complete(60).frame_count == 100
 
 
 def test_finish_waits_for_the_buffer_of_a_paused_sender(cluster):

@@ -318,8 +318,9 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.is_frame_count_uncertain:
         detail = (
             f"frames after the {run.frame_count:,} of this run may exist: the gateway lost a connection to the "
-            "detector, a sender died while two failure domains restarted or lost records, a sender that was presumed "
-            "dead has returned with such frames, which were refused, or the archive's files hold "
+            "detector, a sender died while two failure domains restarted or lost records, a sender vanished without "
+            "closing its connection and may be paused or cut off, a sender has returned with such frames, which were "
+            "refused, or the archive's files hold "
             "such frames after a registry restore; "
             "if the detector took no more, confirm that with "
             f"`wedgeline run finish {run.name} --frame-count {run.frame_count}`"

@@ -286,16 +286,19 @@ class CoordinatorCore:
         if hello.route_number > route_number:
             self._drop_connection(previous_id)
 
-    def close_connection(self, connection_id: int, is_closed_by_peer: bool = True) -> None:
+    def close_connection(self, connection_id: int, is_closed_by_peer: bool = True, has_failed: bool = False) -> None:
+        """`has_failed`: the connection ended without a FIN or RST from the peer, for example by a TCP timeout."""
         client_id = self._client_ids.pop(connection_id, None)
         if client_id is None:
             return
-        self._relay_times.pop(connection_id, None)
+        is_direct = self._relay_times.pop(connection_id, None) is None
         self.worker_connection_ids.discard(connection_id)
         if client_id in self._routes and self._routes[client_id][1] == connection_id:
             del self._routes[client_id]
         if machine := self._active_machine:
-            machine.close_connection(connection_id, is_closed_by_peer)
+            machine.close_connection(
+                connection_id, is_closed_by_peer, is_closed_by_peer and is_direct and not has_failed
+            )
 
     def _drop_connection(self, connection_id: int) -> None:
         self.close_connection(connection_id, is_closed_by_peer=False)

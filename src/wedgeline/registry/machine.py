@@ -116,7 +116,7 @@ class StateMachine:
         retention = Retention(state, guard, discards, run_requests, self.excluder, scheduler)
         self._archive = archive = ArchiveScheduler(state, destinations, retention)
         self._observer = Observer(state, store_status, scheduler, sessions, self._sealer, archive)
-        reporter = RunReporter(state, self._observer, scheduler)
+        reporter = RunReporter(state, self._observer, scheduler, sessions)
         queries = RunQueries(state, sessions, reporter)
         deleter = Deleter(state, sessions, scheduler, guard, discards)
         self.overview = overview = Overview(state, store_status, reporter, self._observer, self.reconciler)
@@ -240,6 +240,7 @@ class StateMachine:
                 state.restore_frames(record)
             case schema.SessionRecord():
                 self.sessions.add_session(record)
+                self._finisher.restore_session(record)
             case schema.RunRecord():
                 state.damaged_records.add_run(record)
                 state.add_run(record)
@@ -310,8 +311,10 @@ class StateMachine:
         self._client_ids[connection_id] = client_id
         self.state.connection_counts[client_id] += 1
         self._grace_periods.pop(client_id, None)
+        self.sessions.record_connection(client_id)
 
-    def close_connection(self, connection_id: int, is_closed_by_peer: bool) -> None:
+    def close_connection(self, connection_id: int, is_closed_by_peer: bool, is_close_received: bool) -> None:
+        """`is_close_received`: the client's own host has sent a FIN or RST, as it does when the process exits."""
         state = self.state
         client_id = self._client_ids.pop(connection_id)
         for call in list(state.parked.by_client.get(client_id, ())):
@@ -323,6 +326,8 @@ class StateMachine:
         if not state.connection_counts[client_id]:
             del state.connection_counts[client_id]
             self._grace_periods[client_id] = GracePeriod(state.clock.service + RECONNECT_GRACE)
+            if is_close_received:
+                self.sessions.record_peer_close(client_id)
 
     def receive_request(self, connection_id: int, call_id: int, request: control.Request) -> None:
         state, client_id = self.state, self._client_ids[connection_id]

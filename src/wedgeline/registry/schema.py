@@ -306,6 +306,8 @@ class SessionRecord(Record):
     frame_extent: int = 0  # One more than the highest frame that its sender has accepted, buffered or not.
     sender_state: SenderState = SenderState.UNKNOWN
     is_abandoned: bool = False  # A forced finish has stopped the wait for its unreachable frames.
+    is_presumed_dead: bool = False  # `sender_state` became UNKNOWN by a timeout, without a close of its connection.
+    is_exclusion_pending: bool = False  # Its sender closed after the finish, and its unsent frames await exclusion.
 
 
 class RunRecord(Record):

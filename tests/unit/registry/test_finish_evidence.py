@@ -344,6 +344,68 @@ def test_close_after_the_finish_excludes_the_unsent_frames(harness, admin, endin
     assert admin.get_status(run).excluded_frame_count == (0 if ending == "idle report" else 2)
 
 
+def test_exclusion_after_a_close_survives_a_takeover_during_sealing(harness, admin):
+    run = admin.create_run(on_gap="exclude")
+    sender, session_id = start_sender(harness, run, [0, 1, 4], 5)
+    finish_during_send(harness, admin, run, sender, session_id)
+    session_id = sender.wait_for_reply(format_reopen(sender, run, session_id)).session_id
+    harness.store_frames(run, session_id, [2])
+    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
+    assert harness.active_node.core.machine.sessions.active
+    harness.restart_coordinator()
+    harness.advance_time(15)
+    assert [(gap.first_frame, gap.last_frame) for gap in admin.get_status(run).excluded_frames] == [(3, 3)]
+
+
+def lose_sender_connection(harness, sender, cause):
+    if cause == "takeover":
+        harness.restart_coordinator()
+    elif cause == "TCP timeout":
+        sender.node.core.close_connection(sender.connection_id, has_failed=True)
+    elif cause == "relay closed":
+        sender.node.core.close_connection(sender.connection_id)
+        sender.call(control.Hello(sender.client_id, is_relayed=True))
+        sender.disconnect()
+    elif cause == "takeover after sealing":
+        harness.advance_time(15)
+        harness.restart_coordinator()
+    else:
+        sender.disconnect()
+
+
+@pytest.mark.parametrize("cause", ["takeover", "TCP timeout", "relay closed", "takeover after sealing", "exit"])
+@pytest.mark.parametrize("expected_frame_count", [None, 15])
+def test_run_is_complete_only_if_no_timeout_has_given_up_its_sender(harness, admin, cause, expected_frame_count):
+    run = admin.create_run(expected_frame_count=expected_frame_count)
+    sender, _ = start_sender(harness, run, range(15), 15)
+    lose_sender_connection(harness, sender, cause)
+    harness.advance_time(25)
+    harness.restart_coordinator()
+    admin.finish_run(run)
+    admin.complete_wedges()
+    status = admin.get_status(run)
+    assert (status.is_drained, status.completed_wedge_count) == (True, 2)
+    assert status.is_complete == (cause == "exit" or expected_frame_count is not None)
+    admin.finish_run(run, 15)
+    assert admin.get_status(run).is_complete
+
+
+def test_count_is_uncertain_if_the_sender_is_paused_before_its_first_report(harness, admin, run):
+    harness.create_client().open_session(run)
+    admin.finish_run(run)
+    assert admin.get_status(run).is_frame_count_uncertain
+
+
+@pytest.mark.xfail(strict=True, reason="the coordinator receives the same events as for a crash")
+@pytest.mark.timeout(300)
+def test_run_is_not_complete_while_a_sender_is_cut_off_by_connection_resets(harness, admin, run):
+    sender, _ = start_sender(harness, run, range(10), 10)
+    sender.disconnect()  # A firewall has reset each connection of a sender that is still running.
+    admin.finish_run(run)
+    admin.complete_wedges()
+    assert not admin.get_status(run).is_complete
+
+
 @pytest.mark.parametrize(("is_presumed_dead", "frame_extent"), [(True, 25), (True, 10), (False, 25)])
 def test_count_is_uncertain_if_a_sender_presumed_dead_returns_with_higher_frames(
     harness, admin, run, is_presumed_dead, frame_extent

@@ -3,11 +3,13 @@
 import random
 
 import pytest
+from pyroaring import BitMap
 
 from tests.unit.registry.harness import REPAIR_DELAY, MemoryStore, create_rows
 from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_restored_runs import complete_adoption, forget_released_frames
 from tests.unit.registry.test_retention import release_frames, restore_registry
+from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import pack_rows
@@ -51,6 +53,23 @@ def test_read_waits_for_released_frames_that_a_restore_has_forgotten(harness, ad
     complete_adoption(harness, archiver)
     assert read.reply.table == pack_rows(create_rows(range(9)))
     assert admin.wait_for_reply(control.GetFrameTable(run.run_id, 10, 10)).table == b""
+
+
+def test_frames_that_await_adoption_are_neither_called_unsaved_nor_excluded(harness, admin, run):
+    ModelArchiver(harness)
+    admin.save_frames(run, [9, 11])
+    archiver, _ = forget_released_frames(harness, admin, run, dict(harness.store.values), range(9))
+    operator = harness.create_client()
+    status = operator.get_status(run)
+    gaps = [*status.gaps, *status.blocking_frames, *operator.call(control.GetGaps(run.run_id, 0, 10)).gaps]
+    assert gaps and all("awaits adoption" in gap.reason for gap in gaps)
+    with pytest.raises(PreconditionError, match="may have forgotten that frames 3 "):
+        operator.call(control.ExcludeFrames(run.run_id, BitMap([3, 11]).serialize(), "missing"))
+    operator.call(control.ExcludeFrames(run.run_id, BitMap([11]).serialize(), "ice"))
+    complete_adoption(harness, archiver)
+    assert [(gap.first_frame, gap.reason) for gap in operator.get_status(run).gaps] == [(10, "no sender saved it")]
+    operator.call(control.ExcludeFrames(run.run_id, BitMap([10]).serialize(), "missing"))
+    assert operator.get_status(run).excluded_frame_count == 2
 
 
 def test_read_waits_for_two_absent_domains_that_may_hold_forgotten_frames(harness, admin, run):

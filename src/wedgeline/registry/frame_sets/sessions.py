@@ -10,9 +10,11 @@ A seal ends a session, but not its sender, which may have buffered frames. A sen
 *awaited* after a seal, until it opens its next session, states that it is idle or closed, is replaced by another
 sender, or has lost its connection. The kernel keeps the connection of a paused process, so silence alone never ends it.
 A recovery may have forgotten its close, so the wait also ends if its client keeps making calls, and it makes none.
+The exit of a process closes its connection. A sender that is given up without such a close is only *presumed* dead.
 """
 
 import math
+from collections import OrderedDict
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -34,7 +36,15 @@ from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.frame_sets.partitions import get_partition_extent, is_sender_closed
 from wedgeline.registry.frame_sets.report_barrier import is_whole_report, record_report
-from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.model.frame_set import (
+    UNREPORTED_REASON,
+    FrameSet,
+    GapClass,
+    Rows,
+    parse_rows,
+    select_rows,
+    sort_unique_rows,
+)
 from wedgeline.registry.model.inventory import find_copies
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
 from wedgeline.registry.schema import SenderState, SessionRecord, SessionState
@@ -50,6 +60,8 @@ CATCH_UP_REPORT_COUNT = 10
 FORGOTTEN_FRAMES_TIMEOUT = 60.0
 # A client with a call or a ping in this many distinct seconds is not paused, so each of its senders would have called.
 CLIENT_ACTIVITY_SECOND_COUNT = 5
+ADOPTION_REASON = "a registry restore may have forgotten it; it awaits adoption from the receivers or the archive"
+PEER_CLOSE_TIMEOUT = 30.0  # A sender that is given up later than this after a close has outlived that connection.
 
 
 @dataclass(eq=False, slots=True)
@@ -86,6 +98,7 @@ class Sessions:
         self._restart_time = 0.0
         self.calling_client_ids: set[str] = set()  # With a call or a ping since the last `seal_silent_sessions`.
         self._client_activity_seconds: dict[int, set[int]] = {}  # While a sender is silent, by session id.
+        self._peer_close_times: OrderedDict[str, float] = OrderedDict()  # By client id, oldest first.
 
     def finish_restore(self) -> None:
         """Seal the sessions from before `registry recover`. Their senders would not repeat a forgotten report."""
@@ -139,6 +152,15 @@ class Sessions:
     def awaits_adoption(self, frame_set: FrameSet) -> bool:
         """A frame count or an exclusion is permanent, so this wait has no timeout. That of a new session has one."""
         return self.has_forgotten_frames(frame_set) or self._state.awaits_adoption(frame_set)
+
+    def classify_gaps(self, frame_set: FrameSet) -> list[GapClass]:
+        """As `FrameSet.classify_gaps`, but without the claim that no sender saved a frame that awaits adoption."""
+        gap_classes = frame_set.classify_gaps()
+        if not gap_classes or not self.awaits_adoption(frame_set):
+            return gap_classes
+        return [
+            each._replace(reason=ADOPTION_REASON) if each.reason == UNREPORTED_REASON else each for each in gap_classes
+        ]
 
     def find_quarantined_forgotten_frames(self, frame_set: FrameSet) -> BitMap:
         """Return the unsaved frames with an unreadable copy in a session from before the recovery."""
@@ -514,16 +536,30 @@ class Sessions:
             else:
                 deadline = max(session.contact_time, session.receiver_contact_time) + SENDER_SILENCE_TIMEOUT
             if now >= deadline and session.record.state == SessionState.OPEN:
-                if not is_connected:
-                    self._update_sender(session.record, SenderState.UNKNOWN)
+                if not is_connected or session.record.sender_state == SenderState.UNKNOWN:
+                    self._expire_sender(session.record)
                 self.start_sealing(session)
         for session_id, connection_time in list(self._connection_times.items()):
             if self._state.connection_counts[self.records[session_id].client_id]:
                 self._connection_times[session_id] = now
             elif now - connection_time >= SENDER_SILENCE_TIMEOUT:
-                self._update_sender(self.records[session_id], SenderState.UNKNOWN)
+                self._expire_sender(self.records[session_id])
                 self._state.batches.end_group()
         self._expire_restored_senders()
+        while self._peer_close_times and now - next(iter(self._peer_close_times.values())) >= PEER_CLOSE_TIMEOUT:
+            self._peer_close_times.popitem(last=False)
+
+    def _expire_sender(self, record: SessionRecord) -> None:
+        record.is_presumed_dead = record.client_id not in self._peer_close_times
+        self._state.batches.put_record(record)
+        self._update_sender(record, SenderState.UNKNOWN)
+
+    def record_peer_close(self, client_id: str) -> None:
+        """Call when the host of `client_id` has closed its last connection."""
+        self._peer_close_times[client_id] = self._state.clock.service
+
+    def record_connection(self, client_id: str) -> None:
+        self._peer_close_times.pop(client_id, None)
 
     def _expire_restored_senders(self) -> None:
         """Stop awaiting each sender from before a recovery that stays silent while its client is running."""
@@ -539,6 +575,7 @@ class Sessions:
             if record.client_id in self.calling_client_ids:
                 seconds.add(int(state.clock.service))
             if len(seconds) >= CLIENT_ACTIVITY_SECOND_COUNT:
+                record.is_presumed_dead = False
                 self._update_sender(record, SenderState.UNKNOWN)
                 state.batches.end_group()
         self.calling_client_ids.clear()

@@ -6,6 +6,7 @@ Rules:
   excluded frames in its range, and are not stored with it.
 - The lease of a wedge is revoked before its frames change, so an accepted result covers exactly its grant.
 - A wedge whose frames are all excluded is *skipped*: it gets no grant and no result, and the watermark passes it.
+- After a recovery, no unsaved frame is excluded on request before the adoption of forgotten frames is complete.
 - A gap is excluded only when no sender is expected to save it. If one saves it nevertheless, the frame is *late*.
 - A reprocessed run inherits the exclusions of frames that are still missing, and those that the oldest run over its
   frames makes afterwards. It processes the frames that were late for its source.
@@ -55,6 +56,12 @@ class Excluder:
             self._exclude_gaps(run, frames, request.reason)
         else:
             frames = decode_bitmap(request.frames)
+            if self._sessions.awaits_adoption(frame_set) and (unsaved := frames - frame_set.saved - run.excluded):
+                raise PreconditionError(
+                    f"no frame was excluded, because a registry restore may have forgotten that frames "
+                    f"{format_numbers(unsaved)} of run {run.info.name} were saved; repeat the call after their "
+                    f"adoption from the receivers and the archive; see `wedgeline status {run.info.name}`"
+                )
             self.add_exclusion(run, frames, request.reason)
         if run.run_id == min(frame_set.run_ids):
             for run_id in frame_set.run_ids:

@@ -15,8 +15,9 @@ Rules:
 - A recovery that knows no archive forgets a stored request, as it forgets later ones: one may hold higher frames.
 - A derived frame count covers the expected frames, unless the caller states that the acquisition stopped early.
 - A derived frame count is *uncertain* if a sender died while two failure domains may have lost its unreported frames,
-  or if the caller states `may_lack_last_frames`. Nothing can show that such frames existed, so status says so until a
-  caller confirms the count. Any count becomes uncertain if a sender that was presumed dead returns with higher frames.
+  if only a timeout says that it died, or if the caller states `may_lack_last_frames`. Nothing can show that such
+  frames existed, so status says so until a caller confirms the count. Any count becomes uncertain if a sender that
+  was given up returns with higher frames.
 """
 
 from collections.abc import Iterable
@@ -193,17 +194,27 @@ class Finisher:
         """Exclude what a finish would have excluded, had the sender of `session_id` closed before it."""
         record = self._sessions.records.get(session_id)
         if record and self._state.frame_sets[record.frame_set_id].record.frame_count is not None:
+            record.is_exclusion_pending = True
+            self._state.batches.put_record(record)
             self._closed_session_ids.add(session_id)
             self._exclude_after_close(session_id)
+
+    def restore_session(self, record: SessionRecord) -> None:
+        if record.is_exclusion_pending:
+            self._closed_session_ids.add(record.session_id)
 
     def _exclude_after_close(self, session_id: int) -> None:
         if record := self._sessions.records.get(session_id):
             frame_set = self._state.frame_sets[record.frame_set_id]
             is_sealing = any(each.state == SessionState.SEALING for each in frame_set.active_sessions.values())
-            if is_sealing or self._sessions.awaits_adoption(frame_set):
+            has_inventories = self._state.locations.has_all_inventories()
+            if is_sealing or not has_inventories or self._sessions.awaits_adoption(frame_set):
                 return
             numbers = bitmaps.create_range(0, frame_set.extent) - self._find_stored_frames(frame_set)
             self._excluder.exclude_unsent_frames(frame_set, bitmaps.select_partition(numbers, record.partition), False)
+            record.is_exclusion_pending = False
+            self._state.batches.put_record(record)
+            self._state.batches.end_group()
         self._closed_session_ids.remove(session_id)
 
     def _fix_frame_count(
@@ -212,6 +223,11 @@ class Finisher:
         record = frame_set.record
         stored_frames = self._find_stored_frames(frame_set)
         stored_extent = stored_frames.max() + 1 if stored_frames else 0
+        lost_sessions = [
+            session
+            for session in partitions.list_latest_sessions(frame_set)
+            if session.sender_state == SenderState.UNKNOWN and not partitions.is_sender_closed(session)
+        ]
         accepted_extent = max(
             frame_set.extent, stored_extent, record.sender_extent, get_sender_extent(frame_set.sessions.values())
         )
@@ -224,6 +240,7 @@ class Finisher:
             has_expected_count = expected_count is not None and frame_count >= expected_count
             may_lack_last_frames = (
                 finish.may_lack_last_frames
+                or any(session.is_presumed_dead for session in lost_sessions)
                 or partitions.may_have_lost_last_frames(frame_set)
                 or (record.abandoned_epoch > 0 and self._sessions.has_two_absent_domains())
             )
@@ -232,11 +249,7 @@ class Finisher:
         has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
         record.expects_partitions = has_unclosed_partition and not abandons_partitions
         record.frame_count = frame_count
-        record.lost_session_ids = [
-            session.session_id
-            for session in partitions.list_latest_sessions(frame_set)
-            if session.sender_state == SenderState.UNKNOWN and not partitions.is_sender_closed(session)
-        ]
+        record.lost_session_ids = [session.session_id for session in lost_sessions]
         record.finish_reason = reason
         record.pending_finish = None
         self._state.batches.put_record(record)

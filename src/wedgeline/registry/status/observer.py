@@ -293,7 +293,7 @@ class Observer:
 
     def classify_missing_frames(self, run: Run) -> tuple[list[GapClass], list[GapClass]]:
         """Return the final gaps, and the pending ones that are overdue, both without the excluded frames."""
-        gap_classes = run.frame_set.classify_gaps()
+        gap_classes = self._sessions.classify_gaps(run.frame_set)
         required_frames = bitmaps.create_range(0, run.frame_set.extent) - run.find_optional_frames()
         overdue_extent = 0 if run.is_drained else self._get_history(run).get_overdue_extent(self._state.clock.service)
         overdue_frames = required_frames & bitmaps.create_range(0, overdue_extent)

@@ -124,7 +124,9 @@ class RunQueries:
         if request.is_excluded:
             return control.GapList(list_gaps(run.classify_exclusions(), first_frame, request.limit))
         unconfirmed_frames = self._find_pending_frames(call, run.frame_set)
-        gap_classes = self._reporter.classify_lost_frames(run) if request.is_lost else run.frame_set.classify_gaps()
+        gap_classes = (
+            self._reporter.classify_lost_frames(run) if request.is_lost else self._sessions.classify_gaps(run.frame_set)
+        )
         gaps = list_gaps(gap_classes, first_frame, request.limit)
         mark_pending_gaps(unconfirmed_frames, gaps)
         return control.GapList(gaps)

@@ -9,6 +9,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.groups import sort_groups
 from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, FailingWedge, Finding, RunStatus
 from wedgeline.registry.archive.generations import is_archived, is_exported
+from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import GapClass, list_gaps
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.model.run import Run
@@ -25,7 +26,8 @@ LOST_REASON = "no reachable receiver holds a copy"
 
 
 class RunReporter:
-    def __init__(self, state: State, observer: Observer, scheduler: Scheduler) -> None:
+    def __init__(self, state: State, observer: Observer, scheduler: Scheduler, sessions: Sessions) -> None:
+        self._sessions = sessions
         self._scheduler = scheduler
         self._state = state
         self._observer = observer
@@ -92,7 +94,7 @@ class RunReporter:
             return sum(len(inventory.get(series, ())) for series in series_list if series.holds_frames == holds_frames)
 
         copies = self._state.copies.get_frame_copies(info.frame_set_id)
-        gap_classes = frame_set.classify_gaps()
+        gap_classes = self._sessions.classify_gaps(frame_set)
         wedge_count = run.wedge_count
         blocking_frames = frame_set.find_final_gaps() - run.find_optional_frames()
         lost_result_count, lost_result_wedges = self._state.lost_results.find_wedges(run)
