@@ -9,6 +9,6 @@
 **Fix.** A connection passes its calls one at a time, and its turn also ends at the time limit.
 
 **Cost and limit.** One clock update for each call. A claim remains linear in the undrained runs. Claims that wait at the coordinator
-and become servable together are still served in one turn.
+have [a limit of their own](bug-parked-claims-in-one-turn.md).
 
 **Test.** `tests/unit/registry/test_connection_turns.py`.

@@ -39,6 +39,8 @@ from wedgeline.cluster.etcd_member import (
 from wedgeline.cluster.etcd_trial import run_etcd_trial
 from wedgeline.cluster.files import find_existing_ancestor
 from wedgeline.cluster.guard_messages import (
+    CorruptionReport,
+    GetCorruption,
     GetGuardReport,
     GuardEndpoint,
     GuardReport,
@@ -395,6 +397,8 @@ class LaunchGuard:
                 async with self._suspend_for_rebuild():
                     await create_quorum(self._binary, self._config, self._node, request.head)
                 reply = await self._create_report(GetGuardReport())
+            elif isinstance(request, GetCorruption):
+                reply = CorruptionReport(self._corruption)
             else:
                 reply = await self._create_report(request)
         except WedgelineError as error:

@@ -31,6 +31,14 @@ class GuardReport(Message, frozen=True, kw_only=True):
     peer_urls: dict[str, str] = {}  # Of its cluster file, by node name.
 
 
+class GetCorruption(Message, frozen=True):
+    """Reply: `CorruptionReport`. Unlike `GetGuardReport`, it accesses neither the disk nor etcd."""
+
+
+class CorruptionReport(Message, frozen=True):
+    corruption: str | None
+
+
 class PermitBootstrap(Message, frozen=True):
     """Reply: `GuardReport`. Creates a registry that has only `head`, which must keep coordinators from taking over."""
 
@@ -59,6 +67,8 @@ class GuardEndpoint(NamedTuple):
 
 
 guard_request_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(
-    GetGuardReport | PermitBootstrap | RebuildQuorum
+    GetGuardReport | GetCorruption | PermitBootstrap | RebuildQuorum
 )
-guard_reply_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(GuardReport | QuorumRebuilt | Failure)
+guard_reply_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(
+    GuardReport | CorruptionReport | QuorumRebuilt | Failure
+)

@@ -8,6 +8,8 @@ from typing import TypeVar
 import msgspec
 
 from wedgeline.cluster.guard_messages import (
+    CorruptionReport,
+    GetCorruption,
     GetGuardReport,
     GuardEndpoint,
     GuardReport,
@@ -38,6 +40,11 @@ def get_guard_report(
 ) -> GuardReport:
     reply = _call_guard(node, credential, GetGuardReport(include_log), LOG_READ_TIMEOUT, timeout)
     return unwrap_reply(reply, GuardReport)
+
+
+def get_corruption(node: RegistryNodeConfig, credential: Credential) -> str | None:
+    reply = _call_guard(node, credential, GetCorruption(), PROBE_TIMEOUT, PROBE_TIMEOUT)
+    return unwrap_reply(reply, CorruptionReport).corruption
 
 
 def request_quorum_rebuild(

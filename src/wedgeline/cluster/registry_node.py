@@ -5,6 +5,7 @@ import contextlib
 import logging
 import signal
 from collections.abc import Coroutine
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
@@ -13,8 +14,9 @@ import uvloop
 from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.hosts import find_local_node_name
 from wedgeline.cluster.layout import BOOTSTRAP_MARKER
+from wedgeline.cluster.probes import get_corruption, probe_nodes
 from wedgeline.cluster.tasks import run_until_first_ends
-from wedgeline.config import ClusterConfig, load_config
+from wedgeline.config import ClusterConfig, Credential, load_config
 from wedgeline.errors import RegistryMismatchError
 from wedgeline.observability import configure_logging
 
@@ -57,7 +59,7 @@ async def _serve_coordinator(
             await asyncio.wait_for(address_confirmed.wait(), CONFIRMATION_TIMEOUT)
     while True:
         try:
-            return await serve_coordinator(config, name)
+            return await serve_coordinator(config, name, partial(_probe_corruption, config, config.load_credential()))
         except RegistryMismatchError as error:
             if exit_if_halted:
                 raise
@@ -65,6 +67,11 @@ async def _serve_coordinator(
             await run_until_first_ends(
                 wait_until_recovered(config), _log_halt(error), report_halt(config, name, str(error))
             )
+
+
+def _probe_corruption(config: ClusterConfig, credential: Credential) -> dict[str, str]:
+    replies = probe_nodes(get_corruption, config.registry_nodes, credential)
+    return {name: corruption for name, corruption in replies.items() if corruption}
 
 
 async def _log_halt(error: RegistryMismatchError) -> None:

@@ -40,6 +40,12 @@ def check_registry(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding
             f"{cluster.coordinator}, so a standby relays the calls; check the network and firewall to that host"
         )
         yield Finding(Health.WARNING, "Coordinator cut off", detail, needs_action=True)
+    for name, corruption in cluster.corrupt_registry_nodes.items():
+        detail = (
+            f"the etcd database of {name} is corrupt: {corruption}; it is replaced once every registry node runs, "
+            "and if this lasts, run `wedgeline registry dump` and restore that dump"
+        )
+        yield Finding(Health.WARNING, "Registry database corrupt", detail, needs_action=True)
     for name, is_up in cluster.registry_nodes.items():
         if name in cluster.unconfirmed_nodes:
             continue

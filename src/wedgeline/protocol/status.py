@@ -246,6 +246,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     registry_nodes: dict[str, bool]  # Whether each node's etcd member answers.
     relayed_client_count: int = 0  # Clients that reach the active coordinator only through a standby.
     silent_standbys: list[str] = []
+    corrupt_registry_nodes: dict[str, str] = {}  # What is wrong with the database of each such node's etcd member.
     unconfirmed_nodes: list[str] = []  # Not heard from since a recent outage of the registry; they may be up.
     etcd_size_bytes: int
     receivers: list[ReceiverStatus]

@@ -20,7 +20,7 @@ from wedgeline.protocol.control import Call
 from wedgeline.protocol.placement import Membership, ReceiverInfo
 from wedgeline.registry.connections import ClientConnection, TurnQueue
 from wedgeline.registry.core import TICK_INTERVAL, CloseConnection, CoordinatorCore, Phase, SendAnswer, StartRelay
-from wedgeline.registry.etcd import EtcdStore, RevisionCompactedError
+from wedgeline.registry.etcd import EtcdStore, RevisionCompactedError, TransactionRefusedError
 from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 from wedgeline.registry.relay import MAX_RELAY_HANDSHAKE_COUNT, relay_connection
 from wedgeline.registry.state import Settings
@@ -33,10 +33,14 @@ logger = logging.getLogger(__name__)
 
 STATUS_INTERVAL = 1.0
 STANDBY_SILENCE_TIMEOUT = 5.0
+CORRUPTION_PROBE_INTERVAL = 5.0
 COMPACTION_INTERVAL = 2.0  # etcd blocks writes while it compacts, for longer the more there is to discard.
 COMPACTION_KEYS_PER_SECOND = 10_000  # It also scans every live key, so with many of them the interval is longer.
 PART_TIMEOUT = 10.0
 GC_THRESHOLD = 50_000  # Allocations between two collections. With the default, full ones scan every connection often.
+
+
+CorruptionProbe = Callable[[], dict[str, str]]  # Blocks, and returns the corruption of each etcd member by node name.
 
 
 class Coordinator:
@@ -61,7 +65,7 @@ class Coordinator:
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._metrics: dict[str, MetricValue] = {}
 
-    async def serve_forever(self) -> None:
+    async def serve_forever(self, probe_corruption: CorruptionProbe) -> None:
         stop_metrics_server = start_metrics_server(self._node.bind_host, self._node.metrics_port, lambda: self._metrics)
         try:
             logger.info("started as a standby", extra={"port": self._node.port})
@@ -70,6 +74,7 @@ class Coordinator:
                 self._run_ticks(),
                 self._watch_store(),
                 self._watch_standbys(),
+                self._watch_corruption(probe_corruption),
                 self._compact_store(),
             ):
                 self._start_task(coroutine)
@@ -241,6 +246,10 @@ class Coordinator:
         except RevisionCompactedError:  # Another coordinator has reclaimed space during the load.
             self._deliver_event(self._core.abandon_load, request)
             return
+        except TransactionRefusedError as error:
+            logger.error("a batch is discarded; the state is loaded again from etcd", extra={"error": str(error)})
+            self._deliver_event(self._core.abandon_transaction, request, str(error))
+            return
         except UnavailableError as error:
             level = logging.DEBUG if isinstance(request, ReadHead) else logging.WARNING
             logger.log(level, "etcd request failed", extra={"request": type(request).__name__, "error": str(error)})
@@ -260,6 +269,12 @@ class Coordinator:
             self._core.is_quota_exceeded = self._store.is_quota_exceeded
             self._metrics = self._collect_metrics()
             await asyncio.sleep(STATUS_INTERVAL)
+
+    async def _watch_corruption(self, probe_corruption: CorruptionProbe) -> None:
+        """A standby probes too, so that its first status after a takeover is right."""
+        while True:
+            self._core.store_status.corrupt_members = await asyncio.to_thread(probe_corruption)
+            await asyncio.sleep(CORRUPTION_PROBE_INTERVAL)
 
     async def _compact_store(self) -> None:
         """A successor loads at a later revision than any that this coordinator has written, so this is always safe."""
@@ -340,8 +355,8 @@ async def report_halt(config: ClusterConfig, node_name: str, reason: str) -> Non
     await Coordinator(config, node_name).report_halt(reason)
 
 
-async def serve_coordinator(config: ClusterConfig, node_name: str) -> None:
+async def serve_coordinator(config: ClusterConfig, node_name: str, probe_corruption: CorruptionProbe) -> None:
     """Serve until cancelled. Raise `RegistryMismatchError` if the registry has lost confirmed writes."""
     gc.set_threshold(GC_THRESHOLD)
     gc.freeze()  # A full collection would otherwise scan the imported modules, which takes 40 ms.
-    await Coordinator(config, node_name).serve_forever()
+    await Coordinator(config, node_name).serve_forever(probe_corruption)

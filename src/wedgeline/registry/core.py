@@ -5,7 +5,7 @@
 
 Rules:
 - At most one transaction is in flight. It is conditional on the head that this coordinator wrote last, and after a
-  timeout the identical transaction is sent again.
+  timeout the identical transaction is sent again. A permanent refusal discards the state instead.
 - An answer that depends on state leaves only when its batch is confirmed. A deposed coordinator confirms nothing.
 - Records are served only if they match the digest in the head. Otherwise each etcd member is read in turn. If none
   matches, only a load that can name the damaged records, and skip them, is served.
@@ -30,10 +30,11 @@ from wedgeline.errors import (
     InvalidRequestError,
     ProtocolError,
     RegistryMismatchError,
+    UnavailableError,
     WedgelineError,
 )
 from wedgeline.protocol import control
-from wedgeline.protocol.codec import decode_message, encode_message, encode_value
+from wedgeline.protocol.codec import PREFIX_SIZE, decode_message, encode_message, encode_value
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.registry import election, migration, schema
@@ -359,6 +360,24 @@ class CoordinatorCore:
         """The outcome of a `ReadPage` whose revision the store no longer has."""
         if request is self._read:
             self.step_down()
+
+    def abandon_transaction(self, request: StoreRequest, reason: str) -> None:
+        """The outcome of a `Transaction` that the store refuses permanently.
+
+        Every unconfirmed call fails, because the one that caused the refusal would be repeated to each successor.
+        """
+        if self._in_flight is None or request is not self._in_flight.transaction:
+            return
+        answers = list(self._in_flight.batch.answers) if self._in_flight.batch else []
+        while self.machine and not self.machine.state.batches.is_empty:
+            answers += self.machine.state.batches.take_batch().answers
+        failure = Failure.create(
+            UnavailableError(f"the registry could not store this call or a concurrent one: {reason}")
+        )
+        for connection_id, data in answers:
+            if connection_id in self._client_ids:
+                self._answer_at_once(connection_id, control.answer_decoder.decode(data[PREFIX_SIZE:]).call_id, failure)
+        self.step_down()
 
     def _start_read(self, request: ReadHead | ReadPage) -> None:
         self._read = request

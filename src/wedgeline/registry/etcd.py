@@ -19,7 +19,7 @@ import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
-from wedgeline.errors import ConfigurationError, UnavailableError
+from wedgeline.errors import ConfigurationError, InvalidRequestError, UnavailableError
 from wedgeline.registry.etcd_space import MemberSpace, SpaceReport
 from wedgeline.registry.schema import HEAD_KEY, is_corrupt
 from wedgeline.registry.store import HeadValue, Page, ReadPage, Transaction
@@ -53,6 +53,10 @@ class RevisionCompactedError(UnavailableError):
     """The revision is no longer stored, so a repeat would fail too."""
 
 
+class TransactionRefusedError(InvalidRequestError):
+    """etcd refuses the transaction itself, for example for its size, so a repeat would fail too."""
+
+
 _ERROR_TYPES = {
     "etcdserver: mvcc: database space exceeded": QuotaExceededError,
     "etcdserver: mvcc: required revision has been compacted": RevisionCompactedError,
@@ -61,6 +65,11 @@ _ERROR_TYPES = {
 
 def compute_prefix_end(prefix: bytes) -> bytes:
     return prefix[:-1] + bytes([prefix[-1] + 1])
+
+
+def _is_permanent_refusal(error: Any) -> bool:
+    """gRPC refuses a message far above etcd's size limit before etcd sees it."""
+    return error.code() == grpc.StatusCode.INVALID_ARGUMENT or "received message larger than max" in error.details()
 
 
 def _has_corrupt_head(response: Any) -> bool:
@@ -224,6 +233,8 @@ class EtcdStore:
                         error = f"{self._members[member_index].name}: {rpc_error.details()}"
                         if error_type := _ERROR_TYPES.get(rpc_error.details()):
                             raise error_type(error) from None
+                        if method_name == "Txn" and request.compare and _is_permanent_refusal(rpc_error):
+                            raise TransactionRefusedError(f"etcd refused a transaction: {error}") from None
                     else:
                         if method_name == "Txn" and _has_corrupt_head(response):
                             error = f"{self._members[member_index].name}: its database has a corrupt head"

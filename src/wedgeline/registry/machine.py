@@ -58,6 +58,9 @@ OUTAGE_RECONNECT_GRACE = 5.0  # After an outage, clients are still looking for t
 MAX_EPOCH_COUNT = 1000  # Epoch records that are kept. A position in an older epoch is accepted without a check.
 MAX_PARKED_CALL_COUNT = 4096  # For one client.
 MAX_HELD_ANSWER_SIZE = 64 << 20  # Bytes of unconfirmed answers for one connection.
+# A claim costs CLAIM_BASE_COST plus one for each undrained run. Parked claims past the limit wait for the next timers.
+CLAIM_BASE_COST = 20
+CLAIM_COST_LIMIT = 5000
 
 Handler = Callable[[PendingCall, Any], control.Reply | Topic]
 # These change no durable state, so an exception in one fails only that call. Clients poll them.
@@ -106,6 +109,7 @@ class StateMachine:
         self._client_ids: dict[int, str] = {}  # By connection id.
         self._grace_periods: dict[str, GracePeriod] = {}  # Of disconnected clients.
         self._proof_cache = (Position(), b"")
+        self._claim_cost = 0  # Of the parked claims that were answered since the last `run_timers` began.
         self._shared_position = Position()
         self._shared_outcomes: dict[control.Request, control.Reply] = {}
         self.held_answer_sizes: dict[int, int] = {}  # By connection id.
@@ -364,7 +368,7 @@ class StateMachine:
         self._observer.start_recovery()
 
     def run_timers(self) -> None:
-        state = self.state
+        state, self._claim_cost = self.state, 0
         for name, task in self._timer_tasks.items():
             self._timer_failures.run_task(name, task, state.clock.monotonic)
         if not self._quota.is_full:
@@ -375,7 +379,7 @@ class StateMachine:
         )
         self._run_notified_calls()
         for call in state.parked.list_expired_calls(state.clock.monotonic):
-            self._run_handler(call)
+            self._run_parked_call(call)
 
     def _expire_clients(self) -> None:
         for client_id, period in list(self._grace_periods.items()):
@@ -427,14 +431,23 @@ class StateMachine:
                     self._run_claims(topic)
                 else:
                     for call in list(parked.by_topic.get(topic, ())):
-                        self._run_handler(call)
+                        self._run_parked_call(call)
 
     def _run_claims(self, topic: Topic) -> None:
         while calls := self.state.parked.by_topic.get(topic):
             call = next(iter(calls))
-            self._run_handler(call)
+            self._run_parked_call(call)
             if call.topic == topic:
-                return  # The claims behind it would find no wedge either.
+                return  # The claims behind it would find no wedge either, or exceed CLAIM_COST_LIMIT.
+
+    def _run_parked_call(self, call: PendingCall) -> None:
+        """Leave a claim parked past `CLAIM_COST_LIMIT`, so that a burst of them delays no heartbeat."""
+        if not isinstance(call.request, control.ClaimWedge):
+            self._run_handler(call)
+        elif self._claim_cost < CLAIM_COST_LIMIT:
+            self._run_handler(call)
+            if call.topic is None:
+                self._claim_cost += CLAIM_BASE_COST + len(self.state.list_undrained_runs(call.request.processor))
 
     def _run_handler(self, call: PendingCall) -> None:
         parked = self.state.parked

@@ -52,6 +52,7 @@ class StoreStatus:
     """What the coordinator last saw of etcd, the standbys and its own timers. It outlives a takeover."""
 
     members: dict[str, bool] = field(default_factory=dict)
+    corrupt_members: dict[str, str] = field(default_factory=dict)  # What each launch guard has found, by node name.
     size_bytes: int = 0
     silent_standbys: list[str] = field(default_factory=list)
     relayed_client_count: int = 0  # Clients that reach this coordinator only through a standby.

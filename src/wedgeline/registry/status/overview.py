@@ -78,6 +78,7 @@ class Overview:
             registry_nodes=self._observer.get_registry_members(),
             relayed_client_count=self._store_status.relayed_client_count,
             silent_standbys=self._store_status.silent_standbys,
+            corrupt_registry_nodes=self._store_status.corrupt_members,
             unconfirmed_nodes=self._observer.list_unconfirmed_nodes(),
             etcd_size_bytes=self._store_status.size_bytes,
             receivers=[self._describe_receiver(receiver) for receiver in locations.receivers.values()],
