@@ -151,7 +151,7 @@ class FrameSetRecord(Record):
     expects_partitions: bool = False  # The sender of one partition gave the frame count before the others had closed.
     is_frame_count_uncertain: bool = False  # Acknowledged frames past it may have been lost before their report.
     abandoned_epoch: int = 0  # The recovery epoch whose forgotten frames a forced finish has stopped waiting for.
-    lost_session_ids: list[int] = []  # Their senders were presumed dead when `frame_count` was fixed.
+    lost_session_ids: list[int] = []  # Their senders' buffers were unknown when `frame_count` was fixed.
 
 
 class ArchiveRecord(Record):
@@ -308,6 +308,7 @@ class SessionRecord(Record):
     is_abandoned: bool = False  # A forced finish has stopped the wait for its unreachable frames.
     is_presumed_dead: bool = False  # `sender_state` became UNKNOWN by a timeout, without a close of its connection.
     is_exclusion_pending: bool = False  # Its sender closed after the finish, and its unsent frames await exclusion.
+    may_end_when_idle: bool = False  # It was reopened after the finish, so a final report alone is not a close.
 
 
 class RunRecord(Record):

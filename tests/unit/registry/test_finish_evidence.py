@@ -357,6 +357,62 @@ def test_exclusion_after_a_close_survives_a_takeover_during_sealing(harness, adm
     assert [(gap.first_frame, gap.last_frame) for gap in admin.get_status(run).excluded_frames] == [(3, 3)]
 
 
+def test_repeated_finish_excludes_nothing_of_an_idle_sender(harness, admin):
+    run = admin.create_run(on_gap="exclude", expected_frame_count=20)
+    sender, session_id = start_sender(harness, run, range(5), 5)
+    finish_during_send(harness, admin, run, sender, session_id)
+    session_id = sender.wait_for_reply(format_reopen(sender, run, session_id)).session_id
+    sender.report_frames(session_id, is_final=True)
+    harness.restart_coordinator()
+    admin.finish_run(run)
+    assert admin.get_status(run).excluded_frame_count == 0
+    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
+    harness.wait_until(lambda: admin.get_status(run).excluded_frame_count == 15)
+
+
+@pytest.mark.parametrize("ending", ["resumes", "force"])
+def test_given_frame_count_waits_for_a_paused_sender(harness, admin, run, ending):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    finish = admin.send(control.FinishRun(run.run_id, 10))
+    harness.advance_time(30)
+    assert finish.reply is None
+    if ending == "force":
+        admin.finish_run(run, 10, force=True)
+        harness.wait_until(lambda: finish.reply)
+    sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=25))
+    harness.wait_until(lambda: finish.reply)
+    if ending == "force":
+        assert admin.get_status(run).is_frame_count_uncertain
+    else:
+        with pytest.raises(InvalidRequestError, match="frame 24 in its buffer"):
+            finish.get_reply()
+
+
+def test_count_is_uncertain_if_a_sender_that_the_finish_did_not_ask_has_higher_frames(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    harness.advance_time(15)
+    with pytest.raises(SessionSealedError):
+        sender.report_frames(session_id, frame_extent=10)
+    admin.finish_run(run, 10)
+    sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=25))
+    assert admin.get_status(run).is_frame_count_uncertain
+
+
+@pytest.mark.parametrize("cause", ["takeover", "pause", "exit"])
+@pytest.mark.parametrize("number", [5, 10])
+def test_replaced_sender_keeps_the_count_uncertain(harness, admin, run, cause, number):
+    sender, session_id = start_sender(harness, run, [0, 9], 10)
+    if cause != "pause":
+        lose_sender_connection(harness, sender, cause)
+    harness.advance_time(25)
+    successor, successor_id = start_sender(harness, run, [number], number + 1)
+    successor.report_frames(successor_id, is_final=True)
+    admin.finish_run(run)
+    assert admin.get_status(run).is_frame_count_uncertain == (cause != "exit" and number == 5)
+    sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=25))
+    assert admin.get_status(run).is_frame_count_uncertain
+
+
 def lose_sender_connection(harness, sender, cause):
     if cause == "takeover":
         harness.restart_coordinator()

@@ -26,13 +26,39 @@ def is_partitioned(frame_set: FrameSet) -> bool:
 
 
 def is_sender_closed(record: SessionRecord) -> bool:
-    return record.state == SessionState.ENDED or record.has_final_report or record.sender_state == SenderState.CLOSED
+    has_final_report = record.state == SessionState.ENDED or record.has_final_report
+    return (has_final_report and not record.may_end_when_idle) or record.sender_state == SenderState.CLOSED
 
 
 def list_lost_sessions(frame_set: FrameSet) -> list[SessionRecord]:
     """Return the latest sessions that were sealed, and whose sender has neither closed nor shown that it is alive."""
     records = (record for record in list_latest_sessions(frame_set) if not is_sender_closed(record))
     return [each for each in records if each.state == SessionState.SEALED and each.sender_state == SenderState.UNKNOWN]
+
+
+def list_unconfirmed_session_ids(frame_set: FrameSet) -> list[int]:
+    """Return the sessions whose senders have not closed, and were given up or replaced."""
+    latest_ids = {record.session_id for record in list_latest_sessions(frame_set)}
+    return [
+        session_id
+        for session_id, record in frame_set.sessions.items()
+        if not is_sender_closed(record) and (record.sender_state == SenderState.UNKNOWN or session_id not in latest_ids)
+    ]
+
+
+def has_presumed_dead_sender(frame_set: FrameSet) -> bool:
+    """Whether only a timeout has given up a sender, and no later one in its partition has accepted a higher frame."""
+    records = frame_set.sessions.values()
+    return any(
+        not any(
+            other.session_id > record.session_id
+            and other.frame_extent > record.frame_extent
+            and other.partition.overlaps(record.partition)
+            for other in records
+        )
+        for record in records
+        if record.is_presumed_dead and record.sender_state == SenderState.UNKNOWN and not is_sender_closed(record)
+    )
 
 
 def select_closed_partitions(frame_set: FrameSet, numbers: BitMap, first_session_id: int = 0) -> BitMap:

@@ -281,6 +281,7 @@ class Sessions:
         record = SessionRecord(
             frame_set.frame_set_id, state.allocate_id(), call.client_id, request.request_key, request.partition
         )
+        record.may_end_when_idle = request.previous_session_id is not None and frame_set.record.frame_count is not None
         if previous and previous.uncertain_extent is not None:  # The sender is alive, and reports what it has lost.
             previous.uncertain_extent = None
             state.batches.put_record(previous)
@@ -288,7 +289,11 @@ class Sessions:
         if request.previous_session_id is not None:
             self._update_sender(record, SenderState.ACTIVE, request.frame_extent)
         for other in list(frame_set.awaited_sessions.values()):
-            if other.partition.overlaps(record.partition):
+            if not other.partition.overlaps(record.partition):
+                continue
+            if other.client_id != call.client_id and self.is_silent(other):
+                self._expire_sender(other)
+            else:
                 self._update_sender(other, SenderState.IDLE)
         state.batches.put_record(record)
         state.notify_frame_set_waiters(frame_set)

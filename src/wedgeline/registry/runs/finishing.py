@@ -6,7 +6,8 @@ Rules:
   listed by a receiver. It covers those frames. One that lacks two readable copies stays pending.
 - An open session is sealed only after a report that was built after the request, which names the highest frame in
   its sender's buffer. The frame count covers that frame, and the sender saves it in a new session.
-- A derived frame count needs such a report from each awaited sender, however long that sender is paused.
+- A derived frame count needs such a report from each awaited sender, however long that sender is paused. A given
+  count needs it from each that has fallen silent.
 - No timeout ends a wait for frames that may exist. `force` does, and the count then covers those that are known.
 - A finish never interrupts the sender of a partition, because each sender may request it when its own share is done.
   The request is stored, and takes effect when the last of them has closed. If the frame count has to be derived, it
@@ -17,7 +18,7 @@ Rules:
 - A derived frame count is *uncertain* if a sender died while two failure domains may have lost its unreported frames,
   if only a timeout says that it died, or if the caller states `may_lack_last_frames`. Nothing can show that such
   frames existed, so status says so until a caller confirms the count. Any count becomes uncertain if a sender that
-  was given up returns with higher frames.
+  was given up, replaced or not asked returns with higher frames.
 """
 
 from collections.abc import Iterable
@@ -35,7 +36,7 @@ from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.exclusion import Excluder
-from wedgeline.registry.schema import PendingFinish, SenderState, SessionRecord, SessionState
+from wedgeline.registry.schema import PendingFinish, SessionRecord, SessionState
 from wedgeline.registry.state import State
 
 
@@ -95,7 +96,7 @@ class Finisher:
             record.finish_reason = reason
             self._state.batches.put_record(record)
             self._examined_versions[frame_set.frame_set_id] = -1
-        elif finish.frame_count is None and request_reports(call, frame_set, frame_set.awaited_sessions.values()):
+        elif request_reports(call, frame_set, self._list_blocking_sessions(frame_set, finish)):
             return Topic(TopicKind.REPORT, frame_set.frame_set_id)
         elif self._sessions.awaits_adoption(frame_set):
             return Topic(TopicKind.SESSION, frame_set.frame_set_id)
@@ -107,8 +108,14 @@ class Finisher:
         else:
             is_repeated = record.pending_finish is not None and record.pending_finish.frame_count is None
             is_abandoning = is_repeated or self._abandons_partitions(call, frame_set, request)
-            self._fix_frame_count(frame_set, finish, reason, is_abandoning)
+            late_sessions = request_reports(call, frame_set, frame_set.awaited_sessions.values())
+            self._fix_frame_count(frame_set, finish, reason, is_abandoning, late_sessions)
         return self._await_abandonment(frame_set, request)
+
+    def _list_blocking_sessions(self, frame_set: FrameSet, finish: PendingFinish) -> list[SessionRecord]:
+        """Return the awaited sessions whose senders must report before `finish` takes effect."""
+        records = frame_set.awaited_sessions.values()
+        return [record for record in records if finish.frame_count is None or self._sessions.is_silent(record)]
 
     @staticmethod
     def _await_abandonment(frame_set: FrameSet, request: control.FinishRun) -> control.Reply | Topic:
@@ -194,7 +201,7 @@ class Finisher:
         """Exclude what a finish would have excluded, had the sender of `session_id` closed before it."""
         record = self._sessions.records.get(session_id)
         if record and self._state.frame_sets[record.frame_set_id].record.frame_count is not None:
-            record.is_exclusion_pending = True
+            record.is_exclusion_pending, record.may_end_when_idle = True, False
             self._state.batches.put_record(record)
             self._closed_session_ids.add(session_id)
             self._exclude_after_close(session_id)
@@ -218,16 +225,17 @@ class Finisher:
         self._closed_session_ids.remove(session_id)
 
     def _fix_frame_count(
-        self, frame_set: FrameSet, finish: PendingFinish, reason: str | None, abandons_partitions: bool
+        self,
+        frame_set: FrameSet,
+        finish: PendingFinish,
+        reason: str | None,
+        abandons_partitions: bool,
+        late_sessions: Iterable[SessionRecord],
     ) -> None:
+        """`late_sessions` are the awaited ones without a report that was built after the request."""
         record = frame_set.record
         stored_frames = self._find_stored_frames(frame_set)
         stored_extent = stored_frames.max() + 1 if stored_frames else 0
-        lost_sessions = [
-            session
-            for session in partitions.list_latest_sessions(frame_set)
-            if session.sender_state == SenderState.UNKNOWN and not partitions.is_sender_closed(session)
-        ]
         accepted_extent = max(
             frame_set.extent, stored_extent, record.sender_extent, get_sender_extent(frame_set.sessions.values())
         )
@@ -240,7 +248,7 @@ class Finisher:
             has_expected_count = expected_count is not None and frame_count >= expected_count
             may_lack_last_frames = (
                 finish.may_lack_last_frames
-                or any(session.is_presumed_dead for session in lost_sessions)
+                or partitions.has_presumed_dead_sender(frame_set)
                 or partitions.may_have_lost_last_frames(frame_set)
                 or (record.abandoned_epoch > 0 and self._sessions.has_two_absent_domains())
             )
@@ -249,7 +257,8 @@ class Finisher:
         has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
         record.expects_partitions = has_unclosed_partition and not abandons_partitions
         record.frame_count = frame_count
-        record.lost_session_ids = [session.session_id for session in lost_sessions]
+        record.lost_session_ids = partitions.list_unconfirmed_session_ids(frame_set)
+        record.lost_session_ids += [session.session_id for session in late_sessions]
         record.finish_reason = reason
         record.pending_finish = None
         self._state.batches.put_record(record)
@@ -277,10 +286,11 @@ class Finisher:
             elif (
                 self._sealer.has_unlisted_frames(frame_set)
                 or self._sessions.awaits_adoption(frame_set)
-                or (frame_set.awaited_sessions and finish.frame_count is None)
+                or self._list_blocking_sessions(frame_set, finish)
             ):
                 continue
             elif frame_set.version != version:
                 self._examined_versions[frame_set_id] = frame_set.version
                 if not awaits_partitions(frame_set, finish):
-                    self._fix_frame_count(frame_set, finish, frame_set.record.finish_reason, finish.stopped_early)
+                    reason, late_sessions = frame_set.record.finish_reason, frame_set.awaited_sessions.values()
+                    self._fix_frame_count(frame_set, finish, reason, finish.stopped_early, late_sessions)
