@@ -58,7 +58,10 @@ def test_frame_count_that_excludes_a_buffered_frame_is_refused_and_seals_nothing
     with pytest.raises(InvalidRequestError, match="frame 7 in its buffer"):
         finish.get_reply()
     sender.report_frames(session_id, failures=[control.FailedFrames(BitMap([5, 6, 7]).serialize(), "refused")])
-    assert admin.finish_run(run, 5) == control.Done()
+    finish = admin.send(control.FinishRun(run.run_id, 5))
+    sender.confirm_reports(session_id)
+    harness.wait_until(lambda: finish.reply)
+    assert finish.get_reply() == control.Done()
 
 
 @pytest.mark.parametrize("frame_count", [None, 3, 6])
@@ -103,8 +106,13 @@ def test_derived_frame_count_waits_for_a_sealed_partition(harness, admin, run, e
     assert admin.get_status(run).frame_count == 1
 
 
-def test_open_partitions_do_not_delay_a_finish_whose_frames_are_all_saved(admin, run):
-    for index in range(2):
-        admin.report_frames(admin.open_session(run, Partition(index, 2)), [index])
-    admin.finish_run(run, 2)
+def test_open_partitions_do_not_delay_a_finish_whose_frames_are_all_saved(harness, admin, run):
+    session_ids = [admin.open_session(run, Partition(index, 2)) for index in range(2)]
+    for index, session_id in enumerate(session_ids):
+        admin.report_frames(session_id, [index])
+    finish = admin.send(control.FinishRun(run.run_id, 2))
+    admin.get_status(run)  # Its answer gives the reports a position after the request.
+    for session_id in session_ids:
+        admin.report_frames(session_id)
+    harness.wait_until(lambda: finish.reply)
     assert admin.get_status(run).is_finished

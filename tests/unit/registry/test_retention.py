@@ -277,7 +277,7 @@ def test_repeat_in_the_session_that_stored_the_frame_is_a_new_record(harness, ad
     }[ending]()
     assert list_held_frames(harness) == [3], "an acknowledged repeat was dropped"
     assert get_counts(admin, run)[1:] == (9, 8 if keeps_only_hits else 0)
-    admin.finish_run(run, 10)
+    admin.finish_run(run, 10, force=ending == "silence")
     overfill_receivers(harness)
     assert archiver.complete_jobs() == [[3]]
     assert list_held_frames(harness) == []
