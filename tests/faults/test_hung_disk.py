@@ -113,6 +113,9 @@ def test_other_disk_serves_reads_while_a_hung_read_holds_the_oversize_buffer(cre
             wait_until(lambda: "has not responded" in " ".join(client.get_status().problems))
             (frame,) = run.iter_frames(range(healthy_number, healthy_number + 1), timeout=60)
             assert frame.payload == payloads[healthy_number]
+            wait_until(lambda: run.get_status().lost_frame_count)
+            assert client.get_status().health == "critical"
         finally:
             flag_path.unlink()
         assert [frame.payload for frame in hung_read.result()] == [payloads[hung_number]]
+        wait_until(lambda: not run.get_status().lost_frame_count)

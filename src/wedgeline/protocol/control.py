@@ -938,6 +938,7 @@ class SyncReceiver(Message, frozen=True):
     archive: ArchiveRegistration | None = None  # The last one in a directive.
     retired_names: list[str] = []  # Of all its directives. A restored registry retires them again.
     has_hung_disk: bool = False
+    has_hung_reads: bool = False  # A read of that disk hangs. A frozen file system blocks only writes.
 
 
 class Copy(Message, frozen=True):

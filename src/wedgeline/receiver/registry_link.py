@@ -107,6 +107,7 @@ class RegistryLink:
                 archive=context.store.archive,
                 retired_names=context.store.retired_names,
                 has_hung_disk=context.store.has_hung_disk,
+                has_hung_reads=context.store.has_hung_reads,
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving

@@ -144,6 +144,10 @@ class Store:
         return any(directory.is_hung for directory in self._directories)
 
     @property
+    def has_hung_reads(self) -> bool:
+        return any(directory.read_watchdog.is_expired for directory in self._directories)
+
+    @property
     def corrupt_record_count(self) -> int:
         """Records that failed a read since the store was opened."""
         return self._catalog.corrupt_record_count

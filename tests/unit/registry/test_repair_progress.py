@@ -36,6 +36,24 @@ def test_copies_on_a_hung_disk_are_sources_and_not_replicas(harness, admin, run)
     harness.wait_until(lambda: len(harness.list_holders(series, 9)) == 2)
 
 
+@pytest.mark.parametrize("has_hung_reads", [False, True])
+def test_last_copy_is_unreachable_while_reads_hang_and_its_loss_is_not_final(harness, admin, run, has_hung_reads):
+    series = Series(run.frame_set_id, admin.save_frames(run, range(10)))
+    fields = {"has_hung_disk": True, "has_hung_reads": has_hung_reads}
+    override_messages(harness.receivers[0], lambda: fields)
+    harness.receivers[2].accepts_repair = False
+    admin.call(control.DrainReceiver("receiver-1", is_dead=True))
+    harness.advance_time(2)
+    lost_count = 10 if has_hung_reads else 0
+    assert (admin.get_status(run).lost_frame_count, count_single_copies(admin)) == (lost_count, 10 - lost_count)
+    assert admin.call(control.GetLostRecords(run.run_id)).is_final != has_hung_reads
+    harness.receivers[2].accepts_repair = True  # The receiver's other disks are still sources.
+    harness.wait_until(lambda: 2 in harness.list_holders(series, 9) and count_single_copies(admin) == 10)
+    fields.clear()
+    harness.wait_until(lambda: count_single_copies(admin) == 0)
+    assert admin.get_status(run).lost_frame_count == 0
+
+
 def test_tasks_that_never_end_go_to_another_target():
     harness = Harness(domains="abcd")
     admin = harness.create_client()

@@ -113,7 +113,9 @@ class Sealer:
                 bitmaps.add_numbers(restorable, series, locations.find_repeated_frames(series))
                 if series.collection_id in lost_frames and series.origin not in open_session_ids:
                     # An unreadable copy restores nothing, and must not hold up the release of its wedge.
-                    receivers = [receiver for receiver in locations.receivers.values() if receiver.is_up]
+                    receivers = [
+                        each for each in locations.receivers.values() if each.is_up and not each.has_hung_reads
+                    ]
                     frames = find_copies(series, numbers & lost_frames[series.collection_id], receivers, 1)[0]
                     bitmaps.add_numbers(restorable, series, frames)
         if self._state.clock.service >= self._comparison_time:

@@ -64,6 +64,7 @@ class Receiver:
     drain_position: Position = field(default_factory=Position)
     health: ReceiverHealth | None = None
     has_hung_disk: bool = False  # Its copies may never be readable again, so they are sources and not replicas.
+    has_hung_reads: bool = False  # None of its copies is known to be readable: inventories do not name disks.
     write_rate: RateMeter = field(default_factory=RateMeter)
 
     def select_stored(self, series: Series, numbers: BitMap) -> BitMap:
@@ -360,7 +361,7 @@ class Locations(ReplicaPolicy):
 
     def _assess_records(self, series: Series, numbers: BitMap, holders: list[Receiver]) -> tuple[BitMap, ...]:
         """Return the members of each of `assessments` among the required `numbers`."""
-        readable = [receiver for receiver in holders if receiver.is_readable]
+        readable = [receiver for receiver in holders if receiver.is_readable and not receiver.has_hung_reads]
         replicas = [receiver for receiver in holders if receiver.counts_as_replica]
         writable = [receiver for receiver in holders if receiver.is_writable]
         once, twice = find_copies(series, numbers, readable)
@@ -396,7 +397,8 @@ class Locations(ReplicaPolicy):
     @property
     def is_loss_final(self) -> bool:
         """Whether no receiver can return with a copy of a lost record."""
-        return not self.list_absent_receivers()
+        has_hung_reads = any(receiver.is_readable and receiver.has_hung_reads for receiver in self.receivers.values())
+        return not (has_hung_reads or self.list_absent_receivers())
 
     @property
     def may_abandon_parts(self) -> bool:

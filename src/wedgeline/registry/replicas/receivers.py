@@ -120,6 +120,9 @@ class Receivers:
             receiver.has_hung_disk = request.has_hung_disk
             self._locations.mark_receiver_dirty(receiver)
             self._reconciler.cancel_tasks(receiver)
+        if receiver.has_hung_reads != request.has_hung_reads:
+            receiver.has_hung_reads = request.has_hung_reads
+            self._locations.mark_receiver_dirty(receiver)
         receiver.connection_id, receiver.client_id = call.connection_id, call.client_id
         if receiver.is_awaited:
             receiver.deadline = max(receiver.deadline, self._state.clock.service + RECEIVER_SILENCE_TIMEOUT)
