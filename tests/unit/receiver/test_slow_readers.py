@@ -29,6 +29,7 @@ def start_reply(tmp_path):
             store.write_records(FRAMES, {number: payload})
         cache, pool = RecentEntries(BufferPool(1 << 20)), BufferPool(1 << 20)
         context = SimpleNamespace(store=store, cache=cache, read_pool=pool, add_total=lambda *_: None)
+        context.watch_disk_read = contextlib.nullcontext
 
         def start_reply():
             server, reader = (Connection(stack.enter_context(end)) for end in socket.socketpair())
