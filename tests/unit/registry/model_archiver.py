@@ -25,7 +25,7 @@ class ModelArchiver:
         """`files` is what this host has at `path`. The default is one file system for each path."""
         self.files = files or harness.archives.setdefault(path, ModelFiles(path.decode()))
         self.client = harness.create_client()
-        self.settings = self.client.call(
+        self.settings = self.client.wait_for_reply(
             control.OpenArchive(control.HostPath("host", path), self.files.marker_id, keeps_only_hits, may_release)
         )
         self.run_job_count = 0

@@ -372,3 +372,48 @@ def test_deletion_waits_for_adoption_and_a_deleted_run_is_not_adopted(harness, a
     assert not admin.get_status(run).awaits_adoption
     assert [info.name for info in admin.call(control.ListRuns()).runs] == ["kept"]
     assert delete_run(admin, run) == control.Done()
+
+
+@pytest.mark.parametrize("stage", ["archive is not in the dump", "before the scan", "after the scan"])
+def test_archive_is_not_changed_until_it_is_adopted(harness, admin, stage):
+    run = admin.create_run("forgotten", processor=None)
+    if stage != "archive is not in the dump":
+        ModelArchiver(harness).client.disconnect()
+    dump = dict(harness.store.values)
+    admin.save_frames(run, range(20))
+    release_frames(harness).client.disconnect()
+    list_held_frames(harness)
+    restore_registry(harness, dump)
+    if stage == "after the scan":
+        archiver = ModelArchiver(harness)
+        archiver.commit_job(archiver.claim_job())
+        archiver.client.disconnect()
+    with pytest.raises(PreconditionError, match="/archive may hold frames"):
+        ModelArchiver(harness, path=b"/other")
+    complete_all_jobs(harness, archiver := ModelArchiver(harness))
+    archiver.client.disconnect()
+    complete_all_jobs(harness, ModelArchiver(harness, path=b"/other"))
+    assert read_rows(admin, run) == create_rows(range(20))
+
+
+def test_archive_that_awaits_adoption_is_changed_after_it_is_forgotten(harness, admin):
+    create_finished_run(admin)
+    release_frames(harness).client.disconnect()
+    restore_registry(harness, dict(harness.store.values))
+    admin.call(control.ForgetArchive(ARCHIVE_PATH))
+    assert ModelArchiver(harness, path=b"/other").settings.options.marker_id == "/other"
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("path", [b"/archive", b"/other"])
+def test_restored_registry_accepts_an_archive_that_replaced_that_of_the_dump(harness, admin, path, is_running):
+    ModelArchiver(harness).client.disconnect()
+    dump = dict(harness.store.values)
+    admin.call(control.ForgetArchive(ARCHIVE_PATH))
+    run, files = create_finished_run(admin), ModelFiles("new disk")
+    overfill_receivers(harness)
+    complete_all_jobs(harness, archiver := ModelArchiver(harness, path=path, files=files))
+    assert list_held_frames(harness) == []
+    restore_registry(harness, dump)
+    complete_all_jobs(harness, archiver if is_running else ModelArchiver(harness, path=path, files=files))
+    assert read_rows(admin, run) == create_rows(range(20))

@@ -59,11 +59,9 @@ class Destinations:
         self._save_record(replace(archive, paths=paths, is_present=True, is_forgotten=False, position=position))
         state.changed_run_ids.update(state.runs)
 
-    def forget_archive(self, path: control.HostPath) -> None:
+    def forget_archive(self, path: control.HostPath, position: Position) -> None:
         if archive := self.find_archive(path):
-            self._save_record(
-                replace(archive, is_present=False, is_forgotten=True, position=self._state.batches.position)
-            )
+            self._save_record(replace(archive, is_present=False, is_forgotten=True, position=position))
         elif present := self._state.copies.archive:
             raise InvalidRequestError(f"the archive is {present.paths[0].format_path()}; name that directory")
 

@@ -39,7 +39,7 @@ from wedgeline.registry.archive.planning import SCAN_KEY, JobKey, Planner
 from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.frame_sets.conflicts import adopt_archived_versions
 from wedgeline.registry.model.packed_parts import PartMissError
-from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.policy import Retention
 from wedgeline.registry.state import State
 
@@ -80,6 +80,11 @@ def _is_replaced(options: control.OpenArchive, registered: control.OpenArchive) 
     return bool(options.marker_inode and registered.marker_inode) and _is_copy(options, registered)
 
 
+def _validate_registration_size(options: control.OpenArchive) -> None:
+    size = len(msgspec.json.encode(options))
+    validate_range("the encoded size of the archive's path and mount point", size, 0, MAX_REGISTRATION_SIZE)
+
+
 class ArchiveScheduler:
     def __init__(self, state: State, destinations: Destinations, retention: Retention) -> None:
         self._state = state
@@ -97,15 +102,40 @@ class ArchiveScheduler:
     # Destinations
 
     def open_archive(self, _: PendingCall, request: control.OpenArchive) -> control.Reply:
-        size = len(msgspec.json.encode(request))
-        validate_range("the encoded size of the archive's path and mount point", size, 0, MAX_REGISTRATION_SIZE)
+        _validate_registration_size(request)
+        self._require_stored_registrations()
+        self._require_adoption(request)
         return self._register_archive(request, self._state.batches.position)
+
+    def _require_stored_registrations(self) -> None:
+        """After a recovery, a new registration would supersede the forgotten one that receivers have yet to report."""
+        state, recovery_epoch = self._state, self._state.head.recovery_epoch
+        is_current = any(archive.position.epoch >= recovery_epoch for archive in state.copies.archives.values())
+        if recovery_epoch and not is_current and not state.locations.has_all_inventories():
+            raise NotReadyError(INVENTORY_TOPIC)
+
+    def _require_adoption(self, request: control.OpenArchive) -> None:
+        """Refuse a change of the archive until it is adopted, because adoption reads only the present one."""
+        state, present = self._state, self._state.copies.archive
+        if present is None or self._destinations.find_archive(request.directory, request.marker_id) is present:
+            return
+        frame_sets = (frame_set for frame_set in state.frame_sets.values() if frame_set.run_ids)
+        if present.scanned_epoch < state.head.recovery_epoch or any(map(state.awaits_adoption, frame_sets)):
+            raise PreconditionError(
+                f"the registry was restored, and the archive {present.paths[0].format_path()} may hold frames and runs "
+                "that it has forgotten; first run an archiver there until no run has `awaits_adoption`, or, if that "
+                "archive is gone for good, give them up with `wedgeline archive DIR --forget`"
+            )
 
     def restore_registration(self, registration: control.ArchiveRegistration) -> None:
         """Repeat a registration that a receiver has stored, if a recovery has forgotten it and no archiver runs."""
         is_forgotten = all(archive.position < registration.position for archive in self._state.copies.archives.values())
         if is_forgotten and not self._list_archivers():
-            self._register_archive(registration.options, registration.position)
+            options = registration.options
+            known = self._destinations.find_archive(options.directory)
+            if known and known.marker_id not in ("", options.marker_id):  # The recovery has also undone a `--forget`.
+                self._destinations.forget_archive(options.directory, registration.position)
+            self._register_archive(options, registration.position)
             self._state.batches.end_group()
 
     def _register_archive(self, request: control.OpenArchive, position: Position) -> control.Reply:
@@ -141,7 +171,7 @@ class ArchiveScheduler:
         if (present := self._state.copies.archive) and present.has_path(request.directory):
             self._require_no_archiver()
             self._retention.cancel_discards()
-        self._destinations.forget_archive(request.directory)
+        self._destinations.forget_archive(request.directory, self._state.batches.position)
         return control.Done()
 
     def _list_archivers(self) -> list[control.OpenArchive]:
@@ -175,7 +205,7 @@ class ArchiveScheduler:
         settings, clock = request.settings, self._state.clock
         slot = Slot(None, clock.service + ARCHIVE_LEASE_DURATION)
         if isinstance(settings, control.ArchiveSettings):
-            archive, slot.options = self._get_archive(call, settings), settings.options
+            archive, slot.options = self._get_archive(settings), settings.options
             self._marker_conflicts.pop(call.client_id, None)
             if request.marker_conflict:
                 self._marker_conflicts[call.client_id] = MarkerConflict(request.marker_conflict, slot.deadline)
@@ -214,7 +244,7 @@ class ArchiveScheduler:
             self._progress_time = clock.service
         return topic if clock.monotonic < call.deadline else control.Done()
 
-    def _get_archive(self, call: PendingCall, settings: control.ArchiveSettings) -> schema.ArchiveRecord:
+    def _get_archive(self, settings: control.ArchiveSettings) -> schema.ArchiveRecord:
         def find_match() -> schema.ArchiveRecord | None:
             archive, terms = self._state.copies.archive, (settings.options.marker_id, settings.options.keeps_only_hits)
             registration = self._state.copies.get_registration()
@@ -224,7 +254,9 @@ class ArchiveScheduler:
 
         is_registered = (archive := find_match()) and archive.has_path(settings.options.directory)
         if not is_registered and settings.epoch < self._state.head.recovery_epoch:
-            self.open_archive(call, settings.options)  # The registry has forgotten that request.
+            self._require_stored_registrations()
+            _validate_registration_size(settings.options)
+            self._register_archive(settings.options, self._state.batches.position)  # The registry has forgotten it.
         if not (archive := find_match()):
             raise PreconditionError("another `wedgeline archive` command has changed the directory or --keep")
         return archive
