@@ -9,6 +9,7 @@ import wedgeline
 from tests.compatibility import archived_run, linked_runs
 from tests.compatibility.linked_runs import FIRST_VALUES, FRAME_COUNT
 from tests.support import run_cli
+from wedgeline.formats.wedge_file import FileOrigin, write_wedge_file
 
 
 @pytest.fixture
@@ -80,3 +81,54 @@ def test_import_names_each_absent_or_changed_file(cluster, export_directory):
     assert "without attachment mask, frames 6-8 of the master file;" in get_error("first")
     (export_directory / "run_master.h5").unlink()
     assert "the frame count and the exclusions of run_master.h5" in get_error("second")
+
+
+def export_run(cluster, name, directory, *options, expected_frame_count=None, frame_count=None):
+    """The run has frames 0 to 5, in wedges of 3. It is open unless `frame_count` is given."""
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run(name, None, 3, expected_frame_count=expected_frame_count)
+        with run.open_sender() as sender:
+            sender.send_frames(0, [b"%s %d" % (name.encode(), number) for number in range(6)])
+        if frame_count:
+            run.finish(frame_count)
+    run_cli("export", "frames", name, directory, "--allow-incomplete", *options, cluster=cluster)
+
+
+@pytest.mark.parametrize(("frame_count", "expected_count"), [(None, 10), (6, 6)], ids=["open", "finished early"])
+def test_import_of_an_open_run_keeps_its_expected_frame_count(cluster, tmp_path, frame_count, expected_count):
+    export_run(cluster, "run", tmp_path / "export", expected_frame_count=10, frame_count=frame_count)
+    run_cli("run", "import", tmp_path / "export", "--name", "copy", cluster=cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        (run := client.get_run("copy")).finish()
+        assert run.get_status().frame_count == expected_count
+
+
+@pytest.mark.parametrize("has_earlier_archive", [False, True])
+def test_import_names_saved_frames_that_are_in_another_directory(cluster, tmp_path, has_earlier_archive):
+    export_run(cluster, "run", directory := tmp_path / "export", "--partition", "0/2", frame_count=6)
+    if has_earlier_archive:
+        (directory / "run_earlier.json").write_text("{}")
+    error = run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=1).stderr
+    assert "without frames 3-5, which were saved" in error and ("run_earlier.json" in error) == has_earlier_archive
+
+
+def test_name_selects_a_run_of_a_shared_export(cluster, tmp_path):
+    for name in ("first", "second"):
+        export_run(cluster, name, tmp_path / "export", frame_count=6)
+    assert "--name" in run_cli("run", "import", tmp_path / "export", cluster=cluster, expected_status=2).stderr
+    with wedgeline.connect(cluster.config_path) as client:
+        client.get_run("second").delete()
+        run_cli("run", "import", tmp_path / "export", "--name", "second", cluster=cluster)
+        assert client.get_run("second").read_frame(5) == b"second 5"
+
+
+@pytest.mark.parametrize("has_origin", [True, False], ids=["0.3.0", "0.2.0"])
+def test_import_omits_the_wedge_file_of_another_run(cluster, tmp_path, has_origin):
+    """A file without an origin is known to be foreign only if it is past the end of a finished run."""
+    export_run(cluster, "run", directory := tmp_path / "export", frame_count=None if has_origin else 6)
+    origin = FileOrigin("another cluster", 1) if has_origin else None
+    write_wedge_file(directory / "run_data_000002.h5", "run", range(6, 9), [(6, b"foreign")], None, origin)
+    error = run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=1).stderr
+    assert "without run_data_000002.h5, which has the frames of another run" in error
+    with wedgeline.connect(cluster.config_path) as client:
+        assert client.get_run("copy").get_status().saved_frame_count == 6

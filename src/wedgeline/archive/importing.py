@@ -5,6 +5,7 @@ did not write, and cannot change a run that the registry has.
 """
 
 import glob
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,7 +18,7 @@ from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.master_file import FrameLists, read_frame_lists
-from wedgeline.formats.wedge_file import iter_intact_frames, read_contents
+from wedgeline.formats.wedge_file import FileOrigin, WedgeContents, iter_intact_frames, read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.records import format_numbers
 from wedgeline.storage.fenced_file import name_path_in_errors
@@ -27,12 +28,14 @@ def import_run(client: Client, directory: Path, name: str | None) -> Run:
     """Return the new run, which is open. An absent or damaged file raises `StorageError` after the rest is imported."""
     omissions: list[str] = []
     with name_path_in_errors("read", directory):
-        file_name, description = _find_description(directory)
-        layout = ExportLayout(directory, file_name)
-        if (info := description.info) and any(directory.glob(f"{info.file_run_name}_data_*.h5")):
-            layout = ExportLayout(directory, file_name, info.file_run_name)
-        paths = _list_wedge_paths(layout)
+        file_name, description = _find_description(directory, name)
+        layout, info = ExportLayout(directory, file_name), description.info
         attachments, lists = _read_run_files(layout, description, omissions)
+        # In a shared export, the name of the original run can belong to other frames, so the master file decides.
+        data_name = lists.data_name or (info.file_run_name if info else file_name)
+        if any(directory.glob(f"{data_name}_data_*.h5")):
+            layout = ExportLayout(directory, file_name, data_name)
+        paths = _list_wedge_paths(layout)
         stages = list(_iter_stages(layout, description, omissions))
     run = client.create_run(
         name or description.name,
@@ -40,13 +43,13 @@ def import_run(client: Client, directory: Path, name: str | None) -> Run:
         description.wedge_size,
         description.metadata,
         attachments,
-        expected_frame_count=lists.frame_count or None,
+        expected_frame_count=max(lists.frame_count, 0 if lists.is_finished else lists.expected_frame_count) or None,
         on_gap=info.on_gap if info else "wait",
         group_by=info.group_by if info else None,
         stages=[stage for stage, _ in stages],
     )
     run.pause()  # A wedge that has a result can no longer get an exclusion. Those of a stage await their parent's.
-    omissions += _send_frames(run, paths, lists.exported_frames)
+    omissions += _send_frames(run, layout, paths, lists, description.origin)
     for reason, frames in lists.excluded_frames.items():
         run.exclude_frames(frames, reason)
     for stage, stage_lists in stages:
@@ -92,20 +95,36 @@ def _iter_stages(
             omissions.append(f"stage {name} (no directory beside {layout.path} has its {file_name}_run.json)")
 
 
-def _send_frames(run: Run, paths: list[Path], exported_frames: BitMap) -> list[str]:
+def _send_frames(
+    run: Run, layout: ExportLayout, paths: list[Path], lists: FrameLists, origin: FileOrigin | None
+) -> list[str]:
     """Return a description of each set of frames that could not be read."""
     omissions, sent_frames = [], BitMap()
     with run.open_sender() as sender:
         for path in paths:
             contents, previous_count = read_contents(path), len(sent_frames)
+            if contents and _is_foreign(contents, lists, origin):
+                omissions.append(f"{path.name}, which has the frames of another run")
+                continue
             for number, payload in iter_intact_frames(path):
                 sender.send_frame(number, payload)
                 sent_frames.add(number)
             if contents is None or len(sent_frames) - previous_count < len(contents.rows):
                 omissions.append(f"the unreadable frames of {path.name}")
-    if absent_frames := exported_frames - sent_frames:
+    if absent_frames := lists.exported_frames - sent_frames:
         omissions.append(f"frames {format_numbers(absent_frames)} of the master file")
+    if absent_frames := lists.unexported_frames - sent_frames:
+        earlier_path = layout.earlier_frames_path
+        hint = f" ({earlier_path.name} names an earlier archive)" if os.path.exists(earlier_path) else ""
+        omissions.append(f"frames {format_numbers(absent_frames)}, which were saved but not written there{hint}")
     return omissions
+
+
+def _is_foreign(contents: WedgeContents, lists: FrameLists, origin: FileOrigin | None) -> bool:
+    """A file from before 0.3.0 has no origin, so only frames past the end of the run can show that."""
+    if contents.origin is not None:
+        return contents.origin != origin
+    return lists.is_finished and any(row[0] >= lists.frame_count for row in contents.rows)
 
 
 def _read_attachments(layout: ExportLayout, description: RunDescription) -> dict[str, bytes]:
@@ -115,18 +134,20 @@ def _read_attachments(layout: ExportLayout, description: RunDescription) -> dict
     return {path.name: path.read_bytes() for path in layout.attachment_directory.glob("[!.]*") if path.is_file()}
 
 
-def _find_description(directory: Path) -> tuple[str, RunDescription]:
+def _find_description(directory: Path, name: str | None) -> tuple[str, RunDescription]:
     """Also return the name in its files, which a run keeps if a restore renames it."""
     descriptions = [
         (path.name.removesuffix("_run.json"), description)
         for path in directory.glob("*_run.json")
         if (description := read_description(path))
     ]
-    if len(descriptions) != 1:
+    matches = [entry for entry in descriptions if len(descriptions) == 1 or entry[0] == name]
+    if not matches:
         raise InvalidRequestError(
-            f"{directory} has {len(descriptions)} readable files *_run.json, expected 1; name the directory of one run"
+            f"{directory} has {len(descriptions)} readable files *_run.json, expected 1; name the directory of one "
+            "run, or select one of several with --name"
         )
-    return descriptions[0]
+    return matches[0]
 
 
 def _list_wedge_paths(layout: ExportLayout) -> list[Path]:

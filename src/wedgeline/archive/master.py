@@ -18,7 +18,7 @@ from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_checksum import append_checksum
 from wedgeline.formats.frame_metadata import METADATA_PATH, write_metadata
 from wedgeline.formats.hdf5 import create_file, create_group, h5py, replace_nul, write_field
-from wedgeline.formats.master_file import OTHER_FORMAT_REASON, read_frame_lists
+from wedgeline.formats.master_file import NOT_EXPORTED_REASON, OTHER_FORMAT_REASON, read_frame_lists
 from wedgeline.formats.nxmx import Channel, get_array_types, write_entry, write_times
 from wedgeline.formats.nxmx_warnings import list_warnings
 from wedgeline.formats.stream_v2 import StartMessage
@@ -29,7 +29,6 @@ from wedgeline.protocol.status import DISCARDED_REASON, Gap, RunStatus
 from wedgeline.storage.disk_reader import evict_file
 from wedgeline.storage.fenced_file import Staging, update_file
 
-NOT_EXPORTED_REASON = "not exported yet"
 GAP_DTYPE = np.dtype([("first_frame", "<u4"), ("last_frame", "<u4"), ("reason", h5py.string_dtype())])
 
 

@@ -348,7 +348,7 @@ def import_directory(directory: Path, /, *, name: str | None = None, cluster: Cl
     Parameters
     ----------
     name
-        The name of the new run. Default: that of the run in DIRECTORY.
+        The name of the new run. Default: that of the run in DIRECTORY. If that has several, the one to import.
     """
     from wedgeline.archive.importing import import_run
 

@@ -8,6 +8,7 @@ from pyroaring import BitMap
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, FRAMES_PATH, has_readable_metadata
 
+NOT_EXPORTED_REASON = "not exported yet"
 OTHER_FORMAT_REASON = "exported, but not a decodable image with the channels of the other images"
 REQUIRED_MASTER_NAMES = {"frame_count", "gaps", "is_finished", "wedge_size", "wedges"}  # At `FRAMES_PATH`.
 _VERSION_0_1_NAMES = REQUIRED_MASTER_NAMES | {"expected_frame_count", "finish_reason", "sources"}
@@ -24,6 +25,9 @@ class FrameLists:
     generation: int | None = None  # This and the next are None in a file of version 0.2.0 or earlier.
     data_name: str | None = None  # The run after which the wedge files are named.
     has_start_message: bool = False
+    unexported_frames: BitMap = field(default_factory=BitMap)  # Saved, but in no file of the directory.
+    is_finished: bool = False
+    expected_frame_count: int = 0  # 0 if the run has none.
 
 
 def read_frame_lists(path: Path) -> FrameLists | None:
@@ -43,6 +47,11 @@ def _read_group(group: h5py.Group) -> FrameLists:
     for first_frame, last_frame, reason in group["gaps"][()].tolist():
         if reason.decode() != OTHER_FORMAT_REASON:
             lists.exported_frames.remove_range(first_frame, last_frame + 1)
+        if reason.decode() == NOT_EXPORTED_REASON:
+            lists.unexported_frames.add_range(first_frame, last_frame + 1)
+    lists.is_finished = bool(group["is_finished"][()])
+    if "expected_frame_count" in group:
+        lists.expected_frame_count = int(group["expected_frame_count"][()])
     is_version_0_1 = set(group) <= _VERSION_0_1_NAMES
     for first_frame, last_frame, reason in () if is_version_0_1 else group["excluded"][()].tolist():
         lists.excluded_frames.setdefault(reason.decode(), BitMap()).add_range(first_frame, last_frame + 1)

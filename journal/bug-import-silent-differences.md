@@ -1,0 +1,14 @@
+# `run import` gave other frames or another count than the run had, and exited with 0
+
+**Found by** independent testers (models).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Released frames in an earlier archive became gaps | The master file lists them as not exported, and only exported frames were missed | They are named, with `RUN_earlier.json`, and the exit status is 1. So are those of an absent partition |
+| An open run with 40 of 100 expected frames was complete after `run finish` | The exported extent replaced `expected_frame_count` | The extent does so only for a finished run, or if it is larger |
+| Files of an earlier run of the same name were imported | No file's origin was compared with the description | Such a file is left out and named |
+| A directory that two runs share could not be imported | Exactly one description was required | `--name` selects one, and its master file names the wedge files |
+
+**Cost.** A foreign file of 0.2.0 has no origin, and is recognized only if it has frames past the end of a finished run.
+
+**Tests.** The last four in tests/compatibility/test_import.py.
