@@ -94,6 +94,40 @@ def test_file_that_appears_after_the_scan_is_reported(script, name):
     assert list(code_files.find_new_files()) == [Path.cwd() / name]
 
 
+@pytest.mark.parametrize(
+    ("script", "python_path", "statement"),
+    [
+        ("python bin/run.py", "", "sys.path.insert(0, 'pipeline')"),
+        ("python bin/run.py", "", "sys.path.append(os.path.join(os.path.dirname(__file__), '..', 'pipeline'))"),
+        ("python bin/run.py", "", "ROOT = Path(__file__).parents[1] / 'pipeline'; sys.path += [str(ROOT)]"),
+        ("python bin/run.py", "", "site.addsitedir(os.path.expanduser('~/pipeline'))"),
+        ("python bin/run.py", "/usr/lib:pipeline", ""),
+        ("PYTHONPATH=$HOME/pipeline:$PYTHONPATH python bin/run.py", "", ""),
+        ("cd bin; PYTHONPATH=../pipeline python run.py", "", ""),
+        ("python -m main", "pipeline", ""),
+    ],
+)
+def test_digest_covers_imports_from_an_added_search_directory(monkeypatch, script, python_path, statement):
+    monkeypatch.setenv("PYTHONPATH", python_path)
+    Path("bin").mkdir()
+    Path("bin/run.py").write_text(f"{statement}\nimport main\n")
+    digest = load_files(script).compute_digest()
+    Path("pipeline/helper.py").write_text("# edited")
+    assert load_files(script).compute_digest() != digest
+
+
+@pytest.mark.parametrize("directory", ["../software", "environment/site-packages"])
+def test_digest_omits_installed_packages_on_the_search_path(monkeypatch, directory):
+    monkeypatch.chdir("pipeline")
+    monkeypatch.setenv("PYTHONPATH", directory)
+    Path(directory).mkdir(parents=True)
+    Path(directory, "library.py").touch()
+    Path("inner/run.py").write_text("import library")
+    digest = load_files("python inner/run.py").compute_digest()
+    Path(directory, "library.py").write_text("# another build")
+    assert load_files("python inner/run.py").compute_digest() == digest
+
+
 def test_digest_changes_if_two_files_swap_their_contents():
     digests = set()
     for base_text, lyso_text in [("first", "second"), ("second", "first")]:

@@ -2,7 +2,8 @@
 
 Rules:
 - A Python file brings every file that its `import` statements name below the same root directory, whether or not the
-  statement has run yet. Other installed packages are left out, because they may differ between hosts.
+  statement has run yet. PYTHONPATH and `sys.path` add roots below the working directory or the parent of the first
+  root. Other installed packages are left out, because they may differ between hosts.
 - A command line brings the scripts, parameter files and executables that it names. Executables that come from PATH or
   from the system, and Python itself, are left out for the same reason. So is a file that the command line itself
   writes. A relative path is looked up in the working directory, and in each directory that the command changes to.
@@ -33,6 +34,7 @@ DIRECTORY_CHANGE_WORDS = ("cd", "pushd", "-C", "--chdir")
 EXECUTABLE_HEADERS = (b"#!", b"\x7fELF")
 SYSTEM_DIRECTORIES = ("/usr", "/bin", "/sbin")
 PACKAGE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
+SEARCH_PATH_NAMES = ("sys.path", "site.addsitedir")
 _WORD_SEPARATOR = re.compile(r"""[\s=;|&<>()'"]+""")  # An argument may be an option or the script of `sh -c`.
 _INTERPRETER = re.compile(r"(?:.*/)?(?:(?:\w+\.)?python[\d.]*|(?:ba|c|tc|z)?sh|perl|julia|Rscript|source)")
 _OPTION = re.compile(r"(?:([\w.-]+)=|(-[A-Za-z]))(.+)")
@@ -49,7 +51,7 @@ class _CommandLine:
     """The files that `arguments` name. With `run_name`, only those whose path depends on the placeholder {run}."""
 
     def __init__(self, arguments: Sequence[str], run_name: str | None) -> None:
-        self._run_name = run_name
+        self._run_name, self._directory = run_name, Path.cwd()
         words = [word for argument in arguments for word in _WORD_SEPARATOR.split(argument)]
         shell_words = list(_iter_shell_words(arguments))
         self._pair_lists = [list(itertools.pairwise(words)), list(itertools.pairwise(shell_words))]
@@ -61,12 +63,12 @@ class _CommandLine:
         output_paths = {Path(name) for match in matches for name in _split_script(match[1] or match[2])}
         self._names = [name for name in dict.fromkeys(names) if Path(name) not in output_paths]
         self._script_names = {word for program, word in word_pairs if _INTERPRETER.fullmatch(program)}
+        self.python_paths = [word.partition("=")[2] for word in shell_words if word.startswith("PYTHONPATH=")]
         self.module_names = [word for option, word in word_pairs if option == "-m" and "/" not in word]
 
     def list_directories(self, run_name: str | None) -> list[Path]:
-        return list(
-            dict.fromkeys(path for pairs in self._pair_lists for path in _list_working_directories(pairs, run_name))
-        )
+        lists = (_list_working_directories(self._directory, pairs, run_name) for pairs in self._pair_lists)
+        return list(dict.fromkeys(itertools.chain(*lists)))
 
     def list_shared_directories(self) -> list[Path]:
         return self.list_directories(None) if self._run_name else []
@@ -89,6 +91,8 @@ class _CommandLine:
 class CodeFiles:
     def __init__(self) -> None:
         self._command: _CommandLine | None = None
+        self._directories: list[Path] = []  # The possible working directories.
+        self._search_paths = _split_python_path(os.environ.get("PYTHONPATH"))  # May be relative to `_directories`.
         self._missing_modules: set[Path] = set()  # Files that an import would find if they existed.
         self._signatures: dict[Path, _Signature] = {}
         self._digests: dict[Path, bytes] = {}
@@ -97,6 +101,8 @@ class CodeFiles:
     def add_module(self, module_name: str) -> None:
         """Call before the module is imported."""
         parts = module_name.split(".")
+        self._directories = [Path.cwd()]
+        self._search_paths.append(Path())
         if spec := importlib.util.find_spec(parts[0]):
             file_locations = [spec.origin] if spec.has_location and spec.origin else []
             for location in spec.submodule_search_locations or file_locations:
@@ -105,10 +111,12 @@ class CodeFiles:
     def add_command(self, arguments: Sequence[str], run_name: str | None = None) -> None:
         """With `run_name`, add only the files whose path depends on the placeholder {run}."""
         self._command = command = _CommandLine(arguments, run_name)
+        self._directories = command.list_directories(run_name)
+        self._search_paths += [path for text in command.python_paths for path in _split_python_path(text)]
         for path in command.list_paths():
             with contextlib.suppress(PermissionError, FileNotFoundError):
                 self._add_imports(path.resolve().parent, self._add_file(path, []))
-        for directory in command.list_directories(run_name):
+        for directory in self._directories:
             if directory not in command.list_shared_directories():
                 self._add_imports(directory, [[*name.split("."), "__main__"] for name in command.module_names])
 
@@ -147,6 +155,27 @@ class CodeFiles:
 
     def _add_imports(self, root: Path, names: list[list[str]]) -> None:
         """Each of `names` is the parts of a dotted name, of which any prefix may be a module."""
+        file_count = None
+        while names and file_count != len(self._signatures):  # A new file may add names and search paths.
+            file_count = len(self._signatures)
+            for directory in self._list_roots(root):
+                names = names + self._add_modules(directory, names.copy())
+
+    def _list_roots(self, root: Path) -> list[Path]:
+        if root.name in PACKAGE_DIRECTORY_NAMES:
+            return [root]
+        trees = [tree for tree in (*self._directories, root.parent) if tree != tree.parent]
+        paths = (directory / path for path in dict.fromkeys(self._search_paths) for directory in self._directories)
+        directories = dict.fromkeys([root, *(path.resolve() for path in paths if os.path.isdir(path))])
+        return [
+            path
+            for path in directories
+            if path == root or (any(map(path.is_relative_to, trees)) and not {*path.parts} & {*PACKAGE_DIRECTORY_NAMES})
+        ]
+
+    def _add_modules(self, root: Path, names: list[list[str]]) -> list[list[str]]:
+        """Add the modules below `root`, and return the names that they import."""
+        imported_names = []
         own_package = names[0][:1] if names and root.name in PACKAGE_DIRECTORY_NAMES else None
         seen_names = set()
         while names:
@@ -161,9 +190,12 @@ class CodeFiles:
             for ending in ("/__init__.py", ".py", *importlib.machinery.EXTENSION_SUFFIXES):
                 if os.path.isfile(path := Path(stem + ending)):
                     self._unimported_modules[path] = name
-                    names += self._add_file(path, parts if ending.startswith("/") else parts[:-1])
+                    new_names = self._add_file(path, parts if ending.startswith("/") else parts[:-1])
+                    names += new_names
+                    imported_names += new_names
                 elif ending.endswith(".py") and os.path.isdir(os.path.dirname(stem)):
                     self._missing_modules.add(path)
+        return imported_names
 
     def _add_file(self, path: Path, package: list[str]) -> list[list[str]]:
         """Return the names that a new Python file imports."""
@@ -173,7 +205,9 @@ class CodeFiles:
         self._signatures[path] = signature
         self._digests[path] = hashlib.sha256(content).digest()
         may_be_python = path.suffix == ".py" or (path.suffix not in CODE_SUFFIXES and b"\0" not in content)
-        return list(_iter_imported_names(content, package)) if may_be_python else []
+        nodes = _parse_source(content) if may_be_python else []
+        self._search_paths += _iter_search_paths(nodes, path.resolve())
+        return list(_iter_imported_names(nodes, package))
 
 
 def _split_script(script: str) -> list[str]:
@@ -196,9 +230,9 @@ def _iter_shell_words(words: Sequence[str]) -> Iterator[str]:
         yield from _iter_shell_words([part for part in _split_script(word) if part != word])
 
 
-def _list_working_directories(word_pairs: list[tuple[str, str]], run_name: str | None) -> list[Path]:
+def _list_working_directories(start: Path, word_pairs: list[tuple[str, str]], run_name: str | None) -> list[Path]:
     """A `cd` in a subshell has no lasting effect, so each may start from any earlier directory."""
-    directories = [Path.cwd()]
+    directories = [start]
     for name in (word for previous_word, word in word_pairs if previous_word in DIRECTORY_CHANGE_WORDS):
         paths = [_expand_path(directory, name, run_name) for directory in directories]
         directories = list(dict.fromkeys(directories + [path.resolve() for path in paths if os.path.isdir(path)]))
@@ -210,15 +244,41 @@ def _expand_path(directory: Path, name: str, run_name: str | None) -> Path:
     return directory / (text.replace(RUN_PLACEHOLDER, run_name) if run_name else text)
 
 
-def _iter_imported_names(source: bytes, package: list[str]) -> Iterator[list[str]]:
+def _split_python_path(text: str | None) -> list[Path]:
+    return [_expand_path(Path(), name, None) for name in text.split(os.pathsep)] if text else []
+
+
+def _parse_source(source: bytes) -> list[ast.AST]:
     with contextlib.suppress(SyntaxError, ValueError, RecursionError, MemoryError):  # Another language or version.
-        for node in ast.walk(ast.parse(source)):
-            if isinstance(node, ast.Import):
-                yield from (alias.name.split(".") for alias in node.names)
-            elif isinstance(node, ast.ImportFrom):
-                parts = package[: len(package) + 1 - node.level] if node.level else []
-                parts += node.module.split(".") if node.module else []
-                yield from ([*parts, alias.name] for alias in node.names)
+        return list(ast.walk(ast.parse(source)))
+    return []
+
+
+def _iter_imported_names(nodes: list[ast.AST], package: list[str]) -> Iterator[list[str]]:
+    for node in nodes:
+        if isinstance(node, ast.Import):
+            yield from (alias.name.split(".") for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            parts = package[: len(package) + 1 - node.level] if node.level else []
+            parts += node.module.split(".") if node.module else []
+            yield from ([*parts, alias.name] for alias in node.names)
+
+
+def _iter_search_paths(nodes: list[ast.AST], path: Path) -> Iterator[Path]:
+    """If the file at `path` uses `sys.path`, yield each directory that the strings of one statement may name."""
+    attributes = (node for node in nodes if isinstance(node, ast.Attribute))
+    if not any(f"{getattr(node.value, 'id', '')}.{node.attr}" in SEARCH_PATH_NAMES for node in attributes):
+        return
+    names = {"": None}
+    for statement in nodes:
+        if isinstance(statement, ast.Expr | ast.Assign | ast.AugAssign | ast.AnnAssign):
+            constants = [node for node in ast.walk(statement) if isinstance(node, ast.Constant)]
+            constants.sort(key=lambda node: (node.lineno, node.col_offset))
+            strings = [node.value for node in constants if isinstance(node.value, str) and node.value.isprintable()]
+            names |= dict.fromkeys([*strings, "/".join(strings)])
+    for name, directory in itertools.product(names, [Path(), *path.parents[:2]]):
+        yield _expand_path(directory, name, None)
+        yield directory / name.lstrip("/")  # As in `os.path.dirname(__file__) + "/lib"`.
 
 
 def _is_own_executable(path: Path) -> bool:
