@@ -82,3 +82,25 @@ def test_timeout_of_connect_starts_after_the_first_lookup(shared_cluster, monkey
     monkeypatch.setattr(RegistryClient, "get_membership", lambda *_: states.append(is_resolved.is_set()))
     wedgeline.connect().close()
     assert states == [True]
+
+
+def test_timeout_of_connect_ends_the_wait_for_the_first_lookup(shared_cluster, monkeypatch):
+    is_released, is_answered = threading.Event(), threading.Event()
+
+    def block_lookup(*_, **__):
+        is_released.wait(60)
+        is_answered.set()
+        raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
+
+    config = load_config(shared_cluster.config_path)
+    for node in config.registry_nodes:
+        msgspec.structs.force_setattr(node, "host", "registry.invalid")
+    monkeypatch.setattr(resolver, "_lookups", {})
+    monkeypatch.setattr(socket, "getaddrinfo", block_lookup)
+    monkeypatch.setattr(client_module, "load_config", lambda _: config)
+    try:
+        with pytest.raises(wedgeline.UnavailableError, match=r"lookup of registry\.invalid did not end within 0\.1 s"):
+            wedgeline.connect(timeout=0.1)
+        assert not is_answered.is_set()
+    finally:
+        is_released.set()

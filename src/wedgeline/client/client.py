@@ -17,7 +17,7 @@ from wedgeline.client.lease import Lease
 from wedgeline.client.run import Run
 from wedgeline.client.stage import Stage
 from wedgeline.config import ClusterConfig, load_config
-from wedgeline.errors import RunExistsError, RunNotFoundError
+from wedgeline.errors import RunExistsError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import convert_timeout, validate_name, validate_type
 from wedgeline.protocol.records import Payload
@@ -36,9 +36,10 @@ CLAIM_GRACE_SECONDS = 10.0  # How long past its timeout a claim waits for an ans
 
 def connect(cluster_file: str | os.PathLike[str] | None = None, timeout: float = DEFAULT_TIMEOUT) -> "Client":
     """Connect to the cluster that `cluster_file`, or `$WEDGELINE_CLUSTER`, describes."""
-    client = Client(load_config(cluster_file))
+    config, timeout, start_time = load_config(cluster_file), convert_timeout(timeout), time.monotonic()
+    client = Client(config, lookup_timeout=timeout)
     try:
-        client.registry.get_membership(timeout)
+        client.registry.get_membership(timeout - int(time.monotonic() - start_time))  # An error shows this number.
     except BaseException:
         client.close()
         raise
@@ -48,10 +49,16 @@ def connect(cluster_file: str | os.PathLike[str] | None = None, timeout: float =
 class Client:
     """Thread-safe. Leases and senders end when the client is closed. Do not use a client across `fork`."""
 
-    def __init__(self, config: ClusterConfig, archive_directory: Path | None = None) -> None:
+    def __init__(
+        self, config: ClusterConfig, archive_directory: Path | None = None, *, lookup_timeout: float | None = None
+    ) -> None:
         self.config = config
         credential = config.load_credential()
-        wait_for_first_lookup(node.host for node in config.registry_nodes)  # It could take all of a call's timeout.
+        hosts = sorted({node.host for node in config.registry_nodes})
+        if not wait_for_first_lookup(hosts, convert_timeout(lookup_timeout)):  # It could take all of a call's timeout.
+            raise UnavailableError(
+                f"the lookup of {', '.join(hosts)} did not end within {lookup_timeout:g} s; check the name servers"
+            )
         self.registry = RegistryClient(config.registry_nodes, credential)
         self.records = RecordClient(credential, self.registry.get_membership)
         self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.

@@ -62,11 +62,14 @@ def _start_lookup(host: str) -> _Lookup | None:
     return lookup
 
 
-def wait_for_first_lookup(hosts: Iterable[str]) -> None:
-    """Return when one of `hosts` needs no further wait. The system's resolver limits that time."""
-    lookups = [_start_lookup(host) for host in hosts]
+def wait_for_first_lookup(hosts: Iterable[str], timeout: float) -> bool:
+    """Return True when one of `hosts` needs no further wait, or False after `timeout` seconds."""
+    lookups, deadline = [_start_lookup(host) for host in hosts], time.monotonic() + timeout
     while lookups and all(lookup and lookup.is_awaited for lookup in lookups):
+        if time.monotonic() >= deadline:
+            return False
         time.sleep(MIN_POLL_INTERVAL)
+    return True
 
 
 def resolve_host(host: str) -> list[str]:
