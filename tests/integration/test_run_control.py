@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import wedgeline
-from tests.support import run_cli
+from tests.support import run_cli, wait_until
 from wedgeline.cli.frame_numbers import parse_frame_numbers
 
 
@@ -140,3 +140,11 @@ def test_wedge_with_a_reported_gap_is_processed_while_the_sender_is_open(client,
         client.create_run(name, name, wedge_size=4, exist_ok=True)
     with pytest.raises(wedgeline.InvalidRequestError, match="on_gap is 'skip', expected 'wait' or 'exclude'"):
         client.create_run(name, name, on_gap="skip")
+
+
+def test_close_of_the_first_sender_excludes_its_unsent_frames_if_it_opened_after_the_finish(client, name):
+    run = client.create_run(name, name, wedge_size=4, on_gap="exclude")
+    run.finish(4)
+    send_frames(run, [0, 1, 3])
+    wait_until(lambda: run.get_status().excluded_frame_count)
+    assert client.claim_wedge(name, timeout=60).excluded_frames == [2]
