@@ -128,8 +128,6 @@ def test_recovered_run_keeps_its_image_format(cluster, tmp_path):
         assert run.image_format is not None
 
 
-@pytest.mark.timeout(180)
-@pytest.mark.xfail(strict=True, reason="a cursor is a plain count, so it does not name the history that it belongs to")
 def test_saved_cursor_is_refused_after_a_restore_that_forgot_its_result(cluster, tmp_path):
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", "processor", wedge_size=1)
@@ -142,3 +140,22 @@ def test_saved_cursor_is_refused_after_a_restore_that_forgot_its_result(cluster,
         client.claim_wedge("processor", timeout=60).commit(b"after")
         with pytest.raises(wedgeline.PreconditionError):
             list(run.iter_results(after=result.cursor))
+        (result,) = run.iter_results()
+        assert (result.payload, result.cursor) == (b"after", 1)
+        assert list(run.iter_results(after=1)) == []
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.xfail(strict=True, reason="a cursor is a plain count, so it does not name the history that it belongs to")
+def test_saved_cursor_is_refused_by_a_new_run_object_after_a_restore(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", "processor", wedge_size=1)
+        with run.open_sender() as sender:
+            sender.send_frame(0, b"frame")
+        dump_registry(cluster.config, tmp_path / "registry.dump", force=False)
+        client.claim_wedge("processor", timeout=60).commit(b"before")
+        (result,) = run.iter_results()
+        restore_registry(cluster.config, tmp_path / "registry.dump", force=True)
+        client.claim_wedge("processor", timeout=60).commit(b"after")
+        with pytest.raises(wedgeline.PreconditionError):
+            list(client.get_run("run").iter_results(after=result.cursor))

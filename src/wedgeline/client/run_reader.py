@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import time
+from collections import deque
 from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -39,6 +40,7 @@ PAGE_SIZE = 50_000
 DAMAGED_PAGE_SIZE = 1000  # After a lost archive file, because each further one costs another page.
 LOSS_POLL_INTERVAL = 0.5
 LOSS_QUERY_TIMEOUT = 10.0
+MAX_CURSOR_TOKEN_COUNT = 1000
 
 _Reply = TypeVar("_Reply")
 
@@ -68,6 +70,8 @@ class RunReader:
         self.name = info.name
         self.processor = info.processor
         self.wedge_size = info.wedge_size
+        # The cursor and token of the latest results that were read. With the token, the registry detects a restore.
+        self._cursor_tokens: deque[tuple[int, int]] = deque(maxlen=MAX_CURSOR_TOKEN_COUNT)
         request = control.GetArchivedObjects(info.run_id)
         locate_objects = functools.partial(registry.call, request, control.ArchivedObjects)
         self.objects = ObjectReader(records, info, locate_objects, lambda: report_losses(registry, info.run_id))
@@ -176,7 +180,9 @@ class RunReader:
         still bring back raises at once, because a caller that resumed at a later cursor would miss it.
         """
         lost_count, archive_error = 0, None
-        for page in self._iter_result_pages(0 if after is None else after, follow, timeout):
+        after = convert_to_integer("after", 0 if after is None else after)
+        previous_token = dict(self._cursor_tokens.copy()).get(after)
+        for page in self._iter_result_pages(after, follow, timeout, previous_token):
             readable_entries = [entry for entry in page.results if not entry.is_lost]
             lost_count += page.lost_count + len(page.results) - len(readable_entries)
             while readable_entries:
@@ -222,6 +228,7 @@ class RunReader:
             token = entry.pointer.object_id
             hit_frames = None if entry.hit_frames is None else list(decode_bitmap(entry.hit_frames))
             excluded_frames = decode_frame_numbers(entry.excluded_frames)
+            self._cursor_tokens.append((entry.cursor, token))
             yield Result(
                 entry.wedge_index,
                 token,
@@ -335,8 +342,10 @@ class RunReader:
         """Return one `WedgeState` byte for each wedge."""
         return self._call(control.GetWedgeMap(self.info.run_id), control.WedgeMap, timeout).states
 
-    def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[control.ResultList]:
-        after, previous_token = convert_to_integer("after", after), None
+    def _iter_result_pages(
+        self, after: int, follow: bool, timeout: float, previous_token: int | None = None
+    ) -> Iterator[control.ResultList]:
+        after = convert_to_integer("after", after)
         while True:
             request = control.ListResults(self.info.run_id, after, MAX_WAIT_SECONDS if follow else 0, previous_token)
             page = self._call(request, control.ResultList, timeout)
