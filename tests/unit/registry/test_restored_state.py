@@ -9,7 +9,7 @@ from tests.unit.registry.harness import REPAIR_DELAY, MemoryStore, create_rows
 from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_restored_runs import complete_adoption, forget_released_frames
 from tests.unit.registry.test_retention import release_frames, restore_registry
-from wedgeline.errors import PreconditionError
+from wedgeline.errors import PreconditionError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import pack_rows
@@ -70,6 +70,26 @@ def test_frames_that_await_adoption_are_neither_called_unsaved_nor_excluded(harn
     assert [(gap.first_frame, gap.reason) for gap in operator.get_status(run).gaps] == [(10, "no sender saved it")]
     operator.call(control.ExcludeFrames(run.run_id, BitMap([10]).serialize(), "missing"))
     assert operator.get_status(run).excluded_frame_count == 2
+
+
+@pytest.mark.parametrize("is_archive_forgotten", [False, True])
+def test_forced_deletion_keeps_the_frames_of_a_forgotten_run_in_the_archive(harness, admin, is_archive_forgotten):
+    run = admin.create_run(processor=None)
+    admin.save_frames(run, range(10))
+    admin.finish_run(run)
+    if not is_archive_forgotten:
+        ModelArchiver(harness)
+    dump = dict(harness.store.values)
+    second_run = admin.create_run("second", source=run, processor=None)
+    archiver = release_frames(harness)
+    harness.advance_time(1)
+    restore_registry(harness, dump)
+    operator, request = harness.create_client(), control.DeleteRun(run.run_id, force=True)
+    with pytest.raises(UnavailableError, match="forgotten run that shares its frames"):
+        operator.wait_for_reply(request)
+    complete_adoption(harness, archiver)
+    operator.wait_for_reply(request)
+    assert operator.get_status(second_run).saved_frame_count == 10
 
 
 def test_read_waits_for_two_absent_domains_that_may_hold_forgotten_frames(harness, admin, run):

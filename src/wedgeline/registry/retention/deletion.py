@@ -14,15 +14,15 @@ import itertools
 
 from pyroaring import BitMap
 
-from wedgeline.errors import PreconditionError
+from wedgeline.errors import PreconditionError, UnavailableError
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol import control
 from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap, format_numbers
 from wedgeline.registry import bitmaps, schema
-from wedgeline.registry.frame_sets.forgotten import has_guessed_id
+from wedgeline.registry.frame_sets.forgotten import has_guessed_id, is_placeholder
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.run import Run
-from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
+from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
 from wedgeline.registry.runs.scheduler import Scheduler
@@ -155,6 +155,20 @@ class Deleter:
                 "replaced during the verification; repeat the deletion"
             )
 
+    def _require_archive_scan(self, run: Run) -> None:
+        """The last known run takes its frames with it, and after a recovery a forgotten run may share them."""
+        state, recovery_epoch = self._state, self._state.head.recovery_epoch
+        if len(run.frame_set.run_ids) > 1 or run.info.frame_set_id >> ID_COUNTER_BITS >= recovery_epoch:
+            return
+        if not state.locations.has_all_inventories():  # A receiver may yet report a forgotten archive.
+            raise NotReadyError(INVENTORY_TOPIC)
+        if (archive := state.copies.archive) and archive.scanned_epoch < recovery_epoch:
+            raise UnavailableError(
+                f"run {run.info.name} is not deleted yet, even with --force: the registry was restored, and "
+                f"the archive {archive.paths[0].format_path()} may hold a forgotten run that shares its frames; start "
+                "`wedgeline archive` there, or, if that archive is gone for good, use `wedgeline archive DIR --forget`"
+            )
+
     def delete_run(self, _: PendingCall, request: control.DeleteRun) -> control.Reply | Topic:
         state = self._state
         if request.run_id in state.tombstones:
@@ -163,6 +177,8 @@ class Deleter:
         frame_set = run.frame_set
         if obstacle := state.damaged_records.find_obstacle(frame_set.frame_set_id):
             raise PreconditionError(f"run {run.info.name} is not deleted, even with --force: {obstacle}")
+        if request.force and not is_placeholder(run.info):  # A placeholder stands for the forgotten runs.
+            self._require_archive_scan(run)
         if not request.force:
             if not state.locations.has_all_inventories():
                 return INVENTORY_TOPIC
