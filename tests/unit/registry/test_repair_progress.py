@@ -6,6 +6,7 @@ import pytest
 from tests.unit.registry.harness import Harness, ModelClient, ModelReceiver
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Series
+from wedgeline.registry.frame_sets.sessions import SENDER_SILENCE_TIMEOUT
 from wedgeline.registry.replicas.copying import PROGRESS_TIMEOUT
 
 
@@ -85,19 +86,20 @@ def test_second_copy_takes_the_headroom(harness, admin, run, has_open_sender):
     harness.wait_until(lambda: count_single_copies(admin) == 0, timeout=5)
 
 
-def test_small_repair_leaves_the_space_of_an_open_sender_whose_frames_fit(harness, admin, run):
+@pytest.mark.parametrize("silence_seconds", [2, 3 * SENDER_SILENCE_TIMEOUT], ids=["open", "paused and sealed"])
+def test_small_repair_leaves_the_space_of_an_open_sender_whose_frames_fit(harness, admin, run, silence_seconds):
     admin.save_frames(run, range(10))
     live = admin.create_run("live", expected_frame_count=91)
     session_id = admin.open_session(live)
     harness.store_frames(live, session_id, [0], holders=(1, 2))
     admin.report_frames(session_id, [0])
-    reserved_bytes = 91_800 + (2 << 20)  # For 90 frames, with their overhead and the margin.
+    reserved_bytes = 491_313 + (2 << 20)  # For 90 frames, with their overhead and the margin.
     harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 100_000_000, reserved_bytes + 3000
     harness.advance_time(1)
     admin.call(control.DrainReceiver("receiver-0", is_dead=True))
-    harness.advance_time(2)
+    harness.advance_time(silence_seconds)
     assert (count_single_copies(admin), harness.receivers[2].free_bytes) == (7, reserved_bytes)
-    admin.report_frames(session_id, is_final=True)
+    admin.report_frames(admin.open_session(live) if silence_seconds > 2 else session_id, is_final=True)
     harness.wait_until(lambda: count_single_copies(admin) == 0)
 
 

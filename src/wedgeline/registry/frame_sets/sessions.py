@@ -512,6 +512,12 @@ class Sessions:
                 self._state.batches.put_record(session.record)
                 self._state.batches.end_group()
 
+    def list_frame_sets_with_senders(self) -> list[FrameSet]:
+        """Return the frame sets with an active session, or with an awaited sender, which may only be paused."""
+        session_ids = [*self.active, *self._connection_times]
+        frame_set_ids = dict.fromkeys(self.records[session_id].frame_set_id for session_id in session_ids)
+        return [self._state.frame_sets[frame_set_id] for frame_set_id in frame_set_ids]
+
     def list_open_session_ids(self) -> list[int]:
         return [session_id for session_id, session in self.active.items() if session.record.state == SessionState.OPEN]
 

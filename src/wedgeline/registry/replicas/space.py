@@ -20,7 +20,8 @@ MAX_HEADROOM = 100_000_000_000
 SMALL_REPAIR_SHARE = 0.01  # Of a receiver's size. A repair that is no larger does not yield to senders that lack more.
 RELEASE_HEADROOM_SHARE = 0.25  # The most that ingest needs while an archive releases frames, since their space returns.
 INGEST_HORIZON = 20.0  # Seconds of ingest that are assumed to remain in a run without an expected frame count.
-INGEST_OVERHEAD_FACTOR = 1.02  # For the headers, padding and indexes of entries.
+INGEST_OVERHEAD_FACTOR = 1.02  # For the variation of frame sizes and rates.
+MAX_ENTRY_OVERHEAD = 4096 + 256  # The padding, header and index of an entry. Each frame may have its own.
 INGEST_MARGIN = 2 << 20  # A receiver refuses frames once less than 1 MiB is free.
 
 
@@ -32,12 +33,12 @@ class SpaceBudget:
     def estimate_ingest_bytes(self, receiver_count: int) -> int:
         """Return the bytes that the open senders will still write to each of `receiver_count` receivers."""
         state, byte_count = self._state, 0.0
-        for frame_set in dict.fromkeys(session.frame_set for session in self._sessions.active.values()):
+        for frame_set in self._sessions.list_frame_sets_with_senders():
             expected_counts = (state.runs[run_id].info.expected_frame_count or 0 for run_id in frame_set.run_ids)
             saved_count = len(frame_set.saved)
             remaining_count = (frame_set.record.frame_count or max(expected_counts)) - saved_count
             if remaining_count >= 0 and saved_count:
-                byte_count += remaining_count * frame_set.saved_bytes / saved_count
+                byte_count += remaining_count * (frame_set.saved_bytes / saved_count + MAX_ENTRY_OVERHEAD)
             else:
                 byte_count += INGEST_HORIZON * frame_set.byte_rate.get_rate(state.clock.monotonic)
         share_bytes = int(INGEST_OVERHEAD_FACTOR * COPY_COUNT * byte_count / max(receiver_count, 1))
