@@ -207,6 +207,18 @@ def test_forgotten_run_keeps_its_files_when_a_restored_run_has_its_name(
     run.delete()
 
 
+def test_lease_has_the_name_that_a_restore_gave_its_run(cluster, client, start_archiver, tmp_path):
+    start_archiver()
+    wait_until_archived(first_run := commit_wedges(client, create_image_run(client, "run")))
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    first_run.delete()
+    wait_until_archived(commit_wedges(client, create_image_run(client, "run")))
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    wait_until(lambda: "run+" in [each.name for each in client.list_runs()])
+    (run := client.get_run("run+")).finish(timeout=120)
+    assert client.claim_wedge(run.processor, timeout=60).run_name == "run+"
+
+
 def test_receivers_name_the_archive_and_a_frame_that_is_sent_again_keeps_both_versions(
     cluster, client, archive, start_archiver, tmp_path
 ):

@@ -20,7 +20,7 @@ from wedgeline.config import ClusterConfig, load_config
 from wedgeline.errors import RunExistsError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import convert_timeout, validate_name, validate_type
-from wedgeline.protocol.records import Payload
+from wedgeline.protocol.records import Payload, split_object_id
 from wedgeline.protocol.status import ClusterStatus
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
@@ -64,8 +64,9 @@ class Client:
         self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
         self._archive_access = ArchiveAccess(archive_directory)
         self._cancellations = weakref.WeakValueDictionary[str, threading.Event]()  # Of the waiting claims, by key.
-        self._first_run_info: control.RunInfo | None = None  # From the first grant.
-        self._get_run_info = functools.lru_cache(256)(self._fetch_run_info)
+        # Both hold for the grants of one registry epoch, because a restore can rename a run.
+        self._first_run_info: tuple[int, control.RunInfo] | None = None  # From the first grant, with its epoch.
+        self._get_run_info = functools.lru_cache(256)(lambda run_id, _epoch: self._fetch_run_info(run_id))
 
     def __enter__(self) -> Self:
         return self
@@ -214,8 +215,11 @@ class Client:
         self.registry.call(control.DrainReceiver(name, is_dead, cancel), control.Done, timeout)
 
     def _get_granted_run(self, grant: control.Grant) -> control.RunInfo:
-        info = self._first_run_info = grant.run_info or self._first_run_info
-        return info if info and info.run_id == grant.run_id else self._get_run_info(grant.run_id)
+        epoch, _ = split_object_id(grant.token)
+        first = self._first_run_info = (epoch, grant.run_info) if grant.run_info else self._first_run_info
+        if first and first[0] == epoch and first[1].run_id == grant.run_id:
+            return first[1]
+        return self._get_run_info(grant.run_id, epoch)
 
     def _fetch_run_info(self, key: str | int, timeout: float | None = DEFAULT_TIMEOUT) -> control.RunInfo:
         return self.registry.call(control.GetRun(key), control.RunInfo, timeout)
