@@ -226,3 +226,17 @@ def test_only_hits_are_kept_and_the_others_are_listed(cluster, client, archive, 
     status = process_run(client, run.reprocess("again")).get_status()
     assert (status.is_complete, status.completed_frame_count, status.excluded_frame_count) == (True, 11, 49)
     assert status.omitted_non_hit_count == 49
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells an unlisted mount point from the archive")
+def test_first_archiver_on_an_empty_mount_point_releases_nothing_to_it(client, archive, start_archiver):
+    archive.mkdir()  # The mount point, which no mount configuration names.
+    archiver = start_archiver("--release")
+    run = create_run(client, "run", 60)
+    wait_until(lambda: archiver.poll() is not None or run.get_status().released_frame_count)
+    kill_group(archiver)
+    archiver.wait()
+    archive.rename(archive.with_name("hidden"))  # The real file system is mounted over it.
+    archive.mkdir()
+    assert run.get_status().released_frame_count == 0

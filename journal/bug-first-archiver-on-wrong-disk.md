@@ -1,0 +1,13 @@
+# The very first archiver can release frames to an empty mount point (open)
+
+**Found by** an independent tester (a model).
+
+**Symptom.** If the archive is not mounted, no mount configuration names its path, and no other archiver reports a conflict, the first
+archiver writes the marker to the local disk and releases frames to it. They stay readable on that host. A later mount hides them, which status names.
+
+**Cause.** Such a directory has every property of a new, empty archive.
+
+**Not fixed.** Only the operator knows the difference. Requiring a mount point of its own, or a marker made in advance, would refuse
+`wedgeline archive DIR` on a local disk, which 0.2.0 documents, and the marker could be made on the wrong disk too.
+
+**Test.** `test_first_archiver_on_an_empty_mount_point_releases_nothing_to_it` in tests/faults/test_archive.py, which is expected to fail.
