@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.archive.directory import ExportDirectory, write_verified_file
+from wedgeline.archive.directory import ExportDirectory, read_description, write_verified_file
 from wedgeline.client.archive_access import PROBE_INTERVAL, PROBE_TIMEOUT, MountProbe
 from wedgeline.client.archive_reader import get_layout, is_mounted
 from wedgeline.client.run import Run
@@ -49,6 +49,17 @@ def require_responsive_objects(run: Run, directory: ExportLayout, needs_results:
             raise StorageError(f"{get_layout(location).path} does not answer, and has records of run {run.name}")
 
 
+def _has_run_files(location: control.FrameLocation, wedge_index: int) -> bool:
+    """An archive of 0.2.0 has no id, and its symbolic links can lead to a later run of the same name."""
+    if location.marker_id or not is_mounted(location):
+        return is_mounted(location)
+    layout = get_layout(location)
+    description = read_description(layout.description_path)
+    return bool(description and description.run_id == location.run_id) and not (
+        layout.get_wedge_path(wedge_index).is_symlink()
+    )
+
+
 class _FrameList(msgspec.Struct, frozen=True):
     locations: list[control.FrameLocation] = []
     frames: bytes = control.EMPTY_BITMAP
@@ -66,7 +77,7 @@ class EarlierFrames:
         locations = [
             location
             for location in exports.frame_locations
-            if location.marker_id
+            if (location.marker_id or location.directory_id in exports.earlier_frames)
             and get_layout(location).path.parent != self._directory.path.parent
             and location.wedge_size == self._run.info.file_wedge_size
         ]
@@ -93,7 +104,7 @@ class EarlierFrames:
         return frames, [
             get_layout(location).get_wedge_path(wedge_index)
             for location in (stored.locations if frames else ())
-            if not is_hung(location, self._directory) and is_mounted(location)
+            if not is_hung(location, self._directory) and _has_run_files(location, wedge_index)
         ]
 
     def describe_unreadable_frames(self, frames: BitMap) -> str:
