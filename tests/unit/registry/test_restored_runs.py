@@ -11,7 +11,7 @@ from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archiving import list_held_frames
 from tests.unit.registry.test_retention import delete_run, release_frames, restore_registry
 from wedgeline.client.run import Run
-from wedgeline.errors import InvalidRequestError, PreconditionError
+from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.records import ObjectPointer, Series, decode_bitmap, pack_rows
 from wedgeline.registry.dump import update_digest
@@ -295,9 +295,11 @@ def test_repeated_deletion_after_a_restore_succeeds_with_and_without_a_tombstone
 def test_repeated_deletion_of_a_placeholder_with_a_guessed_id_succeeds(harness, admin, is_reprocessed):
     _, run_id = restore_with_wrong_run_id(harness, admin)
     handle = create_run_handle(admin, admin.call(control.GetRun(run_id)))
-    if is_reprocessed:
+    if is_reprocessed:  # That needs an archive that is scanned, or none.
+        admin.call(control.ForgetArchive(control.HostPath("host", b"/archive")))
         new_run_id = admin.call(control.ReserveRun("again", 0)).run_id
         admin.call(control.CreateRun(new_run_id, "again", "processor", 10, b"{}", {}, None, run_id))
+        ModelArchiver(harness)
     handle.delete(force=True)
     handle.delete(force=True)
     assert run_id not in [run.run_id for run in admin.call(control.ListRuns()).runs]
@@ -477,3 +479,11 @@ def test_described_placeholder_does_not_return_beside_the_run_that_replaced_it(h
     archiver.files.runs[run.run_id + 5] = replace(placeholder, run_id=run.run_id + 5)
     complete_adoption(harness, archiver)
     assert [each.name for each in admin.call(control.ListRuns()).runs] == ["run"]
+
+
+def test_placeholder_is_not_reprocessed_until_the_archive_is_scanned(harness, admin):
+    archiver, run, placeholder = restore_without_the_run(harness, admin)
+    with pytest.raises(UnavailableError, match="start `wedgeline archive`"):
+        admin.create_run("again", source=placeholder)
+    complete_adoption(harness, archiver)
+    assert admin.create_run("again", source=run).file_run_name == run.name
