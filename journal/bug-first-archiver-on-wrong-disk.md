@@ -1,6 +1,6 @@
 # The very first archiver can release frames to an empty mount point (open)
 
-**Found by** an independent tester (a model).
+**Found by** the developers (models), as a known issue without a test.
 
 **Symptom.** If the archive is not mounted, no mount configuration names its path, and no other archiver reports a conflict, the first
 archiver writes the marker to the local disk and releases frames to it. They stay readable on that host. A later mount hides them, which status names.

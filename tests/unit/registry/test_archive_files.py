@@ -417,3 +417,17 @@ def test_restored_registry_accepts_an_archive_that_replaced_that_of_the_dump(har
     restore_registry(harness, dump)
     complete_all_jobs(harness, archiver if is_running else ModelArchiver(harness, path=path, files=files))
     assert read_rows(admin, run) == create_rows(range(20))
+
+
+def test_failing_run_jobs_leave_the_slot_to_new_wedges(harness, admin):
+    failing_ids = {create_finished_run(admin, f"old-{index}", 0).run_id for index in range(10)}
+    archiver, run = ModelArchiver(harness), create_finished_run(admin, "new", 200)
+    for _ in range(60):
+        if isinstance(job := archiver.claim_job(), control.RunJob) and job.run_id in failing_ids:
+            archiver.client.call(control.FailArchiveJob(job.token, "cannot read the packed records"))
+            harness.advance_time(4)  # The backoff of a slot.
+        elif job:
+            archiver.commit_job(job)
+    assert admin.get_status(run).archived_frame_count == 200
+    complete_all_jobs(harness, archiver)
+    assert admin.get_status(run).is_archived and failing_ids <= archiver.files.masters.keys()

@@ -1,7 +1,8 @@
 """Which jobs are due, and in which order. Everything here follows from the stored state, so a takeover loses nothing.
 
 The archive's order: a scan after a recovery, run jobs, releases, new wedges, repairs, and the scrub. While releases
-lag, run jobs get only one slot ahead of the wedges: after a recovery or an upgrade, every run has one.
+lag or several run jobs fail, those get only one slot ahead of the wedges: after a recovery or an upgrade, every run
+has one.
 
 - A wedge waits while its worker writes a draft. So does the next wedge of each such worker. A longer backlog is
   archived at once, and workers then read it from the archive. Releases wait for neither.
@@ -156,14 +157,15 @@ class Planner:
                     self.add_suspects(frame_set, frames & archived_frames)
 
     def iter_archive_jobs(
-        self, archive: schema.ArchiveRecord, needs_release: bool, plans: dict[int, WedgePlan]
+        self, archive: schema.ArchiveRecord, needs_release: bool, plans: dict[int, WedgePlan], run_jobs_fail: bool
     ) -> Iterator[JobKey]:
         state = self._state
         if archive.scanned_epoch < state.head.recovery_epoch:
             yield SCAN_KEY
             return
         run_keys = self._iter_run_jobs()
-        yield from itertools.islice(run_keys, 1 if needs_release and self._retention.is_lagging else None)
+        is_limited = run_jobs_fail or (needs_release and self._retention.is_lagging)
+        yield from itertools.islice(run_keys, 1 if is_limited else None)
         if needs_release:
             yield from itertools.starmap(JobKey, self._retention.iter_release_jobs(plans.values()))
         new_wedges = {key: plan.unarchived_wedges for key, plan in plans.items()}

@@ -264,11 +264,12 @@ class ArchiveScheduler:
     def _iter_archive_jobs(self, archive: schema.ArchiveRecord, needs_release: bool) -> Iterator[JobKey]:
         """A run whose jobs keep failing goes last. It is often the oldest, and would occupy every slot."""
         failure_counts = Counter(key.run_id for key, failure in self._failures.items() if failure.error)
+        run_jobs_fail = sum(key.wedge_index is None for key, failure in self._failures.items() if failure.error) > 1
         if run_ids := {run_id for run_id, count in failure_counts.items() if count >= STOPPED_WEDGE_COUNT}:
             plans = {key: plan for key, plan in self._planner.plans.items() if plan.run.run_id not in run_ids}
-            keys = self._planner.iter_archive_jobs(archive, needs_release, plans)
+            keys = self._planner.iter_archive_jobs(archive, needs_release, plans, run_jobs_fail)
             yield from (key for key in keys if key.run_id not in run_ids)
-        yield from self._planner.iter_archive_jobs(archive, needs_release, self._planner.plans)
+        yield from self._planner.iter_archive_jobs(archive, needs_release, self._planner.plans, run_jobs_fail)
 
     def _iter_export_jobs(self, settings: control.ExportSettings) -> Iterator[JobKey]:
         run = self._state.get_run(settings.run_id)
