@@ -1,8 +1,8 @@
 # A hung disk held the buffers that a receiver's other disks needed
 
 **Found by** a developer (a model), by reading. With `buffer_pool = "16MiB"`, frames of 6 MB and one of two disks frozen with
-`fsfreeze`, a receiver acknowledged nothing more. A hung read likewise stopped the reads of the healthy disk. With the default pool,
-it takes records of over 64 MiB, or enough hung reads.
+`fsfreeze`, a receiver acknowledged nothing more. A hung read likewise stopped the reads of the healthy disk. An independent tester
+(a model) showed both with the default pool: with one result of 80 MB, and with 64 readers of 9 MB frames.
 
 **Cause.** The kernel uses the buffer of a hung operation until the disk responds. Allocations waited for that buffer if it was the
 pool's one oversize mapping, or left no room in the arena. A repeated write that hung while it read its stored copy also kept its
