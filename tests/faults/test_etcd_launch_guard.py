@@ -17,7 +17,7 @@ from tests.support.etcd import EtcdMembers
 from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.etcd_log import read_log_summary
-from wedgeline.cluster.etcd_member import build_etcd_command, get_etcd_directory, get_peer_url, start_etcd
+from wedgeline.cluster.etcd_member import EtcdMember, build_etcd_command, get_etcd_directory, get_peer_url, start_etcd
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.cluster.parent_death import add_parent_death_signal
 from wedgeline.registry.etcd import load_tls_credentials
@@ -165,6 +165,28 @@ def test_empty_member_completes_a_quorum_of_two_voters(members):
     assert members.count_keys(1) == 10
     members.start(2)
     members.wait_for_voters()
+
+
+def test_empty_member_completes_a_quorum_that_has_a_learner(members):
+    """Power failed while member 2 was rejoining, and member 1 lost its disk."""
+    members.remove_voter(2, 0)
+    peer = EtcdMember(members.config, members.nodes[0])
+
+    def has_learner():
+        with contextlib.suppress(wedgeline.UnavailableError):
+            if any(member.isLearner for member in asyncio.run(peer.list_members())):
+                return True
+            asyncio.run(peer.add_learner(get_peer_url(members.nodes[2])))
+        return False
+
+    wait_until(has_learner)
+    members.write_keys(0, range(10))
+    members.kill(0, 1)
+    members.wipe(1)
+
+    members.start(0, 1, 2)
+    members.wait_for_voters()
+    assert members.count_keys(1) == 10
 
 
 def test_restarted_voter_and_empty_member_wait_for_the_removed_third(members):

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import http.client
+import json
 import logging
 import os
 import shutil
@@ -23,6 +25,7 @@ from wedgeline.config import ClusterConfig, RegistryNodeConfig, format_address
 from wedgeline.errors import UnavailableError
 from wedgeline.observability import forward_output
 from wedgeline.registry.etcd import load_tls_credentials
+from wedgeline.registry.etcd_space import read_http_resource
 
 logger = logging.getLogger(__name__)
 
@@ -181,6 +184,19 @@ class EtcdMember:
 
     async def promote_learner(self, member_id: int) -> None:
         await self.call(rpc_pb2_grpc.ClusterStub, "MemberPromote", rpc_pb2.MemberPromoteRequest(ID=member_id))
+
+
+def read_peer_urls(config: ClusterConfig, nodes: Iterable[RegistryNodeConfig]) -> list[str]:
+    """Return the peer URLs of all members, learners included, according to the first of `nodes` that answers.
+
+    An empty member starts only with exactly this list. The peer port serves it without a quorum.
+    """
+    assert config.etcd.tls_directory is not None
+    for node in nodes:
+        with contextlib.suppress(OSError, http.client.HTTPException, ValueError):
+            body = read_http_resource(config.etcd.tls_directory, node.host, node.etcd_peer_port, "/members")
+            return [member["peerURLs"][0] for member in json.loads(body)]
+    raise UnavailableError("no running etcd member has listed the members yet")
 
 
 async def find_quorum(candidates: Iterable[EtcdMember]) -> tuple[EtcdMember, list[Any]] | None:

@@ -34,6 +34,7 @@ from wedgeline.cluster.etcd_member import (
     find_quorum,
     get_etcd_directory,
     get_peer_url,
+    read_peer_urls,
     start_etcd,
 )
 from wedgeline.cluster.etcd_trial import run_etcd_trial
@@ -242,8 +243,10 @@ class LaunchGuard:
             self._binary.check_compatible(versions[newest_url], f"the log of {self._names[newest_url]}")
         logger.info("starting etcd", extra={"action": decision.action.name, "reason": decision.reason})
         if decision.action == Action.START_EMPTY:
+            nodes = [self._config.get_registry_node(self._names[url]) for url in decision.peer_urls]
+            peer_urls = await asyncio.to_thread(read_peer_urls, self._config, nodes)
             rejoin.set_log_aside(get_etcd_directory(self._node), is_permanent=False)
-            return self._build_command(decision.peer_urls)
+            return self._build_command(peer_urls)
         return self._build_command(self._names, is_new=decision.action == Action.BOOTSTRAP)
 
     async def _decide_launch(self, states: dict[str, MemberState]) -> Decision:

@@ -63,7 +63,7 @@ class Action(enum.Enum):
 class Decision(msgspec.Struct, frozen=True):
     action: Action
     reason: str
-    peer_urls: list[str] = []  # The voters, for `START_EMPTY`.
+    peer_urls: list[str] = []  # For `START_EMPTY`: the running voters, in the order in which etcd asks them.
 
 
 def decide_launch(
@@ -121,7 +121,7 @@ def decide_launch(
         return Decision(Action.START_FROM_DISK, reason)
     if not states[newest_urls[0]].is_running:  # An empty member gets the membership from a running one.
         return Decision(Action.WAIT_FOR_ELECTION, f"waiting for {names[newest_urls[0]]} to start")
-    return Decision(Action.START_EMPTY, reason, sorted(voter_urls))
+    return Decision(Action.START_EMPTY, reason, sorted(url for url in voter_urls if states[url].is_running))
 
 
 def _find_empty_majority(configurations: list[dict[str, int]], positions: Mapping[str, tuple[int, int]]) -> set[str]:

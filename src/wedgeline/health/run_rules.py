@@ -220,6 +220,10 @@ def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
         if run.busy_worker_count:
             detail = f"{backlog}; the workers serve other runs, so {remedy}, or use `wedgeline run priority`"
             yield _create_blocker(Health.WARNING, "Not served", detail)
+        elif run.awaits_adoption:
+            detail = f"{backlog}; since the registry's restore, unreported frames wait for `wedgeline archive`"
+            detail += f"; otherwise the workers have another fingerprint, so {remedy}" if run.fingerprint else ""
+            yield _create_blocker(health, "Not served", detail)
         else:
             yield _create_blocker(health, "Not served", f"{backlog}; the workers have another fingerprint, so {remedy}")
 

@@ -24,6 +24,17 @@ class SpaceReport(NamedTuple):
     quota_bytes: int | None
 
 
+def read_http_resource(tls_directory: Path, host: str, port: int, path: str) -> bytes:
+    """Return the body of a GET request to an etcd member. Raise `OSError` or `HTTPException`."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(tls_directory / "ca.pem")
+    context.load_cert_chain(tls_directory / "member.pem", tls_directory / "member.key")
+    connection = http.client.HTTPSConnection(host, port, timeout=STATUS_TIMEOUT, context=context)
+    with contextlib.closing(connection):
+        connection.request("GET", path)
+        return connection.getresponse().read()
+
+
 class MemberSpace:
     def __init__(self, node: RegistryNodeConfig, channel: Any, tls_directory: Path) -> None:
         self._node = node
@@ -46,14 +57,8 @@ class MemberSpace:
 
     def _read_quota(self) -> int | None:
         """Each host has its own cluster file, and before etcd 3.6 only the metrics show the quota in force."""
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        context.load_verify_locations(self._tls_directory / "ca.pem")
-        context.load_cert_chain(self._tls_directory / "member.pem", self._tls_directory / "member.key")
-        address = self._node.host, self._node.etcd_client_port
-        connection = http.client.HTTPSConnection(*address, timeout=STATUS_TIMEOUT, context=context)
-        with contextlib.closing(connection):
-            connection.request("GET", "/metrics")
-            match = re.search(rb"\netcd_server_quota_backend_bytes ([1-9]\S*)", connection.getresponse().read())
+        metrics = read_http_resource(self._tls_directory, self._node.host, self._node.etcd_client_port, "/metrics")
+        match = re.search(rb"\netcd_server_quota_backend_bytes ([1-9]\S*)", metrics)
         return int(float(match[1])) if match else None
 
     async def defragment_database(self) -> None:

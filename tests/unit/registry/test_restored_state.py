@@ -92,6 +92,19 @@ def test_forced_deletion_keeps_the_frames_of_a_forgotten_run_in_the_archive(harn
     assert operator.get_status(second_run).saved_frame_count == 10
 
 
+def test_status_names_the_archive_as_the_cause_of_withheld_wedges(harness, admin, run):
+    ModelArchiver(harness)
+    dump = dict(harness.store.values)
+    admin.save_frames(run, range(10))
+    restore_registry(harness, dump)
+    worker = harness.create_client()
+    claim = worker.send(worker.format_claim(wait_seconds=60))
+    harness.advance_time(40)
+    [detail] = [finding.detail for finding in worker.get_status(run).findings if finding.title == "Not served"]
+    assert claim.reply is None
+    assert "`wedgeline archive`" in detail and "fingerprint" not in detail
+
+
 def test_read_waits_for_two_absent_domains_that_may_hold_forgotten_frames(harness, admin, run):
     dump = dict(harness.store.values)
     admin.save_frames(run, range(10))
