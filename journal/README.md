@@ -99,6 +99,7 @@ historical. The current ones are in [performance](../docs/performance.md) and [s
 One file for each bug: who found it, its cause, its fix and its test. The README lists those that are open.
 
 - [adoption-never-completed](bug-adoption-never-completed.md): An adoption from the archive never completed
+- [archive-change-skips-adoption](bug-archive-change-skips-adoption.md): A change of `DIR` after a restore dropped released frames
 - [archive-marker-without-identity](bug-archive-marker-without-identity.md): Frames were released onto the wrong file system
 - [archive-unreadable-to-group](bug-archive-unreadable-to-group.md): The archiver's service file hid the archive from the group
 - [archiver-resumes-in-old-copy](bug-archiver-resumes-in-old-copy.md): A paused archiver resumed in the old copy of a moved archive
@@ -111,8 +112,11 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [check-passes-for-stuck-run](bug-check-passes-for-stuck-run.md): `status --check` passed for runs that only an operator could end
 - [claims-depose-coordinator](bug-claims-depose-coordinator.md): A burst of claims on one connection deposed the coordinator
 - [close-in-signal-handler](bug-close-in-signal-handler.md): `Sender.close` in a signal handler could wait for ever
+- [complete-while-sender-is-presumed-dead](bug-complete-while-sender-is-presumed-dead.md): A run read as complete while its sender was only presumed dead
 - [concurrent-close](bug-concurrent-close.md): `close` succeeded with frames unsaved while another thread was closing
+- [connect-exceeds-timeout](bug-connect-exceeds-timeout.md): `connect` waited for a name server beyond its timeout
 - [continuation-angle](bug-continuation-angle.md): A continuation was exported with the angle and time of image 0
+- [continuation-with-two-origins](bug-continuation-with-two-origins.md): A continuation had files with two time origins after the upgrade
 - [corrupt-chunk-in-master](bug-corrupt-chunk-in-master.md): An image with a corrupt compressed block failed reads of the master file
 - [corrupt-database-blocks-restart](bug-corrupt-database-blocks-restart.md): A corrupt database with the longest log kept the registry down
 - [corrupt-leader-spreads](bug-corrupt-leader-spreads.md): Rejoining registry nodes copied a corrupt leader's database
@@ -124,32 +128,42 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [deletion-drops-last-copies](bug-deletion-drops-last-copies.md): A deletion removed the only copy of results or metadata, or left a stale master file
 - [detector-link-outage](bug-detector-link-outage.md): An outage of the detector's link lost its queued images
 - [digest-misses-named-files](bug-digest-misses-named-files.md): The code digest missed files that a command names
+- [digest-misses-new-files](bug-digest-misses-new-files.md): The code digest missed files that appeared, disappeared or had a space in their path
+- [digest-misses-search-path](bug-digest-misses-search-path.md): The code digest missed modules on `sys.path` and `PYTHONPATH`
+- [documented-signatures](bug-documented-signatures.md): The manual gave `commit` another order of parameters
 - [drain-of-absent-disk](bug-drain-of-absent-disk.md): `drain` retired a receiver whose disk was not mounted
 - [earlier-archive-hangs-during-read](bug-earlier-archive-hangs-during-read.md): An earlier archive that hangs during a read holds a slot (open)
+- [earlier-archive-without-id](bug-earlier-archive-without-id.md): A restore forgot the frames in an earlier archive of 0.2.0
 - [edited-processor](bug-edited-processor.md): An edited processor mixed two programs' results in one run
 - [empty-mount-points](bug-empty-mount-points.md): Receivers acknowledged frames into empty mount points
+- [empty-voter-omits-learner](bug-empty-voter-omits-learner.md): The registry stayed down after a power loss during a rejoin, plus one lost disk
 - [example-marks-no-hits](bug-example-marks-no-hits.md): `--keep hits` discarded nothing with the tutorial's processor
 - [exclude-gaps-of-late-partition](bug-exclude-gaps-of-late-partition.md): `exclude_gaps` excluded a partition that had not opened
 - [exclusion-erases-history](bug-exclusion-erases-history.md): An exclusion erased the history of a wedge
 - [export-refuses-valid-input](bug-export-refuses-valid-input.md): An export needed huge pages, and a valid bitshuffle chunk was refused
+- [failing-run-jobs-starve-wedges](bug-failing-run-jobs-starve-wedges.md): Failing run jobs occupied every slot of the archiver
 - [finish-never-takes-effect](bug-finish-never-takes-effect.md): `finish` never took effect after a paused partition had closed, or on full disks
 - [finish-omits-frames](bug-finish-omits-frames.md): `finish` omitted frames without listing a gap
 - [finish-timeout-cuts-off-frames](bug-finish-timeout-cuts-off-frames.md): A timeout let `finish` cut off acknowledged frames
 - [finished-runs-share-one-weight](bug-finished-runs-share-one-weight.md): Finished runs share one weight against open runs (open)
+- [first-archiver-on-wrong-disk](bug-first-archiver-on-wrong-disk.md): The very first archiver can release frames to an empty mount point (open)
 - [followers-skip-unreachable-records](bug-followers-skip-unreachable-records.md): A following export listed intact records as lost
 - [foreign-directory-finalized](bug-foreign-directory-finalized.md): A receiver finalizes the segments of another cluster's directory (open)
 - [foreign-dump](bug-foreign-dump.md): A restore accepted another cluster's dump
 - [gap-reasons-replaced](bug-gap-reasons-replaced.md): Status replaced the reasons of `report_gaps` with a false one
 - [gateway-drops-too-many](bug-gateway-drops-too-many.md): A full gateway dropped more images than necessary
 - [gateway-silent-connect-and-json-text](bug-gateway-silent-connect-and-json-text.md): The gateway hid failed connections, and did not parse an image's JSON text
+- [given-count-omits-paused-sender](bug-given-count-omits-paused-sender.md): A finish with a frame count stopped waiting for a paused sender
 - [green-status-during-faults](bug-green-status-during-faults.md): Status was green during faults, and misleading otherwise
 - [guard-deletes-intact-log](bug-guard-deletes-intact-log.md): A guard deleted its intact log to join an older or empty quorum
 - [halt-shown-as-closed-port](bug-halt-shown-as-closed-port.md): A halted registry showed only as "Connection refused"
 - [hidden-errors-and-growth](bug-hidden-errors-and-growth.md): Background errors were hidden or fatal, and bookkeeping grew without limit
 - [hit-rate-after-discards](bug-hit-rate-after-discards.md): The hit rate read 100% for wedges that were processed after their non-hits were discarded
 - [host-name-splits-domain](bug-host-name-splits-domain.md): Two names of one host were two failure domains
+- [hung-disk-holds-buffer-pool](bug-hung-disk-holds-buffer-pool.md): A hung disk held the buffers that a receiver's other disks needed
 - [hung-disk-stays-healthy](bug-hung-disk-stays-healthy.md): A hung disk stayed "Healthy", and kept its repair tasks
 - [hung-earlier-archive](bug-hung-earlier-archive.md): A hung earlier archive occupied every slot of the new one
+- [hung-reads-count-as-copies](bug-hung-reads-count-as-copies.md): A run stayed complete while its last copies were on a disk that answered no read
 - [hung-scratch-disk](bug-hung-scratch-disk.md): A worker with a hung scratch disk renewed its lease for ever
 - [hung-second-disk-stops-sender](bug-hung-second-disk-stops-sender.md): One hung disk of a receiver with two stopped an open sender
 - [idle-endpoint-drops-series](bug-idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
@@ -157,6 +171,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [import-drops-settings](bug-import-drops-settings.md): `run import` dropped the gap policy and the stages
 - [import-of-renamed-run](bug-import-of-renamed-run.md): The import of a run that a restore had renamed dropped its attachments and exclusions
 - [import-output-deadlock](bug-import-output-deadlock.md): A worker hung at its start if its processor printed much at import
+- [import-silent-differences](bug-import-silent-differences.md): `run import` gave other frames or another count than the run had, and exited with 0
 - [intact-old-files-called-damaged](bug-intact-old-files-called-damaged.md): Intact files of 0.2.0 counted as damaged
 - [interrupted-close](bug-interrupted-close.md): One Ctrl-C discarded the buffer without naming it, or made `close` hang
 - [interrupted-restore](bug-interrupted-restore.md): An interrupted restore left an empty registry in service
@@ -164,11 +179,14 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [keep-hits-destroys-frames](bug-keep-hits-destroys-frames.md): `--keep hits` destroyed frames that were not known to be blank
 - [killed-gateway-tail](bug-killed-gateway-tail.md): A killed gateway's last images were not a gap
 - [late-start-message](bug-late-start-message.md): A late start message split its series
+- [late-store-only](bug-late-store-only.md): A late start message did not reach continuations, and its `store_only` misses the first run (partly open)
+- [lease-names-another-run](bug-lease-names-another-run.md): A lease had the name of another run after a restore
 - [lost-data-called-complete](bug-lost-data-called-complete.md): A run with lost frames was complete, as was one without any copy just after a takeover
 - [lost-description](bug-lost-description.md): The loss of a run's description made its released frames unreadable
 - [lost-last-frames](bug-lost-last-frames.md): Lost last frames left no gap
 - [malformed-arguments](bug-malformed-arguments.md): Malformed arguments were stored, or raised the wrong errors
 - [master-descriptor-limit](bug-master-descriptor-limit.md): Open: one open dataset cannot read more wedge files than the process has descriptors
+- [merge-counts-import-twice](bug-merge-counts-import-twice.md): `merge` counted a run and its import twice
 - [merge-dials-centering](bug-merge-dials-centering.md): `merge` took DIALS crystals in I2 for C-centered
 - [merge-ends-in-outage](bug-merge-ends-in-outage.md): An outage of two receivers ended `merge --follow`, and left the page with a wrong final merge
 - [metadata-block-overflow](bug-metadata-block-overflow.md): A long archive path or many retired receivers made every receiver's metadata unreadable
@@ -177,12 +195,15 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [nothing-integrated](bug-nothing-integrated.md): A run in which every crystal failed was "ok"
 - [old-disk-keeps-deleted-frames](bug-old-disk-keeps-deleted-frames.md): An old disk kept the frames of a deleted run
 - [old-export-blocks-deletion](bug-old-export-blocks-deletion.md): `run delete` refused every run that 0.2.0 had exported
+- [old-master-link-names](bug-old-master-link-names.md): A master file of 0.2.0 with a damaged link name passed verification
+- [old-master-with-optional-fields](bug-old-master-with-optional-fields.md): An intact master file of 0.1.0 counted as damaged
 - [on-gap-excludes-deliverable-frames](bug-on-gap-excludes-deliverable-frames.md): `on_gap="exclude"` excluded frames that another sender delivered, and kept gaps that nobody would fill
 - [outdated-discards](bug-outdated-discards.md): Outdated discards survived a restore and the upgrade
 - [outdated-master-file](bug-outdated-master-file.md): The archive's master file stayed or became outdated
 - [output-read-early](bug-output-read-early.md): A program's output was read before its end, or was truncated by a full disk
 - [oversized-frame-summary](bug-oversized-frame-summary.md): A frame summary could exceed etcd's transaction size
 - [padded-series-id](bug-padded-series-id.md): `{series_id:04}` named series 1 "1000"
+- [parked-claims-in-one-turn](bug-parked-claims-in-one-turn.md): All parked claims were answered in one turn of the event loop
 - [path-drops-large-packets](bug-path-drops-large-packets.md): No wedge completed over a path that dropped only large packets
 - [pools-exceed-memory-limit](bug-pools-exceed-memory-limit.md): Pools exceeded the memory of the machine or the process
 - [prefetch-timeout-under-gil](bug-prefetch-timeout-under-gil.md): Every attempt failed if native code held the GIL for 30 s
@@ -193,16 +214,22 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [recovered-run-attachments](bug-recovered-run-attachments.md): A recovered run got another run's geometry
 - [recovered-run-lacks-geometry](bug-recovered-run-lacks-geometry.md): A recovered run exports without its mask and geometry (open)
 - [refused-frames-of-returned-sender](bug-refused-frames-of-returned-sender.md): A run stayed complete after it had refused the frames of a returning sender
+- [refused-transaction-retried](bug-refused-transaction-retried.md): A transaction that etcd refuses permanently was retried as an outage
 - [release-stops-ingest](bug-release-stops-ingest.md): Receivers filled although `archive --release` ran
 - [removed-scratch-directory](bug-removed-scratch-directory.md): A worker failed every wedge after its scratch directory was removed
 - [reordered-start-splits-series](bug-reordered-start-splits-series.md): A reordered start message split a series with unique ids
 - [repair-takes-last-frames-space](bug-repair-takes-last-frames-space.md): Repair on full disks left an open sender too little for its last frames
+- [repair-takes-space-of-senders](bug-repair-takes-space-of-senders.md): Repair took the space that a sender's expected frames needed
+- [repeated-deletion-removes-shared-frames](bug-repeated-deletion-removes-shared-frames.md): Repeating a deletion after a restore removed the frames of a forgotten run
+- [repeated-finish-excludes-idle-sender](bug-repeated-finish-excludes-idle-sender.md): A repeated finish excluded the later frames of an idle sender
 - [repeated-series-ids](bug-repeated-series-ids.md): Images were stored in the next series' run
 - [repeats-of-released-frames-dropped](bug-repeats-of-released-frames-dropped.md): Acknowledged repeats of released or discarded frames were dropped
 - [replaced-host-and-concurrent-recovery](bug-replaced-host-and-concurrent-recovery.md): Registry hosts evicted each other, and two recoveries deadlocked
+- [replaced-sender-returns](bug-replaced-sender-returns.md): A run stayed complete after refusing the frames of a replaced sender
 - [reprocess-blocked-by-excluded-gaps](bug-reprocess-blocked-by-excluded-gaps.md): A reprocessed run blocked on gaps that the original had excluded
 - [reprocessed-archive-needs-original](bug-reprocessed-archive-needs-original.md): A reprocessed run's archive needed the directory of its deleted original
 - [reprocessed-archive-wrong-images](bug-reprocessed-archive-wrong-images.md): A reprocessed run's files had other pixels or the old geometry
+- [reprocessed-placeholder](bug-reprocessed-placeholder.md): A run that reprocessed a `recovered-*` run was never archived
 - [restart-excludes-later-triggers](bug-restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
 - [restart-with-a-host-down](bug-restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bug-restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
@@ -211,13 +238,16 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [restore-forgets-earlier-archive](bug-restore-forgets-earlier-archive.md): A restore forgot the frames of an earlier archive
 - [restore-forgets-released-frames](bug-restore-forgets-released-frames.md): A restore made released frames unreadable
 - [restore-reactivates-receivers](bug-restore-reactivates-receivers.md): A restore returned retired receivers to service
+- [restore-rejects-replaced-archive](bug-restore-rejects-replaced-archive.md): A restore rejected an archive whose file system was replaced after the dump
 - [restore-revived-closed-sender](bug-restore-revived-closed-sender.md): A restore revived a closed sender, which blocked the finish
 - [restored-run-reads-successor](bug-restored-run-reads-successor.md): A restored run read the frames of a later run of its name
 - [restored-run-refuses-results](bug-restored-run-refuses-results.md): A deleted run that a restore brought back never completed
 - [results-name-other-images](bug-results-name-other-images.md): The results of a reprocessed run named another run's images
 - [retired-name-reused](bug-retired-name-reused.md): A new receiver got a retired name, and stored nothing
 - [rewritten-parameter-file](bug-rewritten-parameter-file.md): A command that wrote a parameter file failed for ever
+- [sender-misses-interrupt](bug-sender-misses-interrupt.md): A waiting sender could miss Ctrl-C
 - [sender-queue-starves-repair](bug-sender-queue-starves-repair.md): A queue on a sender's own link starved repair on idle receivers
+- [short-future-timeout-never-expires](bug-short-future-timeout-never-expires.md): A very short timeout of a frame's future never expired
 - [sigcont-hides-sigterm](bug-sigcont-hides-sigterm.md): SIGCONT before SIGTERM hid the signal from a slot's trace
 - [sigpipe-kills-sender](bug-sigpipe-kills-sender.md): A receiver's death killed the sender's program
 - [silently-wrong-geometry](bug-silently-wrong-geometry.md): Wrong geometry passed without a message
@@ -229,23 +259,28 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [startup-drops-valid-copy](bug-startup-drops-valid-copy.md): A starting receiver erased the valid copy of a record
 - [starved-reads](bug-starved-reads.md): Reads starved beside ingest
 - [status-deposes-coordinators](bug-status-deposes-coordinators.md): Status and exclusions deposed each coordinator in turn
+- [status-ok-with-corrupt-member](bug-status-ok-with-corrupt-member.md): Status was ok while an etcd member's database was corrupt
 - [stubs-wait-for-dead-receiver](bug-stubs-wait-for-dead-receiver.md): After a restore, one dead receiver blocked a run with discards for ever
 - [summary-omits-accept-disks](bug-summary-omits-accept-disks.md): A stalled run advised adding a receiver while receivers awaited `accept-disks`
 - [surviving-programs](bug-surviving-programs.md): Programs outlived their attempt or their worker
 - [swapped-start-messages](bug-swapped-start-messages.md): Two short series with the same ids swapped their start messages
 - [takeover-keeps-dead-lease](bug-takeover-keeps-dead-lease.md): A takeover kept the lease of a dead worker
+- [takeover-loses-exclusion](bug-takeover-loses-exclusion.md): A takeover lost the exclusion that a sender's close had asked for
 - [timeout-despite-progress](bug-timeout-despite-progress.md): Frames timed out on a slow link while acknowledgments kept arriving
 - [two-markers-at-first-start](bug-two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
+- [unadopted-frames-called-unsaved](bug-unadopted-frames-called-unsaved.md): After a restore, frames that awaited adoption were called unsaved and could be excluded
 - [unbounded-store-test](bug-unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion
 - [unchecked-message-headers](bug-unchecked-message-headers.md): One flipped bit in a message lost an acknowledged frame
 - [unchecked-registry-records](bug-unchecked-registry-records.md): One flipped bit in one etcd database gave a wedge a second result
 - [unobserved-signals](bug-unobserved-signals.md): A signal that the worker did not see truncated an accepted result
 - [unseekable-standard-output](bug-unseekable-standard-output.md): A program could no longer write HDF5 to its standard output
 - [unsent-frames-after-early-finish](bug-unsent-frames-after-early-finish.md): A finish before the sender's close excluded no unsent frames
+- [unsent-frames-of-late-sender](bug-unsent-frames-of-late-sender.md): The close of a sender that opened after the finish excluded nothing
 - [unverified-hdf5-metadata](bug-unverified-hdf5-metadata.md): Damaged HDF5 metadata passed verification, or made it hang
 - [upgrade-into-another-archive](bug-upgrade-into-another-archive.md): An upgrade into another archive kept symbolic links
 - [upgrade-keeps-symbolic-links](bug-upgrade-keeps-symbolic-links.md): The upgrade kept the symbolic links of a run with its deleted original's name
 - [wedges-wait-for-operator](bug-wedges-wait-for-operator.md): Three kinds of wedge with saved frames wait for an operator
+- [withheld-wedges-blamed-on-fingerprint](bug-withheld-wedges-blamed-on-fingerprint.md): Status blamed the workers' fingerprint for wedges that awaited the archive
 - [worker-replaces-results](bug-worker-replaces-results.md): The worker credential could destroy accepted results
 - [wrong-archive-loss-status](bug-wrong-archive-loss-status.md): Status missed a lost archive file, and reported intact ones as lost
 - [wrong-pixel-validity](bug-wrong-pixel-validity.md): Valid pixels were masked, and invalid ones counted as photons
