@@ -195,3 +195,24 @@ The qualification also left the archive directory of each reprocessed run: 9 GB 
 | 68e3c10: seed 7093923 expects a merge | The behavior changed. No test asserts a refused link in the simulation now, and 2,000 seeds reached none |
 | 54621e9 to 19c1bc8 | As strict, and stricter for copy counts and full disks. Tests with `default_registry_timeout` no longer exercise a short timeout on registry calls |
 | 54b598f to 2d6ab6b | The model keeps the 5% bound, and its 17 trials include the full one. The cluster test accepts any rate that held in a full trial, so only the model checks the choice |
+
+## Recorded histories with power loss
+
+An independent tester (a model) ran 936dfe5 as separate processes on one machine, at a load of 30 to 200: three registry nodes and six receivers,
+each on its own loop file system. A power loss was SIGKILL, `EXT4_IOC_SHUTDOWN` without a log flush, and a new mount. An unsynced file was gone after each.
+Its checker imports nothing from the product. It caught 30 of 30 corruptions of a record, and named the lost frames when synced writes were discarded on purpose.
+
+| Workload | Runs | Clients |
+|---|---|---|
+| Leases | 7 | The lease API, partitioned senders, conflicts, exclusions and forced deletions |
+| Pipeline | 12 | Bursty and partitioned senders, the gateway, real workers, release, `--keep hits`, stages, reprocessing, deletions, and 18 restores or recoveries |
+| The three failures | 3 | 9 MB frames at 540 MB/s, a pause of 40 s, two killed receivers, and 150 worker processes |
+
+In 48 minutes there were 649 attempts at a fault, with 1,162 power losses of a disk, the registry's included, and partitions. None of 195,484 acknowledged
+frames was lost, no wedge had two results, and no watermark fell except across a restore.
+
+One run found [a registry that stayed down](bug-empty-voter-omits-learner.md). Six others raised alarms that the tester traced to the harness, its timeouts or
+documented behavior, one of them only probably. Adoption after a restore once took 120 s. The 150 workers needed 5.5 to 12 s to register, for lack
+of cores, and the slowest acknowledgment took 12.4 s, so a join within one second was not shown.
+
+Not checked: time bounds, the full rate, a disk's volatile cache, torn sectors, XFS, five registry nodes, drains, exports and `--command`.
