@@ -123,9 +123,23 @@ def test_restore_ends_the_damage_of_a_run_record(cluster, tmp_path):
             restore_registry(cluster.config, damaged_path, force=True)
             wait_until(lambda: "Registry record damaged" in list_titles())
             assert [run.name for run in client.list_runs(timeout=60)] == ["intact"]
-            run_cli("registry", "dump", new_path, "--force", cluster=cluster)
+            new_path.unlink(missing_ok=True)
+            run_cli("registry", "dump", new_path, cluster=cluster, expected_status=1)
             run_cli("registry", "restore", *arguments, "--force", cluster=cluster)
             runs = wait_until(lambda: len(runs := client.list_runs(timeout=60)) == 2 and runs)
             wait_until(lambda runs=runs: runs[1].get_status().saved_frame_count == 1)
             assert {run.name: run.read_frame(0) for run in runs} == {"intact": b"intact", name: b"damaged"}
             assert "Registry record damaged" not in list_titles()
+
+
+def test_dump_of_a_corrupt_registry_fails_and_replaces_no_file(cluster, tmp_path):
+    path, damaged_path = tmp_path / "intact", tmp_path / "damaged"
+    with wedgeline.connect(cluster.config_path) as client:
+        key = schema.RunRecord.format_key(client.create_run("run", None).info.run_id)
+    dump_registry(cluster.config, path, force=False)
+    content = path.read_bytes()
+    damaged_path.write_bytes(dump.encode_dump(dump.decode_dump(content, "intact") | {key: b"\x03"}))
+    restore_registry(cluster.config, damaged_path, force=True)
+    outcome = run_cli("registry", "dump", path, "--force", cluster=cluster, expected_status=None)
+    assert (outcome.returncode, path.read_bytes() == content) == (1, True)
+    assert "is not replaced" in outcome.stderr

@@ -50,7 +50,7 @@ def write_dump(file: Path, /, *, cluster: ClusterFile = None, force: bool = Fals
     Parameters
     ----------
     force
-        Replace FILE if it exists.
+        Replace FILE if it exists, unless the registry is corrupt.
     """
     from wedgeline.cluster.backup import dump_registry
 
