@@ -2,6 +2,7 @@
 
 import json
 import os
+import py_compile
 import re
 import shlex
 import signal
@@ -117,6 +118,22 @@ def test_killed_attempt_leaves_only_other_files_in_shared_memory(workers, tmp_pa
     finally:
         for path in paths:
             path.unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("is_command", [False, True])
+def test_bytecode_from_before_an_edit_is_not_executed(workers, client, tmp_path, is_command):
+    module_name = workers.processor.partition(":")[0]
+    (tmp_path / "main.py").write_text(f"from {module_name} import process\nprint(process(None).decode(), end='')")
+    arguments = ["--command", shlex.join([sys.executable, "main.py"])] if is_command else []
+    (path := tmp_path / f"{module_name}.py").write_text("def process(wedge): return b'old'")
+    py_compile.compile(str(path), invalidation_mode=py_compile.PycInvalidationMode.TIMESTAMP)
+    modification_time = path.stat().st_mtime_ns
+    path.write_text("def process(wedge): return b'new'")
+    os.utime(path, ns=(modification_time, modification_time))  # As for two edits within one second.
+    run = create_run(client, workers.processor)
+    workers.run_worker(*arguments, "--exit-when-idle")
+    run.wait_until_complete(timeout=120)
+    assert run.get_result(0).payload == b"new"
 
 
 def test_transform_is_imported_and_is_part_of_the_fingerprint(workers, client, tmp_path):

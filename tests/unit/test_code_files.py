@@ -1,5 +1,7 @@
 """Which edits change the digest of a processor's code."""
 
+import os
+import py_compile
 import shlex
 import shutil
 import sys
@@ -7,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from wedgeline.errors import ConfigurationError
 from wedgeline.worker.code_files import CodeFiles
 
 FILES = {
@@ -76,3 +79,21 @@ def test_edit_counts_only_until_its_module_is_in_memory(monkeypatch):
     assert code_files.find_changed_file(checks_imported=False) is None
     Path("beam/cell.py").write_text("# edited")
     assert code_files.find_changed_file(checks_imported=False) == Path.cwd() / "beam/cell.py"
+
+
+def test_read_only_bytecode_is_refused_only_if_python_would_execute_earlier_code(monkeypatch):
+    def refuse_unlink(_):
+        raise PermissionError(13, "Permission denied")
+
+    (path := Path("beam/cell.py")).write_text("def get_cell(): return 1.5")
+    py_compile.compile(str(path), invalidation_mode=py_compile.PycInvalidationMode.TIMESTAMP)
+    os.utime(next(Path("beam/__pycache__").iterdir()), (0, 0))
+    modification_time = path.stat().st_mtime_ns
+    monkeypatch.setattr(Path, "unlink", refuse_unlink)
+    load_files("beam.indexer")
+    path.write_text("def get_cell(): return 2.5")
+    os.utime(path, ns=(modification_time, modification_time))
+    with pytest.raises(ConfigurationError, match=r"earlier version of .*cell.py, and cannot be removed"):
+        load_files("beam.indexer")
+    os.utime(path, (1, 1))
+    load_files("beam.indexer")

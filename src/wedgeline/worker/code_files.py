@@ -11,6 +11,7 @@ Rules:
 - The digest covers only the contents and the order in which they are found, so each copy of a directory has the same.
 - A file's signature is taken before it is read, and compared after each use. A result thus never has an older digest
   than its code. Equal contents do not prove that, because an edit may have been reverted.
+- Python's bytecode cache of a file is removed if it may be from an earlier content: see bytecode_cache.py.
 """
 
 import ast
@@ -26,6 +27,8 @@ import shutil
 import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+
+from wedgeline.worker.bytecode_cache import remove_stale_bytecode
 
 PARAMETER_SUFFIXES = (".phil", ".geom", ".cell")
 CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".jl", ".R", ".awk", *PARAMETER_SUFFIXES)
@@ -204,6 +207,8 @@ class CodeFiles:
         signature, content = _read_signature(path), path.read_bytes()
         self._signatures[path] = signature
         self._digests[path] = hashlib.sha256(content).digest()
+        if path.suffix == ".py" and not {*path.parts} & {*PACKAGE_DIRECTORY_NAMES}:  # An installer replaces both files.
+            remove_stale_bytecode(path, content)
         may_be_python = path.suffix == ".py" or (path.suffix not in CODE_SUFFIXES and b"\0" not in content)
         nodes = _parse_source(content) if may_be_python else []
         self._search_paths += _iter_search_paths(nodes, path.resolve())
