@@ -8,6 +8,7 @@ import sys
 import tarfile
 from dataclasses import replace
 
+import cbor2
 import h5py
 import msgspec
 import numpy as np
@@ -18,6 +19,7 @@ from tests.support import streams
 from wedgeline import Frame, ImageFormat, InvalidRequestError
 from wedgeline.formats.crystfel import parse_stream
 from wedgeline.formats.dials import InvalidDialsOutputError, validate_archive
+from wedgeline.formats.frame_metadata import read_metadata
 from wedgeline.formats.image_format import ImageEncoder
 from wedgeline.worker.command import CommandError, create_command_processor
 from wedgeline.worker.wedge import Wedge
@@ -171,6 +173,33 @@ def test_jungfrau_transform_gives_photons_and_keeps_invalid_pixels_and_metadata(
         assert list(file["/entry/metadata/id"]) == [8, 9, 10, 11]
     assert image[0, :3] == pytest.approx([1, 20, 100])
     assert is_valid.tolist() == [[True] * 3 + [False] * 3] and np.isfinite(image).all()
+
+
+@pytest.mark.parametrize(
+    "user_data",
+    [
+        json.dumps({"id": 7, "spectrum": [0.5] * 10_000}),
+        {"id": 7, "log": "x" * 100_000},
+        {"id": 7, "spectrum": [0] * 100_000},
+        {"id": 7, "offset": -(2**64)},
+        {"id": 7},
+        "text",
+        None,
+    ],
+    ids=["large_json", "large_text", "long_array", "large_integer", "small_map", "text", "none"],
+)
+def test_transform_keeps_any_user_data_of_a_detector(tmp_path, user_data):
+    def read_metadata_table(transform):
+        wedge = Wedge(run_name="new", wedge_index=0, frame_numbers=range(1), iter_frames=lambda: iter([frame]))
+        with h5py.File(
+            io.BytesIO(create_command_processor("cat {input_file}", None, tmp_path, transform)(wedge))
+        ) as file:
+            table = read_metadata(file)
+        return {key: column.values.tolist() for key, column in table.columns.items()}, table.omitted_keys
+
+    message = cbor2.loads(ImageEncoder(FORMAT).encode_image(0, IMAGE))
+    frame = Frame(0, cbor2.dumps(message | {"user_data": user_data}))
+    assert read_metadata_table(lambda frame, _: frame.to_array()) == read_metadata_table(None)
 
 
 def test_jungfrau_padding_and_saturation_are_neither_dark_samples_nor_photons():

@@ -172,12 +172,19 @@ class ImageEncoder:
         return array
 
     def encode_header(self, frame_number: int, metadata: Mapping[str, Any] | None) -> bytes:
-        fields: dict[str, Any] = {"type": "image", "image_id": frame_number}
+        user_data = None
         if not isinstance(metadata, Mapping | None):
             raise InvalidRequestError(f"metadata is {type(metadata).__name__}, expected a mapping")
         if metadata:
-            fields["user_data"] = _convert_value("metadata", metadata)
-            validate_range("the size of metadata", len(cbor2.dumps(fields["user_data"])), 0, MAX_METADATA_SIZE)
+            user_data = _convert_value("metadata", metadata)
+            validate_range("the size of metadata", len(cbor2.dumps(user_data)), 0, MAX_METADATA_SIZE)
+        return self.encode_unvalidated_header(frame_number, user_data)
+
+    def encode_unvalidated_header(self, frame_number: int, user_data: object) -> bytes:
+        """The `user_data` of a detector's image has no limits, so the header may exceed `MAX_HEADER_SIZE`."""
+        fields: dict[str, Any] = {"type": "image", "image_id": frame_number}
+        if user_data is not None:
+            fields["user_data"] = user_data
         return cbor2.dumps(fields | {"data": self._empty_data})[:-1] + _BYTES_HEAD
 
     def get_max_message_size(self, header: bytes) -> int:

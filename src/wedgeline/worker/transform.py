@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from wedgeline.client.lease import Frame
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
-from wedgeline.formats.stream_v2 import StartMessage
+from wedgeline.formats.stream_v2 import StartMessage, parse_image
 from wedgeline.worker.wedge import Wedge
 
 Transform = Callable[[Frame, Wedge], NDArray[Any]]
@@ -34,8 +34,8 @@ def iter_transformed_frames(transform: Transform, wedge: Wedge) -> Iterator[Fram
         try:
             image = _mark_invalid_pixels(result, is_valid)
             encoder = encoder or ImageEncoder(ImageFormat(image.shape, image.dtype))
-            metadata = frame.metadata if isinstance(frame.metadata, dict) else {"user_data": frame.metadata}
-            payload = encoder.encode_image(frame.number, image, metadata)
+            header = encoder.encode_unvalidated_header(frame.number, parse_image(frame.payload).raw_metadata)
+            payload = encoder.create_message(header, encoder.validate_array(image))
         except InvalidRequestError as error:
             raise InvalidRequestError(
                 f"the result of --transform for frame {frame.number} is refused: {error}"
