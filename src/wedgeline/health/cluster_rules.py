@@ -77,10 +77,10 @@ def check_copies(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Fin
     if cluster.under_replicated_record_count:
         detail = f"the second copy of {format_count(cluster.under_replicated_record_count, 'record')} is missing"
         if shortfall := cluster.repair_shortfall_bytes:
-            detail += (
-                f", and no other failure domain can store it (repair lacks {format_size(shortfall)}, and leaves space "
-                f"for new frames); {describe_storage_remedy(storage)}"
-            )
+            detail += ", and no other failure domain can store it"
+            if storage.writable_domain_count >= 2:  # Otherwise no amount of free space would help.
+                detail += f" (repair lacks {format_size(shortfall)}, and leaves space for new frames)"
+            detail += f"; {describe_storage_remedy(storage)}"
         yield Finding(Health.WARNING, "One copy", detail, needs_action=shortfall > 0)
 
 

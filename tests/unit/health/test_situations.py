@@ -227,6 +227,15 @@ def test_situation(beamline, create_situation, health, has_problems, pattern):
     assert bool(run.eta_seconds) == (health == "ok" and not run.is_drained)
 
 
+def test_repair_is_not_said_to_lack_space_while_one_failure_domain_is_writable(beamline):
+    complete_run(beamline)
+    for receiver in beamline.harness.receivers[1:]:
+        receiver.stop()
+    beamline.advance_time(15)
+    text = " ".join(finding.detail for finding in beamline.admin.get_cluster_status().findings)
+    assert "no other failure domain can store it; restart receiver-1, receiver-2" in text
+
+
 def test_clients_that_are_cut_off_from_the_active_coordinator_are_a_problem(beamline):
     beamline.start_healthy_run()
     beamline.harness.active_node.core.store_status.relayed_client_count = 4
