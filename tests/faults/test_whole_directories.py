@@ -81,3 +81,20 @@ def test_imported_run_has_its_gap_policy_and_its_stages(cluster, client, archive
     assert "imported without stage index" in outcome.stderr
     with pytest.raises(wedgeline.RunNotFoundError):
         client.get_run("other.index")
+
+
+def test_imported_run_keeps_an_uncertain_frame_count(cluster, client, archive, start_archiver):
+    def import_and_finish_run(name, expected_status):
+        wait_until_archived(run)
+        run_cli("run", "import", archive / "run", "--name", name, cluster=cluster)
+        run_cli("run", "finish", name, cluster=cluster, expected_status=expected_status)
+        status = client.get_run(name).get_status()
+        return status.frame_count, status.is_frame_count_uncertain
+
+    start_archiver()
+    run = client.create_run("run", None, WEDGE_SIZE)
+    send_frames(run, range(10))
+    run.finish(may_lack_last_frames=True)
+    assert import_and_finish_run("uncertain", 3) == (10, True)
+    run.finish(10)
+    assert import_and_finish_run("confirmed", 0) == (10, False)

@@ -5,6 +5,7 @@
 import fcntl
 import secrets
 import signal
+import time
 from datetime import datetime, timedelta
 
 import h5py
@@ -15,6 +16,7 @@ from tests.integration.test_gateway_writer import serve_gateway
 from tests.support import run_cli, wait_until
 from tests.support.gateway import Detector, assert_images, create_series, list_gaps
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.gateway import abandoned
 from wedgeline.gateway.attachments import AttachmentReader
 
 
@@ -106,6 +108,20 @@ def test_stage_of_a_deleted_run_is_not_continued(start_gateway, detector, client
     client.get_run(f"{prefix}-1.index")
     detector.send_messages(*map(series.encode_image, range(5, 10)), series.encode_end())
     assert client.get_run(gateway.wait_for_events("run_finished", 2)[1]["run"]).processor == prefix
+
+
+def test_stage_is_finished_if_its_parent_is_deleted_during_the_series(start_gateway, detector, client):
+    prefix, series = f"gateway-{secrets.token_hex(4)}", create_series(10)
+    gateway = start_gateway("--stage", f"index={prefix}.index", prefix=prefix)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
+    wait_until(lambda: gateway.list_events("run_created"))
+    stage = client.get_run(f"{prefix}-1.index")
+    wait_until(lambda: stage.get_status().saved_frame_count == 10)
+    time.sleep(3 * abandoned.POLL_INTERVAL)  # A stage that has no parent at the first poll is finished as abandoned.
+    client.get_run(f"{prefix}-1").delete(force=True)
+    detector.send_messages(series.encode_end())
+    wait_until(lambda: stage.get_status().is_finished)
+    assert (stage.get_status().frame_count, stage.get_status().is_frame_count_uncertain) == (10, False)
 
 
 def test_images_of_a_run_that_another_sender_holds_go_to_a_continuation(client, monkeypatch):

@@ -12,6 +12,7 @@ from pathlib import Path
 from pyroaring import BitMap
 
 from wedgeline.archive.directory import ExportDirectory, RunDescription, read_description
+from wedgeline.archive.master import get_frame_extent
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.client.stage import Stage
@@ -25,7 +26,10 @@ from wedgeline.storage.fenced_file import name_path_in_errors
 
 
 def import_run(client: Client, directory: Path, name: str | None) -> Run:
-    """Return the new run, which is open. An absent or damaged file raises `StorageError` after the rest is imported."""
+    """Return the new run, which is open unless its frame count is uncertain.
+
+    An absent or damaged file raises `StorageError` after the rest is imported.
+    """
     omissions: list[str] = []
     with name_path_in_errors("read", directory):
         file_name, description = _find_description(directory, name)
@@ -58,6 +62,9 @@ def import_run(client: Client, directory: Path, name: str | None) -> Run:
             if reason != control.NON_HIT_REASON:  # The new results of the parent decide those.
                 stage_run.exclude_frames(frames, reason)
     run.resume()
+    if lists.is_frame_count_uncertain:  # A later finish would derive a certain count from `expected_frame_count`.
+        frame_extent = get_frame_extent(run.get_status(0))  # Wedge files can hold frames past `lists.frame_count`.
+        run.finish(max(lists.frame_count, frame_extent), may_lack_last_frames=True)
     if omissions:
         raise StorageError(
             f"run {run.name} is imported without {', '.join(omissions):.1000}; "

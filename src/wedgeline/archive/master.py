@@ -112,6 +112,7 @@ class MasterWriter:
                 generation=generation,
                 data_name=self._directory.data_name or self._directory.run_name,
                 has_start_message=int(self._start is not None),
+                is_frame_count_uncertain=int(status.is_frame_count_uncertain),
             )
         append_checksum(temporary_path)
         staging.publish_file(self._directory.master_path)

@@ -343,7 +343,7 @@ def resolve_conflicts(run: RunName, name: str, /, *, cluster: ClusterFile = None
 def import_directory(directory: Path, /, *, name: str | None = None, cluster: ClusterFile = None) -> None:
     """Create a run with the frames, attachments and settings of a run's directory in an archive or an export.
 
-    The directory is only read. The new run is open, and workers compute its results again.
+    The directory is only read. Workers compute the results again. The new run is open unless its count is uncertain.
 
     Parameters
     ----------
@@ -354,5 +354,8 @@ def import_directory(directory: Path, /, *, name: str | None = None, cluster: Cl
 
     with Client(load_config(cluster)) as client:
         run = import_run(client, directory, name)
-        frames = format_count(run.get_status(0).saved_frame_count, "frame")
-    print(f"run {run.name} is imported with {frames}; finish it with `wedgeline run finish {run.name}`")
+        status = run.get_status(0)
+    note = f"finish it with `wedgeline run finish {run.name}`"
+    if status.is_frame_count_uncertain:
+        note = f"it is finished, and its last frames may be lost, see `wedgeline status {run.name}`"
+    print(f"run {run.name} is imported with {format_count(status.saved_frame_count, 'frame')}; {note}")

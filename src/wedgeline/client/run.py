@@ -70,7 +70,7 @@ class Run(RunReader):
 
         The default `frame_count` covers every frame that is saved, has failed or is in the buffer of a sender. It is
         at least `expected_frame_count`, unless `stopped_early` states that the remaining frames were never taken.
-        With `may_lack_last_frames`, status calls it uncertain unless it reaches `expected_frame_count`.
+        With `may_lack_last_frames`, the count is uncertain, unless it is derived and reaches `expected_frame_count`.
         `force` ends the wait for a silent sender, and for frames that lack two readable copies. They become gaps.
         """
         if frame_count is not None:

@@ -28,6 +28,7 @@ class FrameLists:
     unexported_frames: BitMap = field(default_factory=BitMap)  # Saved, but in no file of the directory.
     is_finished: bool = False
     expected_frame_count: int = 0  # 0 if the run has none.
+    is_frame_count_uncertain: bool = False  # Frames past `frame_count` may be lost.
 
 
 def read_frame_lists(path: Path) -> FrameLists | None:
@@ -50,6 +51,7 @@ def _read_group(group: h5py.Group) -> FrameLists:
         if reason.decode() == NOT_EXPORTED_REASON:
             lists.unexported_frames.add_range(first_frame, last_frame + 1)
     lists.is_finished = bool(group["is_finished"][()])
+    lists.is_frame_count_uncertain = bool(group.attrs.get("is_frame_count_uncertain"))
     if "expected_frame_count" in group:
         lists.expected_frame_count = int(group["expected_frame_count"][()])
     is_version_0_1 = set(group) <= _VERSION_0_1_NAMES

@@ -28,7 +28,13 @@ from wedgeline.formats.geometry_checks import list_geometry_problems
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage
 from wedgeline.gateway.attachments import AttachmentReads, log_missing_attachment
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImagePayload
-from wedgeline.gateway.earlier_runs import NO_TIMEOUT, SOURCE, find_continuation_start, find_earlier_runs
+from wedgeline.gateway.earlier_runs import (
+    NO_TIMEOUT,
+    SOURCE,
+    find_continuation_start,
+    find_earlier_runs,
+    list_gateway_runs,
+)
 from wedgeline.gateway.series import END_REASON, DetectorSeries
 from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, GatewaySettings, format_run_name
 from wedgeline.gateway.user_data import describe_user_data, is_store_only
@@ -158,18 +164,30 @@ class SeriesRuns:
                     part.sender.close()
                 part.sender = None
 
-    def finish_runs(self, reason: str) -> None:
+    def finish_runs(self, reason: str, only_deleted_runs: bool = False) -> None:
         """A run that another sender holds is left to that sender, or to `AbandonedRunFinisher`."""
-        self._confirm_frame_counts()
+        if not only_deleted_runs:
+            self._confirm_frame_counts()
         has_ended = any(part.has_end_message for part in self.parts)  # Then this series has only its late images.
         is_truncated = self._series.is_truncated and not has_ended
         may_continue = self._series.may_continue and not has_ended
-        for part in self.parts:
+        for part in (part for part in self.parts if part.frame_count is None):
+            run = self._find_existing_run(part.run)
+            if run is None or (only_deleted_runs and run is part.run):
+                continue
             with contextlib.suppress(RunNotFoundError):
                 if part.is_open:
-                    finish_run(self._client, part.run, reason, is_truncated, may_continue)
-                elif part.frame_count is None and not part.run.get_status(0, NO_TIMEOUT).sender_count:
-                    finish_run(self._client, part.run, reason, is_truncated=False, may_continue=True)
+                    finish_run(self._client, run, reason, is_truncated, may_continue)
+                elif not run.get_status(0, NO_TIMEOUT).sender_count:
+                    finish_run(self._client, run, reason, is_truncated=False, may_continue=True)
+
+    def _find_existing_run(self, run: Run) -> Run | None:
+        """Return `run` or, if it is deleted, the oldest stage or reprocessed run over its frames."""
+        with contextlib.suppress(RunNotFoundError):
+            run.get_status(0, NO_TIMEOUT)
+            return run
+        runs = list_gateway_runs(self._client)
+        return next((other for other in runs if other.info.frame_set_id == run.info.frame_set_id), None)
 
     def _create_run_with_start(self, run: Run, start: StartMessage, payload: Payload, name: str) -> Run:
         """As `Run.reprocess`, which cannot create the run without a processor that `store_only` requires."""
@@ -316,11 +334,11 @@ def finish_run(client: Client, run: Run, reason: str, is_truncated: bool, may_co
     frame_count = expected_count if is_truncated else None
     if may_continue and (stop_image_id := find_continuation_start(client, run)) is not None:
         frame_count = stop_image_id - run.metadata["first_image_id"]
-    finish = partial(run.finish, reason=reason, timeout=None, stopped_early=True, may_lack_last_frames=may_continue)
+    finish = partial(run.finish, reason=reason, timeout=None, stopped_early=True)
     try:
-        finish(frame_count)
+        finish(frame_count, may_lack_last_frames=may_continue and frame_count is None)
     except InvalidRequestError:  # It has a higher frame, or a user has finished it.
-        finish()
+        finish(may_lack_last_frames=may_continue)
     status = run.get_status(0, NO_TIMEOUT)
     logger.log(
         logging.WARNING if status.missing_frame_count or saved_count != expected_count else logging.INFO,

@@ -259,9 +259,12 @@ class SeriesWriter:
             self._runs.bypass_held_run()
             self._partition_wait_start = None
         elif isinstance(error, RunNotFoundError | FrameConflictError):
-            if isinstance(error, FrameConflictError):
-                with contextlib.suppress(WedgelineError):
+            with contextlib.suppress(WedgelineError):
+                if isinstance(error, FrameConflictError):
                     self._runs.finish_runs("another series reused its ids")
+                else:
+                    reason = self.series.close_reason or "the original run was deleted during the series"
+                    self._runs.finish_runs(reason, only_deleted_runs=True)
             self._runs.parts = []
             self._partition_wait_start = None
         elif not isinstance(error, FrameRefusedError):  # That one means that somebody finished the run.

@@ -231,7 +231,7 @@ class FinishRun(RunRequest, frozen=True):
     frame_count: Count | None
     reason: Text | None = None
     stopped_early: bool = False
-    may_lack_last_frames: bool = False  # A derived count below the expected one, or without one, is uncertain.
+    may_lack_last_frames: bool = False  # The count is uncertain, unless it is derived and reaches the expected one.
     force: bool = False  # Stop waiting for frames that are unreachable, and for senders that are silent.
 
 

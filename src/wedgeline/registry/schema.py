@@ -188,6 +188,7 @@ class FileVersion(msgspec.Struct, frozen=True, array_like=True):
     discarded_count: int
     frames_checksum: int
     result_count: int
+    is_frame_count_uncertain: bool = False
 
 
 class DirectoryRecord(Record):

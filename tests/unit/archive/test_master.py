@@ -74,6 +74,7 @@ def write_export(path, wedge_indexes, dtype="uint16", start_fields=None, user_da
         expected_frame_count=None,
         is_finished=True,
         finish_reason=None,
+        is_frame_count_uncertain=False,
         gaps=[],
         lost_frames=[],
         excluded_frames=[],

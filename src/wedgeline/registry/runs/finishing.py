@@ -18,7 +18,8 @@ Rules:
 - A derived frame count is *uncertain* if a sender died while two failure domains may have lost its unreported frames,
   if only a timeout says that it died, or if the caller states `may_lack_last_frames`. Nothing can show that such
   frames existed, so status says so until a caller confirms the count. Any count becomes uncertain if a sender that
-  was given up, replaced or not asked returns with higher frames.
+  was given up, replaced or not asked returns with higher frames. A given count is uncertain if the same request
+  states `may_lack_last_frames`.
 """
 
 from collections.abc import Iterable
@@ -74,7 +75,7 @@ class Finisher:
             self._validate_same_count(run, request, record.frame_count)
             if record.expects_partitions or record.is_frame_count_uncertain:
                 record.expects_partitions &= not self._abandons_partitions(call, frame_set, request)
-                record.is_frame_count_uncertain &= request.frame_count is None
+                record.is_frame_count_uncertain &= request.frame_count is None or request.may_lack_last_frames
                 self._state.batches.put_record(record)
             if request.force:
                 self._abandon_frames(frame_set)
@@ -177,11 +178,16 @@ class Finisher:
             self._validate_frame_count(run, request.frame_count)
             if earlier.frame_count is not None:
                 self._validate_same_count(run, request, earlier.frame_count)
+        may_lack_last_frames = request.may_lack_last_frames
+        if request.frame_count is None:  # Otherwise `request` overrides the value of `earlier`.
+            may_lack_last_frames = earlier.may_lack_last_frames or (
+                may_lack_last_frames and earlier.frame_count is None
+            )
         return PendingFinish(
             earlier.frame_count if request.frame_count is None else request.frame_count,
             earlier.stopped_early or request.stopped_early,
             recovery_epoch=self._state.head.recovery_epoch,
-            may_lack_last_frames=earlier.may_lack_last_frames or request.may_lack_last_frames,
+            may_lack_last_frames=may_lack_last_frames,
         )
 
     def _seal_sessions(self, call: PendingCall, frame_set: FrameSet) -> Topic:
@@ -242,6 +248,7 @@ class Finisher:
         if finish.frame_count is not None:
             # Senders may have accepted higher frames since a stored request was validated.
             frame_count = max(finish.frame_count, accepted_extent if record.pending_finish else stored_extent)
+            record.is_frame_count_uncertain = finish.may_lack_last_frames
         else:
             expected_count = self._state.runs[min(frame_set.run_ids)].info.expected_frame_count
             frame_count = max(accepted_extent, 0 if finish.stopped_early else expected_count or 0)
