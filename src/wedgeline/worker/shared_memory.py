@@ -69,6 +69,8 @@ def _find_used_inodes(is_selected_group: Callable[[int], bool]) -> set[int]:
             if is_selected_group(os.getpgid(int(process.name))):
                 lines = (process / "maps").read_text(errors="replace").splitlines()
                 inodes.update(int(line.split()[4]) for line in lines if f" {prefix}" in line)
-                links = (process / "fd").iterdir()
-                inodes.update(link.stat().st_ino for link in links if os.path.realpath(link).startswith(prefix))
+                for link in (process / "fd").iterdir():
+                    with contextlib.suppress(OSError):  # This descriptor has been closed. The others still count.
+                        if os.path.realpath(link).startswith(prefix):
+                            inodes.add(link.stat().st_ino)
     return inodes
