@@ -1,12 +1,11 @@
-# The close of a sender that opened after the finish excluded nothing
+# The close of a sender that opened after the finish excludes nothing
 
-**Found by** an independent tester (a model). With `on_gap="exclude"`, after `finish(200)` and then a sender that omitted frame 7, wedge 0 got no grant.
+**Open.** Found by an independent tester (a model). With `on_gap="exclude"`, after `finish(200)` and then a sender that omits frame 7,
+wedge 0 gets no grant until `finish` is repeated.
 
-**Cause.** The final report carried `has_sent_all` only in a session that had been reopened.
+**Cause.** Nothing says whether such a sender is the last one, so its final report lacks `has_sent_all`.
 
-**Fix.** It is also set if the run was finished when the sender opened, and its partition had no saved frame.
+**Failed attempt.** The first sender of a partition set it. That excluded the frames of its successors for good, which is worse than a wait:
+see [bug-close-excludes-frames-of-successor.md](bug-close-excludes-frames-of-successor.md).
 
-**Rejected.** Setting it for every late sender would let one that fills a single gap exclude, for good, all others that a crashed sender left.
-Those still need a repeated `finish` or `exclude_gaps`.
-
-**Test.** `test_close_of_the_first_sender_excludes_its_unsent_frames_if_it_opened_after_the_finish`.
+**Test.** `test_close_of_the_first_sender_excludes_its_unsent_frames_if_it_opened_after_the_finish`, expected to fail.

@@ -142,9 +142,36 @@ def test_wedge_with_a_reported_gap_is_processed_while_the_sender_is_open(client,
         client.create_run(name, name, on_gap="skip")
 
 
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(strict=True, reason="a sender that opens after the finish may have a successor")
 def test_close_of_the_first_sender_excludes_its_unsent_frames_if_it_opened_after_the_finish(client, name):
     run = client.create_run(name, name, wedge_size=4, on_gap="exclude")
     run.finish(4)
     send_frames(run, [0, 1, 3])
-    wait_until(lambda: run.get_status().excluded_frame_count)
+    assert run.get_status().excluded_frame_count == 1
     assert client.claim_wedge(name, timeout=60).excluded_frames == [2]
+
+
+@pytest.mark.parametrize("first_frame_count", [0, 2])
+def test_sender_that_opens_after_the_finish_excludes_no_frame_of_its_successor(client, name, first_frame_count):
+    run = client.create_run(name, name, wedge_size=4, on_gap="exclude")
+    run.finish(4)
+    send_frames(run, range(first_frame_count))
+    send_frames(run, [2])
+    assert run.get_status().excluded_frame_count == 0
+    run.finish()
+    assert client.claim_wedge(name, timeout=60).excluded_frames == [0, 1, 3][first_frame_count:]
+
+
+@pytest.mark.parametrize("has_reopened_session", [False, True])
+def test_sender_that_exits_by_an_exception_after_the_finish_excludes_no_frame(client, name, has_reopened_session):
+    run = client.create_run(name, name, wedge_size=4, on_gap="exclude")
+    with pytest.raises(FileNotFoundError), run.open_sender() as sender:
+        sender.send_frame(0, b"frame 0").result()
+        run.finish(4)
+        if has_reopened_session:
+            sender.send_frame(1, b"frame 1").result()
+        raise FileNotFoundError
+    send_frames(run, range(4))
+    assert run.get_status().excluded_frame_count == 0
+    assert client.claim_wedge(name, timeout=60).excluded_frames == []

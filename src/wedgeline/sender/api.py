@@ -104,6 +104,7 @@ class Sender:
     def __exit__(self, _: object, exception: BaseException | None, __: object) -> None:
         if hasattr(self._thread_state, "has_closed"):  # This thread already has the outcome.
             return
+        self._driver.core.may_have_successor |= exception is not None  # A retry may send the remaining frames.
         try:
             self._close(interrupt_count=int(isinstance(exception, KeyboardInterrupt)))
         except WedgelineError as error:

@@ -110,7 +110,8 @@ class SenderCore:
         self.failover = FailoverPolicy(settings.failover)
         self.queue = SendQueue(self._run.wedge_size, self._split_batch)
         self.delays = DelayTracker()
-        self.may_have_successor = False  # Its caller may open another sender, so a close excludes no unsent frames.
+        # Another sender may follow, so a close excludes no unsent frames. One of a finished run only fills gaps.
+        self.may_have_successor = opened.frame_count is not None
         self._now = now
         self._actions: list[events.Action] = []
         self._next_batch_id = settings.first_batch_id
@@ -128,10 +129,6 @@ class SenderCore:
         self._retry_time: float | None = None  # When to repeat `_request`, which the registry could not serve.
         self._is_closing = False
         self._is_reopened = False
-        # A later sender of a finished run only fills gaps, so its close says nothing about the other gaps.
-        self._is_first_after_finish = opened.frame_count is not None and not any(
-            number in settings.partition for number in self.ledger.saved_frames
-        )
         self._is_close_unreported = False  # The last session was sealed or ended when idle, so a close needs a request.
         self._idle_request_time = math.inf  # When to request a session without having a frame for it.
         self._is_report_urgent = self._was_report_last = self._is_report_awaited = False
@@ -559,7 +556,7 @@ class SenderCore:
             report = ledger.create_report(self.session_id, self.stripe_size, is_final, self._pending_numbers)
             self._call_registry(
                 replace(report, has_sent_all=not self.may_have_successor)
-                if is_final and (is_after_finish or self._is_first_after_finish) and self._is_closing
+                if is_final and is_after_finish and self._is_closing
                 else report
             )
 
