@@ -5,9 +5,8 @@
 **Cause.** The second start message followed images of the first series on its connection, and passed for a reordered one, because
 `arm_date` may follow `series_date` by 1 s.
 
-**Fix.** That tolerance does not apply while another connection may still hold the series' start message, and the ids may repeat.
+**Fix.** That tolerance does not apply while another connection may still hold the series' start message.
 
-**Cost.** At first this [split series with unique ids](bug-reordered-start-splits-series.md). With repeated ids, a start message that is really
-reordered in that state, and whose `arm_date` follows `series_date`, opens a separate run.
+**Cost.** A start message that is really reordered in that state, and whose `arm_date` follows `series_date`, opens a separate run.
 
 **Test.** `tests/unit/gateway/test_series_assignment.py::test_series_within_one_second_keep_their_start_messages`.

@@ -121,7 +121,6 @@ class SeriesTracker:
         self._interruption_times: dict[int, float] = {}  # By connection, until its next image or start message.
         self._open: dict[SeriesKey, list[DetectorSeries]] = {}
         self._latest_series: dict[int, DetectorSeries] = {}  # By connection: the series of its latest message.
-        self._latest_start_keys: dict[str, SeriesKey] = {}  # By endpoint.
         self.series_count = 0  # The caller decrements it when a series is saved.
         self.received_frame_count = self.received_bytes = self.orphan_frame_count = 0
         self.refused_frame_count = 0  # Images for which no series could be opened.
@@ -177,7 +176,6 @@ class SeriesTracker:
         candidates = self._open.get(start.series, ())
         series = next((other for other in candidates if self._is_start_of_series(other, connection, start, now)), None)
         series = series or self._create_series(start.series, now)
-        self._latest_start_keys[self.endpoints[connection]] = start.series
         for other in self.list_open_series():
             if other is series or connection not in other.connections or other is series.successor:
                 continue
@@ -314,9 +312,8 @@ class SeriesTracker:
             is_same_detector = series.start.detector_serial_number == start.detector_serial_number
             return is_same_detector and series.start.arm_date == start.arm_date
         is_reordered = connection in series.connections
-        # If ids repeat, a start message on a lagging connection is more likely than a reordered one.
-        is_in_doubt = is_reordered and self._awaits_start(series) and self._may_repeat_ids(series, connection, start)
-        max_arm_delay = 0.0 if is_in_doubt else MAX_ARM_DELAY
+        # A start message on a lagging connection is more likely than a reordered one, so the date gets no tolerance.
+        max_arm_delay = 0.0 if is_reordered and self._awaits_start(series) else MAX_ARM_DELAY
         if connection in series.ended_connections or (
             (is_reordered or series.is_ready) and series.date.precedes(start, max_arm_delay)
         ):
@@ -327,13 +324,6 @@ class SeriesTracker:
             return now - series.first_message_time < self._settings.reorder_timeout
         # The rest of a series that an earlier gateway began has no lagging start message.
         return self._awaits_start(series) and series.received_ids.range_cardinality(0, len(self.endpoints)) > 0
-
-    def _may_repeat_ids(self, series: DetectorSeries, connection: int, start: StartMessage) -> bool:
-        """Tell whether `start` may begin another series with the key of `series`, which lacks its start message."""
-        if (latest_key := self._latest_start_keys.get(self.endpoints[connection])) is not None:
-            return latest_key == start.series
-        has_whole_share = series.get_position(connection) + len(self.endpoints) > (start.number_of_images or 0)
-        return has_whole_share or start.series.series_unique_id is None
 
     def _record_skipped_ids(self, series: DetectorSeries, awaited_id: int, now: float) -> None:
         """The minimum over an interval counts, so that one image with a wrong, high id does not skip the others."""
