@@ -10,7 +10,7 @@ worker had started, if `{run}.geom` was added or removed during the run, or if i
 - The named files, and the modules that a script would import, are looked up before and after each execution. A new file that the execution
   left unchanged may be an input: the result is discarded, and the slot restarts with the file in its fingerprint. If it changed, the program
   runs again, and a file that changes again is an output. A new `{run}` file is hashed, and the program runs again.
-- Each commit of a command has a digest for the run. It covers the `{run}` files, even none, and whether the fingerprint has any input file.
+- Each commit of a command has a digest for the run. It covers the `{run}` files, even none, and [how many other files exist](bug-rewritten-file-refuses-commits.md).
 
 **Rejected.** A fingerprint digest for missing files locks out the next worker if the program generates its cell file. Restarting an idle slot
 for a new file takes another slot's output for an input. Guessing outputs from option names such as `-o` hides real inputs.

@@ -5,9 +5,10 @@ with `PYTHONPATH=.`, gave one run with results of two programs.
 
 **Cause.** Each imported name was looked up only beside the script.
 
-**Fix.** Names are also looked up in the directories of `PYTHONPATH`, from the environment or the command line. In a file that uses `sys.path`,
-the strings of each statement are tried as a directory, relative to the working directory, the file's directory and its parent. Only directories
-below the working directory or that parent count, and no `site-packages`, because installed software may differ between hosts.
+**Fix.** Names are also looked up in the directories of `PYTHONPATH`, from the environment or the command line. The same holds for those that a file
+adds to `sys.path`. Installed software may differ between hosts, so only directories near the script count, and no `site-packages`.
+The first version [guessed these directories](bug-digest-covers-unimported-copies.md), and
+[depended on the working directory](bug-same-code-has-two-fingerprints.md).
 
 **Rejected.** A walk of the working directory can meet millions of data files, and would hash unrelated copies of a module.
 

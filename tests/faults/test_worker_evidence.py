@@ -245,6 +245,14 @@ def test_program_may_rewrite_a_parameter_file_with_the_same_content(pool):
     assert (pool.directory / "starts").read_text() == "\n" * 4
 
 
+def test_program_may_rewrite_a_parameter_file_with_the_same_content_on_some_wedges(pool):
+    (pool.directory / "lyso.cell").write_text("cell")
+    run = pool.create_run(3)
+    worker = start_script(pool, "[ {wedge} = 1 ] || sed -i -e s/x/x/ lyso.cell; cat lyso.cell", "--slots", 1)
+    wait_until(lambda: run.get_status().is_drained or worker.list_events("failed"))
+    assert not worker.list_events("failed")
+
+
 def test_reverted_edit_of_a_parameter_file_reaches_no_result(pool):
     cell_path = pool.directory / "lyso.cell"
     cell_path.write_text("original")
@@ -380,6 +388,25 @@ def test_file_that_the_program_creates_blocks_no_run_even_with_a_new_worker(pool
     start_script(pool, script, "--slots", 1)
     run.wait_until_complete(120)
     assert [bytes(result.payload) for result in run.iter_results()] == [b"text"] * 2
+
+
+@pytest.mark.parametrize("geometry", ["original", "edited"])
+def test_worker_on_a_new_host_creates_a_missing_file_and_serves_the_run_if_it_is_equal(pool, geometry):
+    script = "test -e local.cell || sed -n 'w local.cell' detector.geom; cat local.cell"
+    (pool.directory / "detector.geom").write_text("original")
+    run = pool.create_run(1, is_finished=False)
+    worker = start_script(pool, script, "--slots", 1)
+    worker.wait_for_events("commit_accepted")
+    worker.terminate()
+    worker.wait(60)
+
+    (pool.directory / "local.cell").unlink()
+    (pool.directory / "detector.geom").write_text(geometry)
+    send_second_wedge(run)
+    assert start_script(pool, script, "--slots", 1, "--exit-when-idle").wait(120) is not None
+    expected_count = 2 if geometry == "original" else 1
+    assert [bytes(result.payload) for result in run.iter_results()] == [b"original"] * expected_count
+    assert list_event_kinds(run, 1) == ["granted", "released", "granted", "committed"][: 2 * expected_count]
 
 
 def test_output_with_the_suffix_of_a_parameter_file_fails_no_attempt(pool):

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import wedgeline
-from tests.support import run_cli, wait_until
+from tests.support import run_cli
 from wedgeline.cli.frame_numbers import parse_frame_numbers
 
 

@@ -101,6 +101,13 @@ def test_file_that_appears_after_the_scan_is_reported(script, name):
         ("python bin/run.py", "", "sys.path.append(os.path.join(os.path.dirname(__file__), '..', 'pipeline'))"),
         ("python bin/run.py", "", "ROOT = Path(__file__).parents[1] / 'pipeline'; sys.path += [str(ROOT)]"),
         ("python bin/run.py", "", "site.addsitedir(os.path.expanduser('~/pipeline'))"),
+        ("python bin/run.py", "", "ROOT = dirname(dirname(abspath(__file__))); sys.path[:0] = [f'{ROOT}/pipeline']"),
+        ("python bin/run.py", "", "sys.path = [os.getcwd() + '/pipeline'] + sys.path"),
+        (
+            "python bin/run.py",
+            "",
+            "sys.path.insert(0, str(Path(__file__).resolve().parent.parent.joinpath('pipeline')))",
+        ),
         ("python bin/run.py", "/usr/lib:pipeline", ""),
         ("PYTHONPATH=$HOME/pipeline:$PYTHONPATH python bin/run.py", "", ""),
         ("cd bin; PYTHONPATH=../pipeline python run.py", "", ""),
@@ -126,6 +133,47 @@ def test_digest_omits_installed_packages_on_the_search_path(monkeypatch, directo
     digest = load_files("python inner/run.py").compute_digest()
     Path(directory, "library.py").write_text("# another build")
     assert load_files("python inner/run.py").compute_digest() == digest
+
+
+@pytest.mark.parametrize(
+    ("python_path", "statement", "is_imported"),
+    [
+        ("", "sys.path.insert(0, os.path.dirname(__file__))", False),
+        ("", "sys.path.insert(0, os.environ['LIBRARY']); print('pipeline')", False),
+        ("", "sys.path.append('pipeline')", False),
+        ("pipeline", "", False),
+        ("", "sys.path.insert(0, os.path.dirname(os.path.dirname(__file__)))", True),
+    ],
+)
+def test_digest_covers_a_copy_of_a_module_only_if_it_is_imported(monkeypatch, python_path, statement, is_imported):
+    monkeypatch.setenv("PYTHONPATH", python_path)
+    Path("pipeline/inner/run.py").write_text(f"{statement}\nimport helper\n")
+    Path("pipeline/inner/helper.py").touch()
+    digest = load_files("python pipeline/inner/run.py").compute_digest()
+    Path("pipeline/helper.py").write_text("# edited")
+    assert (load_files("python pipeline/inner/run.py").compute_digest() != digest) == is_imported
+
+
+@pytest.mark.parametrize("script", ["python ~/project/bin/run.py", "python -m main"])
+def test_digest_of_absolute_paths_is_independent_of_the_working_directory(monkeypatch, tmp_path, script):
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "pipeline"))
+    Path("project/bin").mkdir(parents=True)
+    Path("project/bin/run.py").write_text("import main")
+    digest = load_files(script).compute_digest()
+    monkeypatch.chdir("project/bin")
+    assert load_files(script).compute_digest() == digest
+
+
+def test_digest_of_a_module_is_independent_of_a_symbolic_link_on_the_search_path(monkeypatch, tmp_path):
+    Path("current").symlink_to("pipeline")
+    digests = set()
+    for name in ("pipeline", "current"):
+        monkeypatch.setenv("PYTHONPATH", str(tmp_path / name))
+        monkeypatch.syspath_prepend(tmp_path / name)
+        code_files = CodeFiles()
+        code_files.add_module("main")
+        digests.add(code_files.compute_digest())
+    assert len(digests) == 1
 
 
 def test_digest_changes_if_two_files_swap_their_contents():

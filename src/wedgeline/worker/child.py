@@ -234,6 +234,7 @@ class JobServer:
             raise ConfigurationError(f"{path} changed while it was loaded; if it is generated, pass --no-hash-code")
         digest = self._code_files.compute_digest()
         self.fingerprint = add_code_digest(fingerprint, digest) if digest else fingerprint
+        self.has_missing_files = self._code_files.has_missing_files()
         validate_range("the length of the fingerprint", len(self.fingerprint), 1, MAX_TEXT_LENGTH)
         self._runner = JobRunner(processor, setup.credential, setup.prefetch_bytes)
 
@@ -291,7 +292,7 @@ class JobServer:
             self._generated_paths |= paths & rewritten_paths
             self._new_path = min(signatures.keys() - paths, default=None)
             if self._new_path or paths <= self._generated_paths:
-                return replace(reply, run_files_digest=self._compute_run_digest(paths) if command else None), result
+                return replace(reply, run_files_digest=self._compute_run_digest() if command else None), result
             rewritten_paths |= paths
 
     def _load_run_files(self, command: str, job: messages.Job) -> None:
@@ -299,10 +300,10 @@ class JobServer:
         if RUN_PLACEHOLDER in command:
             self._run_files.add_command(shlex.split(command), job.run.name)
 
-    def _compute_run_digest(self, generated_paths: set[Path]) -> bytes:
-        """Also covers whether the fingerprint has input files, because one without a digest matches every digest."""
-        has_input_files = self._code_files.has_other_files(generated_paths)
-        return hashlib.sha256(bytes([has_input_files]) + (self._run_files.compute_digest() or b"")).digest()
+    def _compute_run_digest(self) -> bytes:
+        """Also covers the number of other files, because a fingerprint without a digest matches every digest."""
+        file_count = self._code_files.count_files()
+        return hashlib.sha256(file_count.to_bytes(4) + (self._run_files.compute_digest() or b"")).digest()
 
     def _find_restart_reason(self, has_subprocesses: bool) -> str | None:
         if (directory := self._setup.scratch_directory) and not os.path.isdir(directory):
@@ -334,7 +335,7 @@ def serve_jobs(connection: Connection) -> None:
     except BaseException as error:
         connection.send_message(describe_failure(error))
         return
-    connection.send_message(messages.Ready(server.fingerprint))
+    connection.send_message(messages.Ready(server.fingerprint, server.has_missing_files))
     while server.wait_for_job():
         server.answer_job(connection.receive_message(messages.job_decoder))
     os._exit(0)

@@ -2,8 +2,9 @@
 
 Rules:
 - A Python file brings every file that its `import` statements name below the same root directory, whether or not the
-  statement has run yet. PYTHONPATH and `sys.path` add roots below the working directory or the parent of the first
-  root. Other installed packages are left out, because they may differ between hosts.
+  statement has run yet. PYTHONPATH and `sys.path` add roots below the parent of the first root, and relative ones
+  below the working directory. A module is left out of such a root if an earlier root shadows it. So are other
+  installed packages, because they may differ between hosts.
 - A command line brings the scripts, parameter files and executables that it names. Executables that come from PATH or
   from the system, and Python itself, are left out for the same reason. So is a file that the command line itself
   writes. A relative path is looked up in the working directory, and in each directory that the command changes to.
@@ -29,6 +30,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from wedgeline.worker.bytecode_cache import remove_stale_bytecode
+from wedgeline.worker.search_paths import iter_search_paths
 
 PARAMETER_SUFFIXES = (".phil", ".geom", ".cell")
 CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".jl", ".R", ".awk", *PARAMETER_SUFFIXES)
@@ -37,7 +39,6 @@ DIRECTORY_CHANGE_WORDS = ("cd", "pushd", "-C", "--chdir")
 EXECUTABLE_HEADERS = (b"#!", b"\x7fELF")
 SYSTEM_DIRECTORIES = ("/usr", "/bin", "/sbin")
 PACKAGE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
-SEARCH_PATH_NAMES = ("sys.path", "site.addsitedir")
 _WORD_SEPARATOR = re.compile(r"""[\s=;|&<>()'"]+""")  # An argument may be an option or the script of `sh -c`.
 _INTERPRETER = re.compile(r"(?:.*/)?(?:(?:\w+\.)?python[\d.]*|(?:ba|c|tc|z)?sh|perl|julia|Rscript|source)")
 _OPTION = re.compile(r"(?:([\w.-]+)=|(-[A-Za-z]))(.+)")
@@ -65,6 +66,7 @@ class _CommandLine:
         matches = (match for word in shell_words for match in _OUTPUT_PATH.finditer(word))
         output_paths = {Path(name) for match in matches for name in _split_script(match[1] or match[2])}
         self._names = [name for name in dict.fromkeys(names) if Path(name) not in output_paths]
+        self._words = {*words} & {*self._names}
         self._script_names = {word for program, word in word_pairs if _INTERPRETER.fullmatch(program)}
         self.python_paths = [word.partition("=")[2] for word in shell_words if word.startswith("PYTHONPATH=")]
         self.module_names = [word for option, word in word_pairs if option == "-m" and "/" not in word]
@@ -75,6 +77,10 @@ class _CommandLine:
 
     def list_shared_directories(self) -> list[Path]:
         return self.list_directories(None) if self._run_name else []
+
+    def has_missing_files(self) -> bool:
+        names = {Path(word).name for word in self._words if word.endswith(CODE_SUFFIXES) and "{" not in word}
+        return bool(names - {path.name for path in self.list_paths()})
 
     def list_paths(self) -> list[Path]:
         """Return the scripts, parameter files and executables that exist now."""
@@ -96,6 +102,7 @@ class CodeFiles:
         self._command: _CommandLine | None = None
         self._directories: list[Path] = []  # The possible working directories.
         self._search_paths = _split_python_path(os.environ.get("PYTHONPATH"))  # May be relative to `_directories`.
+        self._inserted_paths: list[Path] = []  # The search paths that precede the directory of a script.
         self._missing_modules: set[Path] = set()  # Files that an import would find if they existed.
         self._signatures: dict[Path, _Signature] = {}
         self._digests: dict[Path, bytes] = {}
@@ -105,7 +112,7 @@ class CodeFiles:
         """Call before the module is imported."""
         parts = module_name.split(".")
         self._directories = [Path.cwd()]
-        self._search_paths.append(Path())
+        self._inserted_paths = [Path(), *self._search_paths]
         if spec := importlib.util.find_spec(parts[0]):
             file_locations = [spec.origin] if spec.has_location and spec.origin else []
             for location in spec.submodule_search_locations or file_locations:
@@ -116,12 +123,24 @@ class CodeFiles:
         self._command = command = _CommandLine(arguments, run_name)
         self._directories = command.list_directories(run_name)
         self._search_paths += [path for text in command.python_paths for path in _split_python_path(text)]
+        self._inserted_paths = []  # Those of a transform apply only to the slot's process.
         for path in command.list_paths():
             with contextlib.suppress(PermissionError, FileNotFoundError):
                 self._add_imports(path.resolve().parent, self._add_file(path, []))
-        for directory in self._directories:
+        for directory, name in itertools.product(self._directories, command.module_names):
             if directory not in command.list_shared_directories():
-                self._add_imports(directory, [[*name.split("."), "__main__"] for name in command.module_names])
+                self._add_main_module(directory, name.split("."))
+
+    def _add_main_module(self, directory: Path, parts: list[str]) -> None:
+        """Add the module that `python -m` executes in the working directory `directory`."""
+        self._inserted_paths = [directory, *self._search_paths]
+        roots = (directory / path for path in self._inserted_paths if not _is_installed(path))
+        root = next((path for path in roots if _has_module(path, parts)), directory)
+        self._add_imports(root, [[*parts, "__main__"]])
+
+    def has_missing_files(self) -> bool:
+        """Whether the command names a script or parameter file that does not exist, and that it may create."""
+        return self._command is not None and self._command.has_missing_files()
 
     def find_new_files(self) -> dict[Path, _Signature]:
         """Return the signature of each readable file that `add_command` would add now, and did not add."""
@@ -130,8 +149,9 @@ class CodeFiles:
             path: signature for path in paths if path not in self._signatures and (signature := _read_signature(path))
         }
 
-    def has_other_files(self, paths: set[Path]) -> bool:
-        return bool(self._signatures.keys() - paths)
+    def count_files(self) -> int:
+        """Count the files in the digest, or without one those that have appeared, which a later scan would add."""
+        return len(self._signatures or self.find_new_files())
 
     def compute_digest(self) -> bytes | None:
         return hashlib.sha256(b"".join(self._digests.values())).digest() if self._digests else None
@@ -161,23 +181,28 @@ class CodeFiles:
         file_count = None
         while names and file_count != len(self._signatures):  # A new file may add names and search paths.
             file_count = len(self._signatures)
-            for directory in self._list_roots(root):
-                names = names + self._add_modules(directory, names.copy())
+            roots = self._list_roots(root)
+            for index, directory in enumerate(roots):
+                # An import may precede an insertion into `sys.path`, so nothing shadows `root`.
+                names = names + self._add_modules(directory, names.copy(), [] if directory == root else roots[:index])
 
     def _list_roots(self, root: Path) -> list[Path]:
+        """Return `root` and the search directories that have the processor's own code, each once, in search order."""
         if root.name in PACKAGE_DIRECTORY_NAMES:
             return [root]
-        trees = [tree for tree in (*self._directories, root.parent) if tree != tree.parent]
-        paths = (directory / path for path in dict.fromkeys(self._search_paths) for directory in self._directories)
-        directories = dict.fromkeys([root, *(path.resolve() for path in paths if os.path.isdir(path))])
-        return [
-            path
-            for path in directories
-            if path == root or (any(map(path.is_relative_to, trees)) and not {*path.parts} & {*PACKAGE_DIRECTORY_NAMES})
-        ]
+        real_root, roots = root.resolve(), {}
+        for path, directory in itertools.product([*self._inserted_paths, root, *self._search_paths], self._directories):
+            real_path = Path(os.path.realpath(directory / path))
+            trees = [real_root.parent] if path.is_absolute() else [real_root.parent, directory]
+            is_own = any(tree != tree.parent and real_path.is_relative_to(tree) for tree in trees)
+            if real_path == real_root:
+                roots[real_path] = root
+            elif is_own and not _is_installed(real_path):
+                roots[real_path] = real_path
+        return list(roots.values())
 
-    def _add_modules(self, root: Path, names: list[list[str]]) -> list[list[str]]:
-        """Add the modules below `root`, and return the names that they import."""
+    def _add_modules(self, root: Path, names: list[list[str]], earlier_roots: list[Path]) -> list[list[str]]:
+        """Add the modules below `root` that `earlier_roots` do not shadow, and return the names that they import."""
         imported_names = []
         own_package = names[0][:1] if names and root.name in PACKAGE_DIRECTORY_NAMES else None
         seen_names = set()
@@ -188,6 +213,8 @@ class CodeFiles:
             if (name := ".".join(parts)) in seen_names:
                 continue
             seen_names.add(name)
+            if any(_has_module(earlier_root, parts[:1]) for earlier_root in earlier_roots):
+                continue
             names.append(parts[:-1])
             stem = str(root.joinpath(*parts))
             for ending in ("/__init__.py", ".py", *importlib.machinery.EXTENSION_SUFFIXES):
@@ -207,11 +234,15 @@ class CodeFiles:
         signature, content = _read_signature(path), path.read_bytes()
         self._signatures[path] = signature
         self._digests[path] = hashlib.sha256(content).digest()
-        if path.suffix == ".py" and not {*path.parts} & {*PACKAGE_DIRECTORY_NAMES}:  # An installer replaces both files.
+        if path.suffix == ".py" and not _is_installed(path):  # An installer replaces both files.
             remove_stale_bytecode(path, content)
         may_be_python = path.suffix == ".py" or (path.suffix not in CODE_SUFFIXES and b"\0" not in content)
         nodes = _parse_source(content) if may_be_python else []
-        self._search_paths += _iter_search_paths(nodes, path.resolve())
+        for search_path, is_inserted in iter_search_paths(nodes, path.resolve()):
+            if is_inserted:
+                self._inserted_paths.insert(0, search_path)
+            else:
+                self._search_paths.append(search_path)
         return list(_iter_imported_names(nodes, package))
 
 
@@ -269,21 +300,13 @@ def _iter_imported_names(nodes: list[ast.AST], package: list[str]) -> Iterator[l
             yield from ([*parts, alias.name] for alias in node.names)
 
 
-def _iter_search_paths(nodes: list[ast.AST], path: Path) -> Iterator[Path]:
-    """If the file at `path` uses `sys.path`, yield each directory that the strings of one statement may name."""
-    attributes = (node for node in nodes if isinstance(node, ast.Attribute))
-    if not any(f"{getattr(node.value, 'id', '')}.{node.attr}" in SEARCH_PATH_NAMES for node in attributes):
-        return
-    names = {"": None}
-    for statement in nodes:
-        if isinstance(statement, ast.Expr | ast.Assign | ast.AugAssign | ast.AnnAssign):
-            constants = [node for node in ast.walk(statement) if isinstance(node, ast.Constant)]
-            constants.sort(key=lambda node: (node.lineno, node.col_offset))
-            strings = [node.value for node in constants if isinstance(node.value, str) and node.value.isprintable()]
-            names |= dict.fromkeys([*strings, "/".join(strings)])
-    for name, directory in itertools.product(names, [Path(), *path.parents[:2]]):
-        yield _expand_path(directory, name, None)
-        yield directory / name.lstrip("/")  # As in `os.path.dirname(__file__) + "/lib"`.
+def _has_module(root: Path, parts: list[str]) -> bool:
+    stem = root.joinpath(*parts)
+    return os.path.isfile(f"{stem}.py") or os.path.isfile(stem / "__init__.py")
+
+
+def _is_installed(path: Path) -> bool:
+    return bool({*path.parts} & {*PACKAGE_DIRECTORY_NAMES})
 
 
 def _is_own_executable(path: Path) -> bool:

@@ -47,6 +47,7 @@ class Job(msgspec.Struct, frozen=True):
 
 class Ready(msgspec.Struct, frozen=True, tag=True):
     fingerprint: str
+    has_missing_files: bool = False  # The program may create a file that belongs in the fingerprint.
 
 
 class Completed(msgspec.Struct, frozen=True, tag=True):

@@ -89,6 +89,7 @@ class ChildProcess:
         self._is_killed = False
         self._needs_tracer = _can_hide_signals(processor) and processor.traces_signals and _can_call_ptrace()
         self._tracer: SlotTracer | None = None
+        self.has_missing_files = False  # Set by `receive_fingerprint`; see `messages.Ready`.
         resource.setrlimit(resource.RLIMIT_NOFILE, (_INHERITED_DESCRIPTOR_LIMITS[1],) * 2)  # Five for each slot.
         with contextlib.ExitStack() as resources:
             scratch_directory = None
@@ -184,6 +185,7 @@ class ChildProcess:
         reply = self._receive_reply()
         if isinstance(reply, messages.Ready):
             self._tracer = SlotTracer(self._pid) if self._needs_tracer else None
+            self.has_missing_files = reply.has_missing_files
             return reply.fingerprint
         assert isinstance(reply, messages.Failed)
         if isinstance(self._processor, messages.CommandProcessor):

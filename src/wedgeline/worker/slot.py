@@ -2,6 +2,9 @@
 
 A slot claims only when its child is free, and commits in the background. It stops claiming while an earlier commit is
 unanswered, so it holds at most two leases, plus those of interruptible results that wait for `COMMIT_DELAY`.
+
+A program may create a file of its own fingerprint, such as a local copy. So a slot that lacks a named file, and is
+refused for its fingerprint, executes one wedge as a *dry run*: it discards the result, and hashes the files again.
 """
 
 import logging
@@ -74,6 +77,7 @@ class Slot:
         self._failed_wedges: set[tuple[int, int]] = set()  # (run_id, wedge_index), since the last result.
         self._request_key: str | None = None
         self._draft_error: str | None = None
+        self._has_executed_dry_run = False
         self.refusal: control.NoWork | None = None  # The answer to the latest claim, unless that was a grant.
         self._idle_start_time = 0.0
         self.idle_seconds = 0.0  # For how long, up to `refusal`, it has held no lease and the registry has answered.
@@ -126,30 +130,55 @@ class Slot:
     def _claim_wedge(self) -> Lease | None:
         client, start_time = self._context.client, time.monotonic()
         is_parked_long = self.refusal is not None and self._settings.idle_timeout is None
-        self._request_key = secrets.token_hex(16)
         try:
-            lease = client.claim_wedge(
-                self._settings.processor_name,
-                CLAIM_TIMEOUT if is_parked_long else SHORT_CLAIM_TIMEOUT,
-                self._settings.lease_duration,
-                self._worker_id,
-                self._fingerprint,
-                self._request_key,
-                writes_drafts=self._settings.prefers_archive and not self._draft_error,
-            )
+            lease = self._request_lease(self._fingerprint, CLAIM_TIMEOUT if is_parked_long else SHORT_CLAIM_TIMEOUT)
+            refusal = None if lease else client.last_refusal
+            if refusal and self._execute_dry_run(refusal):
+                return None
         except UnavailableError as error:
             if not self._context.stopping.is_set():
                 logger.warning("claim delayed", extra={"worker_id": self._worker_id, "reason": str(error)})
             self.refusal = None
             return None
-        finally:
-            self._request_key = None
         now = time.monotonic()
         if self.refusal is None or self.count_leases() or now - start_time > LATE_CLAIM_SECONDS:
             self._idle_start_time = now
         self.idle_seconds = now - self._idle_start_time
-        self.refusal = None if lease else client.last_refusal
+        self.refusal = refusal
         return lease
+
+    def _request_lease(self, fingerprint: str, timeout: float) -> Lease | None:
+        self._request_key = secrets.token_hex(16)
+        try:
+            return self._context.client.claim_wedge(
+                self._settings.processor_name,
+                timeout,
+                self._settings.lease_duration,
+                self._worker_id,
+                fingerprint,
+                self._request_key,
+                writes_drafts=self._settings.prefers_archive and not self._draft_error,
+            )
+        finally:
+            self._request_key = None
+
+    def _execute_dry_run(self, refusal: control.NoWork) -> bool:
+        """Return False if `refusal` calls for no dry run, or if there is no wedge for one."""
+        context = self._context
+        is_mismatch = repr(self._fingerprint) in (refusal.reason or "")
+        if self._has_executed_dry_run or not self._child.has_missing_files or not is_mismatch:
+            return False
+        if not (lease := self._request_lease(remove_code_digest(self._fingerprint), SHORT_CLAIM_TIMEOUT)):
+            return False
+        self._has_executed_dry_run, self.refusal = True, None
+        attempt = self._attempt = Attempt(lease, self._worker_id, self._settings.lease_duration, context.count_event)
+        if not context.stopping.is_set() and self._child.is_alive():
+            outcome = self._run_processor(attempt)
+            reason = outcome.reason if isinstance(outcome, messages.Failed) else "a file of --command was missing"
+            attempt.log_event("dry_run", reason=reason)
+        self._child.kill()
+        attempt.release_lease()
+        return True
 
     def _process_wedge(self, lease: Lease) -> None:
         context = self._context
