@@ -5,8 +5,9 @@ import random
 import pytest
 from pyroaring import BitMap
 
-from tests.unit.registry.harness import REPAIR_DELAY, MemoryStore, create_rows
+from tests.unit.registry.harness import PACK_DELAY, REPAIR_DELAY, MemoryStore, create_rows
 from tests.unit.registry.model_archiver import ModelArchiver
+from tests.unit.registry.test_archiving import list_held_frames
 from tests.unit.registry.test_restored_runs import complete_adoption, forget_released_frames
 from tests.unit.registry.test_retention import release_frames, restore_registry
 from wedgeline.errors import PreconditionError, UnavailableError
@@ -103,6 +104,58 @@ def test_status_names_the_archive_as_the_cause_of_withheld_wedges(harness, admin
     [detail] = [finding.detail for finding in worker.get_status(run).findings if finding.title == "Not served"]
     assert claim.reply is None
     assert "`wedgeline archive`" in detail and "fingerprint" not in detail
+
+
+def restore_deleted_run(harness, admin, is_reprocessed, has_result=True, delay=0):
+    """Return a run with 10 frames that was deleted after the dump, and then returned with the restore."""
+    run = admin.create_run()
+    admin.save_frames(run, range(10))
+    admin.finish_run(run)
+    if has_result:
+        admin.complete_wedges()
+    harness.advance_time(delay)
+    dump = dict(harness.store.values)
+    if is_reprocessed:
+        admin.create_run("second", source=run, processor=None)
+    admin.call(control.DeleteRun(run.run_id, force=True))
+    harness.advance_time(5)
+    restore_registry(harness, dump)
+    harness.advance_time(delay)
+    return run
+
+
+@pytest.mark.parametrize(
+    ("has_result", "delay"),
+    [
+        (True, 0),
+        (True, 10 * PACK_DELAY),
+        pytest.param(
+            False,
+            0,
+            marks=pytest.mark.xfail(strict=True, reason="the first deletion removed no record from a receiver"),
+        ),
+    ],
+    ids=["with a result", "with a packed result", "without objects"],
+)
+@pytest.mark.timeout(300)
+def test_repeated_deletion_keeps_the_frames_of_a_forgotten_run(harness, admin, has_result, delay):
+    run = restore_deleted_run(harness, admin, is_reprocessed=True, has_result=has_result, delay=delay)
+    for _ in range(2):
+        admin.wait_for_reply(control.DeleteRun(run.run_id, force=True))
+        harness.restart_coordinator()
+        harness.advance_time(REPAIR_DELAY)
+    assert list_held_frames(harness) == list(range(10))
+    (placeholder,) = admin.call(control.ListRuns()).runs
+    assert placeholder.name.startswith("recovered-") and admin.get_status(placeholder).is_complete
+    admin.wait_for_reply(control.DeleteRun(placeholder.run_id, force=True))
+    harness.wait_until(lambda: not list_held_frames(harness))
+    assert admin.call(control.ListRuns()).runs == []
+
+
+def test_repeated_deletion_of_a_run_whose_frames_were_removed_leaves_no_run(harness, admin):
+    run = restore_deleted_run(harness, admin, is_reprocessed=False)
+    admin.wait_for_reply(control.DeleteRun(run.run_id, force=True))
+    assert admin.call(control.ListRuns()).runs == []
 
 
 def test_read_waits_for_two_absent_domains_that_may_hold_forgotten_frames(harness, admin, run):

@@ -51,6 +51,14 @@ def has_guessed_id(run: RunInfo) -> bool:
     return is_placeholder(run) and run.run_id < run.frame_set_id
 
 
+def add_placeholder(state: State, record: FrameSetRecord, run_id: int, attachments: dict[str, ObjectPointer]) -> None:
+    name = format_recovered_name(record.frame_set_id)
+    while name in state.runs_by_name:
+        name += "+"
+    info = RunInfo(run_id, record.frame_set_id, name, None, WEDGE_SIZE, record.primaries, b"{}", attachments)
+    state.batches.put_record(state.add_run(RunRecord(run_id, info, state.clock.wall)).record)
+
+
 def redirect_sender_request(state: State, request: Any) -> Any:
     """Address the request of a sender that was open at a restore to the run that now has its frame set.
 
@@ -175,14 +183,10 @@ class ForgottenRuns:
             return
         pointers = self._attachments.pop(series, {})
         attachments = {f"attachment-{number - run_number}": pointers[number] for number in numbers}
-        name = format_recovered_name(frame_set_id)
-        while name in state.runs_by_name:
-            name += "+"
         record = FrameSetRecord(frame_set_id, state.list_active_receivers())
         state.add_frame_set(record)
-        info = RunInfo(run_id, frame_set_id, name, None, WEDGE_SIZE, record.primaries, b"{}", attachments)
         state.batches.put_record(record)
-        state.batches.put_record(state.add_run(RunRecord(run_id, info, state.clock.wall)).record)
+        add_placeholder(state, record, run_id, attachments)
         state.batches.end_group()
 
     def record_description(self, description: RecordTable) -> None:

@@ -19,7 +19,7 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol import control
 from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap, format_numbers
 from wedgeline.registry import bitmaps, schema
-from wedgeline.registry.frame_sets.forgotten import has_guessed_id, is_placeholder
+from wedgeline.registry.frame_sets.forgotten import add_placeholder, has_guessed_id, is_placeholder
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
@@ -169,6 +169,23 @@ class Deleter:
                 "`wedgeline archive` there, or, if that archive is gone for good, use `wedgeline archive DIR --forget`"
             )
 
+    def _has_forgotten_successor(self, run: Run) -> bool:
+        """Whether a deletion that a recovery has undone removed the objects of `run`, but left its frames.
+
+        It did so for another run over them, which is forgotten too. An archive directory would keep the frames.
+        """
+        state, frame_set, locations = self._state, run.frame_set, self._state.locations
+        if len(frame_set.run_ids) > 1 or run.run_id >> ID_COUNTER_BITS >= state.head.recovery_epoch:
+            return False
+        copies = state.copies.get_frame_copies(frame_set.frame_set_id)
+        if copies.list_archive_directories() or frame_set.saved <= locations.find_lost_frames(frame_set.frame_set_id):
+            return False
+        for series in locations.list_series(run.run_id):
+            locations.assess_series(series)
+            if series in locations.lost:
+                return True
+        return False
+
     def delete_run(self, _: PendingCall, request: control.DeleteRun) -> control.Reply | Topic:
         state = self._state
         if request.run_id in state.tombstones:
@@ -179,6 +196,8 @@ class Deleter:
             raise PreconditionError(f"run {run.info.name} is not deleted, even with --force: {obstacle}")
         if request.force and not is_placeholder(run.info):  # A placeholder stands for the forgotten runs.
             self._require_archive_scan(run)
+            if self._has_forgotten_successor(run):
+                add_placeholder(state, frame_set.record, state.allocate_id(), {})
         if not request.force:
             if not state.locations.has_all_inventories():
                 return INVENTORY_TOPIC
