@@ -431,3 +431,27 @@ def test_failing_run_jobs_leave_the_slot_to_new_wedges(harness, admin):
     assert admin.get_status(run).archived_frame_count == 200
     complete_all_jobs(harness, archiver)
     assert admin.get_status(run).is_archived and failing_ids <= archiver.files.masters.keys()
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_replaced_archive_waits_for_receivers_that_are_down_after_a_restore(harness, admin, is_running):
+    ModelArchiver(harness).client.disconnect()
+    dump = dict(harness.store.values)
+    admin.call(control.ForgetArchive(ARCHIVE_PATH))
+    run, files = create_finished_run(admin), ModelFiles("new disk")
+    overfill_receivers(harness)
+    complete_all_jobs(harness, archiver := ModelArchiver(harness, files=files))
+    assert list_held_frames(harness) == []
+    for receiver in harness.receivers:
+        receiver.stop()
+    restore_registry(harness, dump)
+    harness.advance_time(120)
+    request = control.ClaimArchiveJob(archiver.settings, 0.5) if is_running else archiver.settings.options
+    outcome = archiver.client.send(request)
+    harness.advance_time(1)
+    assert outcome.reply is None
+    for receiver in harness.receivers:
+        receiver.start()
+    harness.wait_until(lambda: outcome.reply)
+    complete_all_jobs(harness, archiver)
+    assert read_rows(admin, run) == create_rows(range(20))

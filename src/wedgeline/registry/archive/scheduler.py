@@ -103,15 +103,25 @@ class ArchiveScheduler:
 
     def open_archive(self, _: PendingCall, request: control.OpenArchive) -> control.Reply:
         _validate_registration_size(request)
-        self._require_stored_registrations()
+        self._require_stored_registrations(request)
         self._require_adoption(request)
         return self._register_archive(request, self._state.batches.position)
 
-    def _require_stored_registrations(self) -> None:
-        """After a recovery, a new registration would supersede the forgotten one that receivers have yet to report."""
+    def _require_stored_registrations(self, options: control.OpenArchive) -> None:
+        """After a recovery, a new registration would supersede the forgotten one that receivers have yet to report.
+
+        If the path has another marker than its record, the timeout of all receivers does not end that wait.
+        """
         state, recovery_epoch = self._state, self._state.head.recovery_epoch
         is_current = any(archive.position.epoch >= recovery_epoch for archive in state.copies.archives.values())
-        if recovery_epoch and not is_current and not state.locations.has_all_inventories():
+        if not recovery_epoch or is_current:
+            return
+        locations, known = state.locations, self._destinations.find_archive(options.directory)
+        are_all_absent = locations.list_absent_receivers() and not any(
+            receiver.is_up for receiver in locations.receivers.values()
+        )
+        has_other_marker = known and known.marker_id not in ("", options.marker_id)
+        if not locations.has_all_inventories() or (are_all_absent and has_other_marker):
             raise NotReadyError(INVENTORY_TOPIC)
 
     def _require_adoption(self, request: control.OpenArchive) -> None:
@@ -254,7 +264,7 @@ class ArchiveScheduler:
 
         is_registered = (archive := find_match()) and archive.has_path(settings.options.directory)
         if not is_registered and settings.epoch < self._state.head.recovery_epoch:
-            self._require_stored_registrations()
+            self._require_stored_registrations(settings.options)
             _validate_registration_size(settings.options)
             self._register_archive(settings.options, self._state.batches.position)  # The registry has forgotten it.
         if not (archive := find_match()):
