@@ -7,6 +7,7 @@ import pytest
 import wedgeline
 from tests.support import run_cli, wait_until
 from tests.support.monitoring import start_command
+from wedgeline.archive.destination import open_archive
 from wedgeline.cluster import probes
 from wedgeline.cluster.backup import dump_registry, restore_registry
 from wedgeline.cluster.preflight import check_cluster
@@ -159,3 +160,22 @@ def test_saved_cursor_is_refused_by_a_new_run_object_after_a_restore(cluster, tm
         client.claim_wedge("processor", timeout=60).commit(b"after")
         with pytest.raises(wedgeline.PreconditionError):
             list(client.get_run("run").iter_results(after=result.cursor))
+
+
+def test_read_that_awaits_adoption_does_not_report_an_unreachable_registry(cluster, tmp_path):
+    def get_read_error():
+        with pytest.raises(wedgeline.UnavailableError) as error:
+            run.read_frame(1, timeout=2)
+        return str(error.value)
+
+    path = tmp_path / "registry.dump"
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        open_archive(client, tmp_path / "archive", keeps_only_hits=False, may_release=False)
+        dump_registry(cluster.config, path, force=False)
+        restore_registry(cluster.config, path, force=True)
+        assert run.get_status(timeout=60).awaits_adoption
+        wait_until(lambda: "the registry is reachable" in (message := get_read_error()) and "archiver" in message)
+        for index in range(3):
+            cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
+        wait_until(lambda: "the registry did not answer" in get_read_error())

@@ -89,7 +89,7 @@ class Route:
 
 
 class ControlChannel:
-    """Other threads may read the public attributes, and call `describe_problems`."""
+    """Other threads may read the public attributes, and call `describe_problems` and `is_route_responsive`."""
 
     def __init__(
         self, node_names: Sequence[str], client_id: str, registry_id: str | None, seen_position: Position
@@ -115,6 +115,11 @@ class ControlChannel:
     def describe_problems(self) -> str:
         problems = "; ".join(f"{name}: {problem}" for name, problem in sorted(self._search.problems.copy().items()))
         return problems or "no coordinator has answered"
+
+    def is_route_responsive(self, start_time: float, now: float) -> bool:
+        """Whether the active coordinator has sent bytes since `start_time`, and no `Pong` is overdue."""
+        route = self.route
+        return route is not None and route.receive_time > start_time and now < route.ping_time + PONG_TIMEOUT
 
     # Events
 

@@ -65,10 +65,16 @@ class RegistryClient:
 
     def call_any(self, request: control.Request, timeout: float | None = DEFAULT_TIMEOUT) -> control.Reply:
         timeout = convert_timeout(timeout)
-        future = self.start_call(request)
+        start_time, future = time.monotonic(), self.start_call(request)
         try:
             reply = future.result(timeout + getattr(request, "wait_seconds", 0))
         except TimeoutError:
+            if self._channel.is_route_responsive(start_time, time.monotonic()):
+                raise UnavailableError(
+                    f"the registry is reachable, but has not completed the request within {timeout:g} s "
+                    f"({self.describe_problems()}); it may be waiting for etcd, for receivers or, after a restore, "
+                    "for an archiver; see `wedgeline status`"
+                ) from None
             raise UnavailableError(
                 f"the registry did not answer within {timeout:g} s ({self.describe_problems()}); "
                 "check that the registry nodes are running"
