@@ -9,6 +9,8 @@
 | Files of an earlier run of the same name were imported | No file's origin was compared with the description | Such a file is left out and named |
 | A directory that two runs share could not be imported | Exactly one description was required | `--name` selects one, and its master file names the wedge files |
 
-**Cost.** A foreign file of 0.2.0 has no origin, and is recognized only if it has frames past the end of a finished run.
+**Open.** A foreign file of 0.2.0 has no origin, and is recognized only if it has frames past the end of a finished run. No other file of the
+directory has the checksums of the frames. A comparison with the start message would miss runs without one, and omit intact frames of a file with damaged metadata.
 
-**Tests.** The last four in tests/compatibility/test_import.py.
+**Tests.** `test_import_of_an_open_run_keeps_its_expected_frame_count` and the three after it in tests/compatibility/test_import.py.
+`test_import_omits_a_foreign_wedge_file_of_0_2_within_the_run` is expected to fail.

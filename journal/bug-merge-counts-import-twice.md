@@ -13,6 +13,7 @@ difference settles a pair as distinct. A pair that agrees in at least two differ
 One comparison at the start: with `--follow`, the import can arrive later.
 
 **Cost.** One registry call for each pair of runs, repeated for each result while the pair has no common frames. Runs whose common frames
-are all one payload are not refused, because blank images are equal in unrelated runs.
+are all one payload are not refused, because blank images are equal in unrelated runs. docs/merging.md states that rule, so it breaks no promise.
+Such frames are one image, whose crystals already count once for each repeat within a single run.
 
 **Tests.** `test_run_and_its_import_are_refused` and the three after it in tests/integration/test_merge.py.

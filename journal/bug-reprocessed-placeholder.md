@@ -10,6 +10,9 @@
 
 **Rejected.** Renaming the files of the reprocessed run at the adoption: its results can already name them.
 
-**Cost.** That reprocessing needs an archiver first. An archive that is forgotten before the reprocessing and opened after it still has the effect.
+**Cost.** That reprocessing needs an archiver first.
+
+**Open.** An archive that is forgotten before the reprocessing and opened after it still has the effect. A refusal for a forgotten archive
+would last for ever if it is gone. `test_placeholder_that_is_reprocessed_while_the_archive_is_forgotten_is_archived` is expected to fail.
 
 **Test.** `test_placeholder_is_not_reprocessed_until_the_archive_is_scanned` in tests/unit/registry/test_restored_runs.py.

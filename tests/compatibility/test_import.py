@@ -132,3 +132,12 @@ def test_import_omits_the_wedge_file_of_another_run(cluster, tmp_path, has_origi
     assert "without run_data_000002.h5, which has the frames of another run" in error
     with wedgeline.connect(cluster.config_path) as client:
         assert client.get_run("copy").get_status().saved_frame_count == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wedge file of 0.2.0 has no origin")
+@pytest.mark.timeout(300)
+def test_import_omits_a_foreign_wedge_file_of_0_2_within_the_run(cluster, tmp_path):
+    export_run(cluster, "run", directory := tmp_path / "export", frame_count=6)
+    (path := directory / "run_data_000001.h5").unlink()
+    write_wedge_file(path, "run", range(3, 6), [(number, b"foreign") for number in range(3, 6)], None, None)
+    run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=1)

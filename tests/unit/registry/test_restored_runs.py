@@ -487,3 +487,14 @@ def test_placeholder_is_not_reprocessed_until_the_archive_is_scanned(harness, ad
         admin.create_run("again", source=placeholder)
     complete_adoption(harness, archiver)
     assert admin.create_run("again", source=run).file_run_name == run.name
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reprocessed run has the placeholder's file names")
+@pytest.mark.timeout(300)
+def test_placeholder_that_is_reprocessed_while_the_archive_is_forgotten_is_archived(harness, admin):
+    _, run, placeholder = restore_without_the_run(harness, admin)
+    admin.call(control.ForgetArchive(control.HostPath("host", b"/archive")))
+    reprocessed_run = admin.create_run("again", source=placeholder, processor=None)
+    complete_adoption(harness, archiver := ModelArchiver(harness))
+    admin.save_frames(run, range(10, 20))
+    assert reprocessed_run.run_id in archiver.claim_wedge().run_ids
