@@ -7,11 +7,10 @@
 silence. It allowed 2% for entries, whose padding is up to 4 KiB. A repair of up to 1% of a receiver ignored it altogether, even if
 the sender's frames fit without that repair.
 
-**Fix.** Awaited senders count. Each expected frame counts as an entry of its own. A small repair proceeds only if the senders lack
-more than 1% of the receiver anyway.
+**Fix.** Awaited senders count. Each expected frame counts with [its measured overhead](bug-small-frames-block-repair.md).
+A small repair proceeds only if the senders lack more than 1% of the receiver anyway.
 
-**Cost.** On nearly full disks, records keep one copy for longer: while a sender is paused, and while up to 4.25 KiB are kept for each
-expected frame, which batches of small frames do not need. Status names the shortfall.
+**Cost.** On nearly full disks, records keep one copy for longer while a sender is paused. Status names the shortfall.
 
 **Tests.** `test_small_repair_leaves_the_space_of_an_open_sender_whose_frames_fit` and
 `test_repair_leaves_the_space_that_an_open_run_expects`, in `tests/unit/registry/`.

@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from tests.faults.test_receiver_faults import (
     FRAME_SIZE,
     QUICK_REPAIR,
@@ -73,6 +75,23 @@ def test_second_copies_take_the_last_space_and_a_drain_does_not(create_cluster):
             assert "delete a run" in sender.get_status().problem and not future.done()
             run.delete(force=True)
             future.result(120)
+
+
+@pytest.mark.parametrize(("batch_size", "expected_status"), [(1000, 0), (1, 1)])
+def test_drain_leaves_the_measured_entry_overhead_of_an_open_sender(create_cluster, batch_size, expected_status):
+    """20,000 frames of 256 B take 6 MB of a receiver in batches, and 83 MB one by one."""
+    cluster = create_cluster(receiver_settings={"capacity": "40MB", "result_reserve": "2MB"})
+    with connect(cluster.config_path) as client:
+        with pin_placement():
+            send_frames(client.create_run("run", None), range(12))
+        live_run = client.create_run("live", None, expected_frame_count=20_000)
+        with live_run.open_sender(timeout=60) as sender:
+            for index in range(3):
+                sender.send_frames(index * batch_size, [bytes(256)] * batch_size)
+                sender.flush()
+            wait_until(lambda: live_run.get_status().saved_frame_count == 3 * batch_size)
+            wait_until(lambda: not client.get_status().uncounted_record_count)
+            run_cli("drain", "receiver-0", "--detach", expected_status=expected_status, cluster=cluster)
 
 
 def test_cancelled_drain_returns_the_receiver_to_service(cluster):

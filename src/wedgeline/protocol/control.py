@@ -939,6 +939,8 @@ class SyncReceiver(Message, frozen=True):
     retired_names: list[str] = []  # Of all its directives. A restored registry retires them again.
     has_hung_disk: bool = False
     has_hung_reads: bool = False  # A read of that disk hangs. A frozen file system blocks only writes.
+    # By id of a recently written frame set: the frames from senders, and their bytes on disk beyond the payloads.
+    entry_overheads: dict[int, tuple[Count, Count]] = {}
 
 
 class Copy(Message, frozen=True):

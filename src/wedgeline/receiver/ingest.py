@@ -162,6 +162,7 @@ class Ingest:
         if isinstance(outcome, EntryLocation):
             context.add_total("written_bytes", entry.size)
             context.add_total("written_frames", len(entry.rows))
+            context.senders.record_entry(entry.series.collection_id, entry.table, len(entry.rows), entry.size)
             self._space_requirement.record_write(entry.size // len(entry.rows), time.monotonic())
             if not stream.is_copy:  # Readers ask the primary first.
                 context.cache.add_entry(outcome, entry.buffer)

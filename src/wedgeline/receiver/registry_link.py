@@ -108,6 +108,7 @@ class RegistryLink:
                 retired_names=context.store.retired_names,
                 has_hung_disk=context.store.has_hung_disk,
                 has_hung_reads=context.store.has_hung_reads,
+                entry_overheads=context.senders.get_entry_overheads(),
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving

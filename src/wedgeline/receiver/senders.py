@@ -1,10 +1,12 @@
-"""Which sender sessions a receiver has heard from."""
+"""Which sender sessions a receiver has heard from, and how much disk space their batches take."""
 
 import threading
 
 from wedgeline.protocol import data
+from wedgeline.storage import layout
 
 MAX_SESSION_COUNT = 16_384
+MAX_FRAME_SET_COUNT = 256
 
 
 class SenderActivity:
@@ -13,6 +15,7 @@ class SenderActivity:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._session_ids: dict[int, None] = {}  # Least recent first.
+        self._entry_overheads: dict[int, tuple[int, int]] = {}  # Likewise.
 
     def record_message(self, message: data.WriteBatch | data.Heartbeat) -> None:
         if message.load is None:
@@ -22,6 +25,18 @@ class SenderActivity:
             self._session_ids[session_id] = self._session_ids.pop(session_id, None)
             if len(self._session_ids) > MAX_SESSION_COUNT:
                 del self._session_ids[next(iter(self._session_ids))]
+
+    def record_entry(self, frame_set_id: int, table: bytes, frame_count: int, payload_size: int) -> None:
+        overhead = layout.get_entry_size(frame_count, payload_size) + layout.get_extent_index_size(table) - payload_size
+        with self._lock:
+            total_count, total_overhead = self._entry_overheads.pop(frame_set_id, (0, 0))
+            self._entry_overheads[frame_set_id] = (total_count + frame_count, total_overhead + overhead)
+            if len(self._entry_overheads) > MAX_FRAME_SET_COUNT:
+                del self._entry_overheads[next(iter(self._entry_overheads))]
+
+    def get_entry_overheads(self) -> dict[int, tuple[int, int]]:
+        with self._lock:
+            return self._entry_overheads.copy()
 
     def take_session_ids(self) -> list[int]:
         """Return the sessions that have sent a batch or a heartbeat since the last call."""

@@ -241,7 +241,7 @@ def test_repair_leaves_the_space_that_an_open_run_expects(harness, admin, run, s
     admin.report_frames(session_id, [0])
     admin.save_frames(run, range(10, 40))  # Over 1% of the receiver, so that the repair yields.
     harness.advance_time(1)
-    reserved_bytes = 491_313 + (2 << 20)  # For 90 frames, with their overhead and the margin.
+    reserved_bytes = 91_800 + (2 << 20)  # For 90 frames, with their overhead and the margin.
     harness.receivers[2].free_bytes = reserved_bytes + 3000
     admin.call(control.DrainReceiver("receiver-0", is_dead=True))
     harness.advance_time(2)

@@ -86,6 +86,26 @@ def test_second_copy_takes_the_headroom(harness, admin, run, has_open_sender):
     harness.wait_until(lambda: count_single_copies(admin) == 0, timeout=5)
 
 
+@pytest.mark.parametrize(
+    ("frame_overhead", "single_copy_count"),
+    [(40, 0), (2000, 97), (4000, 0)],
+    ids=["large batches", "padding fits", "padding does not fit"],
+)
+def test_repair_leaves_only_measured_entry_overhead_that_fits(harness, admin, run, frame_overhead, single_copy_count):
+    admin.save_frames(run, range(100))  # The repair exceeds 1% of the receiver.
+    live = admin.create_run("live", expected_frame_count=1001)
+    session_id = admin.open_session(live)
+    harness.store_frames(live, session_id, [0], holders=(1, 2))
+    admin.report_frames(session_id, [0])
+    override_messages(harness.receivers[1], lambda: {"entry_overheads": {live.frame_set_id: (5, 5 * frame_overhead)}})
+    reserved_bytes = 3_060_000 + (2 << 20)  # For 1,000 frames of 1,000 bytes with an overhead of 2,000 bytes each.
+    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, reserved_bytes + 3000
+    harness.advance_time(1)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.advance_time(3)
+    assert count_single_copies(admin) == single_copy_count
+
+
 @pytest.mark.parametrize("silence_seconds", [2, 3 * SENDER_SILENCE_TIMEOUT], ids=["open", "paused and sealed"])
 def test_small_repair_leaves_the_space_of_an_open_sender_whose_frames_fit(harness, admin, run, silence_seconds):
     admin.save_frames(run, range(10))
@@ -93,7 +113,7 @@ def test_small_repair_leaves_the_space_of_an_open_sender_whose_frames_fit(harnes
     session_id = admin.open_session(live)
     harness.store_frames(live, session_id, [0], holders=(1, 2))
     admin.report_frames(session_id, [0])
-    reserved_bytes = 491_313 + (2 << 20)  # For 90 frames, with their overhead and the margin.
+    reserved_bytes = 91_800 + (2 << 20)  # For 90 frames, with their overhead and the margin.
     harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 100_000_000, reserved_bytes + 3000
     harness.advance_time(1)
     admin.call(control.DrainReceiver("receiver-0", is_dead=True))

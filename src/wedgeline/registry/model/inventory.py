@@ -65,6 +65,7 @@ class Receiver:
     health: ReceiverHealth | None = None
     has_hung_disk: bool = False  # Its copies may never be readable again, so they are sources and not replicas.
     has_hung_reads: bool = False  # None of its copies is known to be readable: inventories do not name disks.
+    entry_overheads: dict[int, tuple[int, int]] = field(default_factory=dict)  # As in `SyncReceiver`.
     write_rate: RateMeter = field(default_factory=RateMeter)
 
     def select_stored(self, series: Series, numbers: BitMap) -> BitMap:

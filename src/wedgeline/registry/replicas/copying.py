@@ -19,7 +19,7 @@ from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.inventory import Liveness, Receiver, find_second_copies
 from wedgeline.registry.model.replica_policy import Inventory
-from wedgeline.registry.replicas.space import SpaceBudget
+from wedgeline.registry.replicas.space import IngestEstimate, SpaceBudget
 from wedgeline.registry.state import State
 
 TASK_SIZE = 48_000_000
@@ -195,8 +195,8 @@ class CopyPlanner:
         if not (is_required or is_unreported or self._has_archived_frames(series, numbers)):
             return target.health.free_bytes if target.health else 0
         receiver_count = len(locations.list_writable_receivers())
-        ingest_bytes = self._space.estimate_ingest_bytes(receiver_count) if series.holds_frames else 0
-        return self._space.compute_spare_bytes(target, ingest_bytes, keeps_headroom)
+        ingest = self._space.estimate_ingest_bytes(receiver_count) if series.holds_frames else IngestEstimate()
+        return self._space.compute_spare_bytes(target, ingest, keeps_headroom)
 
     def _has_archived_frames(self, series: Series, numbers: BitMap) -> bool:
         """Return whether one of `numbers` is a released frame that was not discarded."""

@@ -116,6 +116,7 @@ class Receivers:
             written_bytes = max(request.health.written_bytes - receiver.health.written_bytes, 0)
             receiver.write_rate.add_amount(self._state.clock.monotonic, written_bytes)
         receiver.health = request.health
+        receiver.entry_overheads = request.entry_overheads
         if receiver.has_hung_disk != request.has_hung_disk:
             receiver.has_hung_disk = request.has_hung_disk
             self._locations.mark_receiver_dirty(receiver)

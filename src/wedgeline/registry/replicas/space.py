@@ -1,12 +1,14 @@
 """How much of the receivers' free space repair may take.
 
 A refused frame is lost for certain, so what the open senders will still write comes first, unless it does not fit
-anyway and few records have one copy. A second copy outranks the headroom for later runs.
+anyway and few records have one copy. A second copy outranks the headroom for later runs, and an estimate of
+entry overhead that does not fit.
 Drains and further copies of metadata leave that headroom free.
 """
 
 import itertools
 from collections import Counter
+from typing import NamedTuple
 
 from wedgeline.protocol.records import Series
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -21,8 +23,14 @@ SMALL_REPAIR_SHARE = 0.01  # Of a receiver's size. A repair that is no larger do
 RELEASE_HEADROOM_SHARE = 0.25  # The most that ingest needs while an archive releases frames, since their space returns.
 INGEST_HORIZON = 20.0  # Seconds of ingest that are assumed to remain in a run without an expected frame count.
 INGEST_OVERHEAD_FACTOR = 1.02  # For the variation of frame sizes and rates.
-MAX_ENTRY_OVERHEAD = 4096 + 256  # The padding, header and index of an entry. Each frame may have its own.
 INGEST_MARGIN = 2 << 20  # A receiver refuses frames once less than 1 MiB is free.
+
+
+class IngestEstimate(NamedTuple):
+    """The bytes that the open senders will still write to one receiver."""
+
+    payload_bytes: int = 0
+    stored_bytes: int = 0  # With the headers, padding and indexes of entries, if the batch sizes stay as they were.
 
 
 class SpaceBudget:
@@ -30,29 +38,41 @@ class SpaceBudget:
         self._state = state
         self._sessions = sessions
 
-    def estimate_ingest_bytes(self, receiver_count: int) -> int:
+    def estimate_ingest_bytes(self, receiver_count: int) -> IngestEstimate:
         """Return the bytes that the open senders will still write to each of `receiver_count` receivers."""
-        state, byte_count = self._state, 0.0
+        state, byte_count, overhead_bytes = self._state, 0.0, 0.0
         for frame_set in self._sessions.list_frame_sets_with_senders():
             expected_counts = (state.runs[run_id].info.expected_frame_count or 0 for run_id in frame_set.run_ids)
             saved_count = len(frame_set.saved)
             remaining_count = (frame_set.record.frame_count or max(expected_counts)) - saved_count
             if remaining_count >= 0 and saved_count:
-                byte_count += remaining_count * (frame_set.saved_bytes / saved_count + MAX_ENTRY_OVERHEAD)
+                byte_count += remaining_count * frame_set.saved_bytes / saved_count
+                overhead_bytes += remaining_count * self._compute_frame_overhead(frame_set.frame_set_id)
             else:
                 byte_count += INGEST_HORIZON * frame_set.byte_rate.get_rate(state.clock.monotonic)
-        share_bytes = int(INGEST_OVERHEAD_FACTOR * COPY_COUNT * byte_count / max(receiver_count, 1))
-        return share_bytes + INGEST_MARGIN if share_bytes else 0
+        shares = (
+            int(INGEST_OVERHEAD_FACTOR * COPY_COUNT * total_bytes / max(receiver_count, 1))
+            for total_bytes in (byte_count, byte_count + overhead_bytes)
+        )
+        return IngestEstimate(*(share_bytes + INGEST_MARGIN if share_bytes else 0 for share_bytes in shares))
 
-    def compute_spare_bytes(self, receiver: Receiver, ingest_bytes: int, keeps_headroom: bool) -> int:
+    def _compute_frame_overhead(self, frame_set_id: int) -> float:
+        """Return the mean bytes beyond its payload that a copy of a frame has taken on disk."""
+        totals = [each.entry_overheads.get(frame_set_id, (0, 0)) for each in self._state.locations.receivers.values()]
+        return sum(byte_count for _, byte_count in totals) / max(sum(frame_count for frame_count, _ in totals), 1)
+
+    def compute_spare_bytes(self, receiver: Receiver, ingest: IngestEstimate, keeps_headroom: bool) -> int:
         if (health := receiver.health) is None:
             return 0
         size, archive = health.used_bytes + health.free_bytes, self._state.copies.archive
         if archive and archive.releases_frames:
-            ingest_bytes = min(ingest_bytes, int(RELEASE_HEADROOM_SHARE * size))
+            ingest = IngestEstimate(*(min(byte_count, int(RELEASE_HEADROOM_SHARE * size)) for byte_count in ingest))
+        ingest_bytes = ingest.stored_bytes
         if keeps_headroom:
             return max(health.free_bytes - max(min(int(HEADROOM_SHARE * size), MAX_HEADROOM), ingest_bytes), 0)
         small_repair_bytes = SMALL_REPAIR_SHARE * size
+        if ingest_bytes - health.free_bytes > small_repair_bytes:
+            ingest_bytes = ingest.payload_bytes  # The senders send larger batches, or are refused in any case.
         if ingest_bytes - health.free_bytes > small_repair_bytes and self._is_repair_within(small_repair_bytes):
             return health.free_bytes
         return max(health.free_bytes - ingest_bytes, 0)
@@ -72,10 +92,10 @@ class SpaceBudget:
 
     def compute_shortfall(self, records: Inventory, targets: list[Receiver], keeps_headroom: bool = True) -> int:
         """Estimate the bytes that `targets` lack for two copies of `records`, which have fewer than two on them."""
-        ingest_bytes = self.estimate_ingest_bytes(len(targets)) if records else 0
+        ingest = self.estimate_ingest_bytes(len(targets)) if records else IngestEstimate()
         spare_bytes: Counter[str] = Counter()
         for target in targets:
-            spare_bytes[target.info.failure_domain] += self.compute_spare_bytes(target, ingest_bytes, keeps_headroom)
+            spare_bytes[target.info.failure_domain] += self.compute_spare_bytes(target, ingest, keeps_headroom)
         mean_sizes = {series: self._state.locations.get_mean_size(series) for series in records}
         record_bytes = sum(len(numbers) * mean_sizes[series] for series, numbers in records.items())
         if sum(min(spare, record_bytes) for spare in spare_bytes.values()) >= (COPY_COUNT + 1) * record_bytes:
