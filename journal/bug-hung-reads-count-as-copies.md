@@ -6,12 +6,11 @@ run was `is_complete`, `gaps` exited with 0, and health was only a warning.
 **Cause.** A copy on a hung disk did not count as a second copy, but did count as a readable one. The registry could not tell a disk
 that blocks reads from a frozen one, which serves them.
 
-**Fix.** A receiver reports whether a read hangs. Its copies then do not count as readable, so a record without another is listed as
-lost. As with a receiver that is down, that loss is not final, and nothing is given up for it. The receiver stays a source of repair.
+**Fix.** A receiver reports whether a read hangs. Its copies [on that disk](bug-hung-disk-blocks-export.md) then do not count as
+readable, so a record without another is listed as lost.
+As with a receiver that is down, that loss is not final, and nothing is given up for it. The receiver stays a source of repair.
 
-**Cost.** One field in `SyncReceiver`. Inventories do not name disks, so the last copies on the receiver's healthy disks count as
-lost too, until repair has copied them or the disk responds. Such frames can be read meanwhile, but are not archived, and a packed part
-with only such a copy is unavailable.
+**Cost.** One field in `SyncReceiver`.
 
 **Tests.** `test_last_copy_is_unreachable_while_reads_hang_and_its_loss_is_not_final` in `tests/unit/registry/test_repair_progress.py`,
 and `test_other_disk_serves_reads_while_a_hung_read_holds_the_oversize_buffer` in `tests/faults/test_hung_disk.py`.

@@ -8,7 +8,9 @@ import pytest
 import tomli_w
 
 import wedgeline
-from tests.support import hanging_disk_receiver, wait_until
+from tests.support import hanging_disk_receiver, run_cli, wait_until
+from tests.support.placement import pin_placement
+from wedgeline.protocol.placement import Placement
 
 
 def test_hung_disk_is_reported_and_its_records_get_two_other_copies(cluster):
@@ -119,3 +121,43 @@ def test_other_disk_serves_reads_while_a_hung_read_holds_the_oversize_buffer(cre
             flag_path.unlink()
         assert [frame.payload for frame in hung_read.result()] == [payloads[hung_number]]
         wait_until(lambda: not run.get_status().lost_frame_count)
+
+
+@pytest.mark.timeout(300)
+def test_readable_last_copies_are_exported_while_a_read_hangs(create_cluster, tmp_path):
+    cluster, second_directory = create_cluster_with_second_disk(create_cluster, receiver_settings={"scrub_rate": 0})
+    flag_path = second_directory / hanging_disk_receiver.READ_FLAG_NAME
+    with wedgeline.connect(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:
+
+        def create_finished_run(name):
+            """Return the run of one frame, and whether receiver-0 stores it in `second_directory`."""
+            for run in (client.create_run(f"{name}{index}", None) for index in range(10)):
+                placement = Placement(run.info.frame_set_id, run.info.primaries, client.registry.get_membership())
+                if placement.get_preference_list(0)[0].name == "receiver-0":  # Only the primary caches a frame.
+                    break
+            with pin_placement(), run.open_sender() as sender:
+                sender.send_frame(0, bytes(600_000)).result(60)
+            run.finish()
+            return run, any(second_directory.glob(f"{run.info.frame_set_id:016x}-*.segment"))
+
+        # The directory with fewer bytes takes the next frame, so each has one run of a pair.
+        (healthy_run, _), (hung_run, _) = sorted(map(create_finished_run, "ab"), key=lambda pair: pair[1])
+        cluster.signal_node("receiver-0", signal.SIGKILL)  # Empties its cache.
+        cluster.start()
+        cached_run, _ = max(map(create_finished_run, "cd"), key=lambda pair: pair[1])
+        cluster.signal_node("receiver-1", signal.SIGKILL)
+        flag_path.touch()
+        try:
+            hung_read = executor.submit(hung_run.read_frame, 0, timeout=240)
+            wait_until(lambda: hung_run.get_status().lost_frame_count)
+            for run in (healthy_run, cached_run):
+                assert not run.get_status().lost_frame_count
+                run_cli("export", "frames", run.name, str(tmp_path / run.name), cluster=cluster)
+            assert [run.get_status().is_complete for run in (healthy_run, cached_run, hung_run)] == [True, False, False]
+            with pytest.raises(wedgeline.IncompleteRunError, match="answers no read"):
+                cached_run.wait_until_complete(1)
+        finally:
+            flag_path.unlink()
+        assert hung_read.result() is not None
+        for run in (cached_run, hung_run):
+            run.wait_until_complete(60)

@@ -132,7 +132,8 @@ class RunReader:
             grace_seconds = None if timeout is None else max(deadline - time.monotonic() - wait_seconds, 2)
             status = self._call(request, control.RunStatusReply, grace_seconds).status
             is_lost = status.lost_result_count or (status.required_lost_frame_count and not allow_gaps)
-            if status.is_drained and status.are_copies_counted and not is_lost:
+            is_at_risk = status.hung_record_count and not allow_gaps
+            if status.is_drained and status.are_copies_counted and not (is_lost or is_at_risk):
                 break
             if status.is_drained and not status.are_copies_counted:
                 if time.monotonic() >= deadline:
@@ -141,6 +142,8 @@ class RunReader:
             elif status.is_drained:
                 loss_deadline = min(loss_deadline, time.monotonic() + DEFAULT_TIMEOUT)  # Receivers may be restarting.
                 if time.monotonic() >= loss_deadline:
+                    if not is_lost:
+                        break  # `status.is_complete` is false.
                     raise IncompleteRunError(
                         self._describe_lost_results(status.lost_result_wedges)
                         if status.lost_result_count

@@ -82,6 +82,7 @@ def has_unreadable_data(run: RunStatus) -> bool:
         not run.are_copies_counted
         or run.required_lost_frame_count
         or run.lost_result_count
+        or run.hung_record_count
         or run.lacks_archived_objects
         or run.unreadable_directory
         or run.is_frame_count_uncertain
@@ -109,6 +110,12 @@ def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
             f"{restart}use `wedgeline run reprocess {run.name} NEW`"
         )
         yield _create_blocker(Health.CRITICAL, "Data unreachable", detail)
+    if run.hung_record_count:
+        detail = (
+            f"the last copy of {format_count(run.hung_record_count, 'record')} may be on a disk that answers no read; "
+            f"{restart}export the run while the receiver's cache can serve it"
+        )
+        yield _create_blocker(Health.CRITICAL, "Data at risk", detail)
     if (other_count := run.lost_object_count - run.lost_result_count) > 0:
         detail = (
             f"no copy of {format_count(other_count, 'object')} (attachments or packed tables) is reachable; "

@@ -907,6 +907,18 @@ class AcceptDisks(Message, frozen=True):
     name: str
 
 
+class HungRecords(msgspec.Struct, frozen=True):
+    """The records on a receiver's disks whose reads hang. They stay in its inventory.
+
+    `added` and `removed` change the set of those that it cannot serve. A new inventory stream empties that set, as does
+    a message without this report.
+    """
+
+    added: list[RecordSet]
+    removed: list[RecordSet]
+    cached: list[RecordSet] | None  # All the others, which its cache serves. None until both sets are known.
+
+
 class SyncReceiver(Message, frozen=True):
     """Reply: `ReceiverDirective`. A receiver has one in flight, and sends about five a second.
 
@@ -938,7 +950,7 @@ class SyncReceiver(Message, frozen=True):
     archive: ArchiveRegistration | None = None  # The last one in a directive.
     retired_names: list[str] = []  # Of all its directives. A restored registry retires them again.
     has_hung_disk: bool = False
-    has_hung_reads: bool = False  # A read of that disk hangs. A frozen file system blocks only writes.
+    hung_records: HungRecords | None = None  # While a read of that disk hangs. A frozen file system blocks only writes.
     # By id of a recently written frame set: the frames from senders, and their bytes on disk beyond the payloads.
     entry_overheads: dict[int, tuple[Count, Count]] = {}
 

@@ -155,6 +155,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     unadopted_frames: list[Gap] = []  # The first few ranges.
     are_copies_counted: bool = True  # False from a takeover until the counts of lost records are known.
     required_lost_frame_count: int = 0  # Lost frames that are not excluded.
+    hung_record_count: int = 0  # Not lost or excluded, but every copy may be on a disk whose reads hang.
     is_recovering: bool = False  # The registry had an outage in the last 5 s, so the rates are not reliable.
     eta_seconds: float | None
     is_exported: bool  # Every saved frame is in a verified file, which a current master file lists.

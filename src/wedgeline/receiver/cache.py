@@ -5,6 +5,9 @@ import threading
 from collections import deque
 from typing import NamedTuple
 
+import numpy as np
+
+from wedgeline.protocol.tables import Mask, RecordArray
 from wedgeline.storage.store import EntryLocation
 from wedgeline.transport.buffer_pool import Buffer, BufferPool
 
@@ -46,6 +49,17 @@ class RecentEntries:
         """Return the cached bytes of each span. Each buffer that is used joins `pinned`, for `unpin_buffers`."""
         with self._pool.lock:
             return [self._pin_span(span, pinned) for span in spans]
+
+    def find_cached_records(self, locations: RecordArray) -> Mask:
+        """Return whether a read needs no disk, for each of `locations`. They are in one segment, and at least one."""
+        with self._pool.lock:
+            entries = self._entries.get(int(locations["segment_id"][0]), [])
+            size_limit = self._pool.size * MAX_PINNED_SHARE
+            ranges = [(offset, offset + buffer.size) for offset, buffer in entries if buffer.size <= size_limit]
+        starts, ends = np.array([(0, 0), *ranges]).T
+        offsets = locations["offset"].astype(np.int64)
+        is_cached: Mask = offsets + locations["size"] <= ends[starts.searchsorted(offsets, "right") - 1]
+        return is_cached
 
     def unpin_buffers(self, pinned: set[Buffer]) -> None:
         with self._pool.lock:

@@ -18,6 +18,7 @@ from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import RecordTable
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver.context import ReceiverContext
+from wedgeline.receiver.hung_records import HungRecordScanner
 from wedgeline.receiver.repair import Repairer
 from wedgeline.receiver.tasks import TaskTracker
 from wedgeline.rpc.registry_client import RegistryClient
@@ -83,6 +84,7 @@ class RegistryLink:
         context.inventory.restart(context.store.get_inventory)
         stream_key, sequence = secrets.token_hex(16), 0
         descriptions: list[RecordTable] = []
+        scanner = HungRecordScanner(context.store, context.cache)
         while True:
             self._sync_requested.clear()
             running_task_ids, confirmed_task_ids = self._tasks.take_report()
@@ -107,7 +109,7 @@ class RegistryLink:
                 archive=context.store.archive,
                 retired_names=context.store.retired_names,
                 has_hung_disk=context.store.has_hung_disk,
-                has_hung_reads=context.store.has_hung_reads,
+                hung_records=scanner.take_report(),
                 entry_overheads=context.senders.get_entry_overheads(),
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)

@@ -147,6 +147,13 @@ class Store:
     def has_hung_reads(self) -> bool:
         return any(directory.read_watchdog.is_expired for directory in self._directories)
 
+    def iter_hung_locations(self) -> Iterator[tuple[Series, RecordArray]]:
+        """Yield the records of each segment in a directory with a hung read. Performs no I/O."""
+        directories = [directory for directory in self._directories if directory.read_watchdog.is_expired]
+        for segment in self._catalog.get_segments():
+            if segment.directory in directories:
+                yield from self._catalog.get_segment_locations(segment).items()
+
     @property
     def corrupt_record_count(self) -> int:
         """Records that failed a read since the store was opened."""

@@ -2,10 +2,11 @@
 
 import msgspec
 import pytest
+from pyroaring import BitMap
 
 from tests.unit.registry.harness import Harness, ModelClient, ModelReceiver
 from wedgeline.protocol import control
-from wedgeline.protocol.records import Series
+from wedgeline.protocol.records import RecordSet, Series, decode_bitmap
 from wedgeline.registry.frame_sets.sessions import SENDER_SILENCE_TIMEOUT
 from wedgeline.registry.replicas.copying import PROGRESS_TIMEOUT
 
@@ -40,7 +41,8 @@ def test_copies_on_a_hung_disk_are_sources_and_not_replicas(harness, admin, run)
 @pytest.mark.parametrize("has_hung_reads", [False, True])
 def test_last_copy_is_unreachable_while_reads_hang_and_its_loss_is_not_final(harness, admin, run, has_hung_reads):
     series = Series(run.frame_set_id, admin.save_frames(run, range(10)))
-    fields = {"has_hung_disk": True, "has_hung_reads": has_hung_reads}
+    report = control.HungRecords([RecordSet.create(series, BitMap(range(10)))], [], [])
+    fields = {"has_hung_disk": True, "hung_records": report if has_hung_reads else None}
     override_messages(harness.receivers[0], lambda: fields)
     harness.receivers[2].accepts_repair = False
     admin.call(control.DrainReceiver("receiver-1", is_dead=True))
@@ -53,6 +55,29 @@ def test_last_copy_is_unreachable_while_reads_hang_and_its_loss_is_not_final(har
     fields.clear()
     harness.wait_until(lambda: count_single_copies(admin) == 0)
     assert admin.get_status(run).lost_frame_count == 0
+
+
+def test_only_unreadable_records_of_a_receiver_with_a_hung_read_are_lost(harness, admin, run):
+    series = Series(run.frame_set_id, admin.save_frames(run, range(10)))
+    fields = {"has_hung_disk": True}
+    override_messages(harness.receivers[0], lambda: fields)
+    harness.receivers[2].accepts_repair = False
+
+    def create_record_sets(*numbers):
+        return [RecordSet.create(series, BitMap(numbers))]
+
+    def report_hung_records(report):
+        fields["hung_records"] = report
+        harness.advance_time(2)
+        status = admin.get_status(run)
+        return list(decode_bitmap(admin.call(control.GetLostRecords(run.run_id)).frames)), status.hung_record_count
+
+    assert report_hung_records(control.HungRecords([], [], None)) == ([], 0)  # receiver-1 has every frame.
+    admin.call(control.DrainReceiver("receiver-1", is_dead=True))
+    assert report_hung_records(control.HungRecords([], [], None)) == ([], 10)
+    assert report_hung_records(control.HungRecords(create_record_sets(0, 1), [], create_record_sets(2))) == ([0, 1], 1)
+    assert report_hung_records(control.HungRecords([], create_record_sets(1), [])) == ([0], 0)
+    assert report_hung_records(None) == ([], 0)
 
 
 def test_tasks_that_never_end_go_to_another_target():

@@ -30,7 +30,7 @@ from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.forgotten import ForgottenRuns
 from wedgeline.registry.frame_sets.sessions import ActiveSession, Sessions
 from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
-from wedgeline.registry.model.inventory import Receiver, find_copies
+from wedgeline.registry.model.inventory import Receiver, find_copies, find_readable_copies
 from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.parking import TopicKind
@@ -113,10 +113,8 @@ class Sealer:
                 bitmaps.add_numbers(restorable, series, locations.find_repeated_frames(series))
                 if series.collection_id in lost_frames and series.origin not in open_session_ids:
                     # An unreadable copy restores nothing, and must not hold up the release of its wedge.
-                    receivers = [
-                        each for each in locations.receivers.values() if each.is_up and not each.has_hung_reads
-                    ]
-                    frames = find_copies(series, numbers & lost_frames[series.collection_id], receivers, 1)[0]
+                    receivers = [receiver for receiver in locations.receivers.values() if receiver.is_up]
+                    frames = find_readable_copies(series, numbers & lost_frames[series.collection_id], receivers)
                     bitmaps.add_numbers(restorable, series, frames)
         if self._state.clock.service >= self._comparison_time:
             self._comparison_time = self._state.clock.service + COMPARISON_INTERVAL

@@ -64,7 +64,10 @@ class Receiver:
     drain_position: Position = field(default_factory=Position)
     health: ReceiverHealth | None = None
     has_hung_disk: bool = False  # Its copies may never be readable again, so they are sources and not replicas.
-    has_hung_reads: bool = False  # None of its copies is known to be readable: inventories do not name disks.
+    has_hung_reads: bool = False
+    unreadable: Inventory = field(default_factory=dict)  # Copies on a disk with a hung read. They stay in `inventory`.
+    # The other copies on that disk, which only the cache can serve. None until the receiver has listed both kinds.
+    cached_only: Inventory | None = field(default_factory=dict)
     entry_overheads: dict[int, tuple[int, int]] = field(default_factory=dict)  # As in `SyncReceiver`.
     write_rate: RateMeter = field(default_factory=RateMeter)
 
@@ -127,6 +130,15 @@ def group_by_domain(series: Series, numbers: BitMap, receivers: Iterable[Receive
 def find_copies(series: Series, numbers: BitMap, receivers: Iterable[Receiver], limit: int = 2) -> list[BitMap]:
     """Return the `numbers` that `receivers` hold in at least 1, 2, ... `limit` failure domains."""
     return count_overlaps(group_by_domain(series, numbers, receivers).values(), limit)
+
+
+def find_readable_copies(series: Series, numbers: BitMap, receivers: Iterable[Receiver]) -> BitMap:
+    """Return the `numbers` that one of `receivers` holds, and has not reported as unreadable because a read hangs."""
+    return bitmaps.compute_union(
+        (numbers & receiver.inventory[series]) - receiver.unreadable.get(series, BitMap())
+        for receiver in receivers
+        if series in receiver.inventory
+    )
 
 
 def find_second_copies(series: Series, numbers: BitMap, receivers: Iterable[Receiver]) -> BitMap:
@@ -362,13 +374,15 @@ class Locations(ReplicaPolicy):
 
     def _assess_records(self, series: Series, numbers: BitMap, holders: list[Receiver]) -> tuple[BitMap, ...]:
         """Return the members of each of `assessments` among the required `numbers`."""
-        readable = [receiver for receiver in holders if receiver.is_readable and not receiver.has_hung_reads]
+        readable = [receiver for receiver in holders if receiver.is_readable]
         replicas = [receiver for receiver in holders if receiver.counts_as_replica]
         writable = [receiver for receiver in holders if receiver.is_writable]
         once, twice = find_copies(series, numbers, readable)
         replicated = twice if replicas == readable else find_copies(series, numbers, replicas)[1]
         if any(receiver.has_hung_disk for receiver in readable):
             twice = find_second_copies(series, numbers, readable)
+        if any(series in receiver.unreadable for receiver in readable):
+            once = find_readable_copies(series, numbers, readable)
         if repairable := numbers - replicated:
             repairable = find_copies(series, repairable, [receiver for receiver in holders if receiver.is_up], 1)[0]
         surplus = self._find_surplus(series, replicated, writable, COPY_COUNT)
@@ -415,6 +429,18 @@ class Locations(ReplicaPolicy):
             return False
         self.assess_series(pointer.series)
         return pointer.row[0] in self.lost.get(pointer.series, ())
+
+    def find_hung_records(self, series: Series) -> BitMap:
+        """Return the required records that are not lost, but whose every copy may be on a disk with a hung read."""
+        holders = [each for each in self.receivers.values() if each.is_readable and series in each.inventory]
+        if not any(holder.has_hung_reads for holder in holders):
+            return BitMap()
+        required = self.required.get(series, BitMap()) - self.unsettled.get(series, BitMap())
+        numbers = find_readable_copies(series, required, holders)
+        for holder in holders:
+            if holder.cached_only is not None:
+                numbers -= find_readable_copies(series, numbers - holder.cached_only.get(series, BitMap()), [holder])
+        return numbers
 
     def count_unreported_single_copies(self, frame_set_id: int) -> int:
         inventory = self.unreported_single_copies

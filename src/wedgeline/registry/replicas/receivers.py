@@ -121,9 +121,6 @@ class Receivers:
             receiver.has_hung_disk = request.has_hung_disk
             self._locations.mark_receiver_dirty(receiver)
             self._reconciler.cancel_tasks(receiver)
-        if receiver.has_hung_reads != request.has_hung_reads:
-            receiver.has_hung_reads = request.has_hung_reads
-            self._locations.mark_receiver_dirty(receiver)
         receiver.connection_id, receiver.client_id = call.connection_id, call.client_id
         if receiver.is_awaited:
             receiver.deadline = max(receiver.deadline, self._state.clock.service + RECEIVER_SILENCE_TIMEOUT)
@@ -134,12 +131,14 @@ class Receivers:
             receiver.stream_key = request.stream_key
             receiver.next_sequence = 0
             receiver.staged_inventory = {}
+            self._apply_hung_records(receiver, None)
         is_in_stream = request.stream_key == receiver.stream_key and request.sequence <= receiver.next_sequence
         is_next = is_in_stream and request.sequence == receiver.next_sequence
         if is_next:
             receiver.next_sequence += 1
             self._apply_changes(receiver, added, removed)
             self._replace_quarantined(receiver, quarantined)
+            self._apply_hung_records(receiver, request.hung_records)
             if request.is_complete:
                 receiver.applied_position = request.applied_position
                 receiver.awaited_message_count = max(receiver.awaited_message_count - 1, 0)
@@ -267,6 +266,23 @@ class Receivers:
             if numbers - previous:
                 receiver.quarantine_deadline = self._state.clock.service + QUARANTINE_TIMEOUT
         receiver.quarantined = quarantined
+
+    def _apply_hung_records(self, receiver: Receiver, report: control.HungRecords | None) -> None:
+        receiver.has_hung_reads = report is not None
+        if report is None:
+            for series, numbers in receiver.unreadable.items():
+                self._locations.mark_dirty(series, numbers)
+            receiver.unreadable, receiver.cached_only = {}, {}
+            return
+        for record_sets, apply_change in (
+            (report.added, bitmaps.add_numbers),
+            (report.removed, bitmaps.remove_numbers),
+        ):
+            for records in record_sets:
+                apply_change(receiver.unreadable, records.series, records.decode_numbers())
+                self._locations.mark_dirty(records.series, records.decode_numbers())
+        cached_only = {records.series: records.decode_numbers() for records in report.cached or ()}
+        receiver.cached_only = None if report.cached is None else cached_only
 
     def _detect_lost_frames(self, receiver: Receiver, previously_held: Inventory) -> None:
         """A rolled-back disk or a corrupt record loses a copy without a change of disk id."""

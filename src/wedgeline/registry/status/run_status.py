@@ -3,6 +3,8 @@
 import itertools
 from collections.abc import Sequence
 
+from pyroaring import BitMap
+
 from wedgeline.health.findings import StorageStatus
 from wedgeline.health.run_rules import assess_run, has_unreadable_data
 from wedgeline.protocol import control
@@ -113,6 +115,10 @@ class RunReporter:
             is_complete=False,
             are_copies_counted=are_copies_counted,
             required_lost_frame_count=len(lost_frames - run.excluded),
+            hung_record_count=sum(
+                len(locations.find_hung_records(series) - (run.excluded if series.holds_frames else BitMap()))
+                for series in series_list
+            ),
             is_packed=run.is_packed,
             finish_reason=frame_set.record.finish_reason,
             frame_count=frame_set.record.frame_count,
