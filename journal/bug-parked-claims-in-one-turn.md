@@ -8,7 +8,8 @@ undrained runs, so the same load that deposed a coordinator through one connecti
 **Cause.** The time limit covered only new calls.
 
 **Fix.** The state machine has no clock, so it counts: a parked claim costs 20 plus the undrained runs, and it answers up to a cost of 5,000
-between two runs of its timers. The others keep their order. A claim that finds no wedge costs nothing, so it starves no other processor.
+between two runs of its timers. The others keep their order. A claim that stays parked costs nothing, and
+[each processor's first claim](bug-idle-claims-starve-other-processor.md) is exempt from the limit.
 
 **Cost.** About 240 parked claims in 40 ms with few runs, and 3 with 2,000. A new claim can overtake the rest.
 
