@@ -80,6 +80,20 @@ def test_only_unreadable_records_of_a_receiver_with_a_hung_read_are_lost(harness
     assert report_hung_records(None) == ([], 0)
 
 
+def test_repair_plans_no_copy_of_an_unreadable_record(harness, admin, run):
+    """Such a task fails, and each retry would take the same lowest numbers."""
+    series = Series(run.frame_set_id, admin.save_frames(run, range(10)))
+    report = control.HungRecords([RecordSet.create(series, BitMap(range(5)))], [], [])
+    harness.receivers[2].accepts_repair = False
+    override_messages(harness.receivers[0], lambda: {"has_hung_disk": True, "hung_records": report})
+    harness.receivers[1].stop()
+    admin.call(control.DrainReceiver("receiver-1", is_dead=True))
+    harness.advance_time(2)
+    harness.receivers[2].accepts_repair = True
+    harness.wait_until(lambda: 2 in harness.list_holders(series, 9))
+    assert sorted(harness.receivers[2].rows[series]) == list(range(5, 10))
+
+
 def test_tasks_that_never_end_go_to_another_target():
     harness = Harness(domains="abcd")
     admin = harness.create_client()
@@ -129,6 +143,21 @@ def test_repair_leaves_only_measured_entry_overhead_that_fits(harness, admin, ru
     admin.call(control.DrainReceiver("receiver-0", is_dead=True))
     harness.advance_time(3)
     assert count_single_copies(admin) == single_copy_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rate of a paused sender decays to zero")
+@pytest.mark.timeout(300)
+def test_repair_leaves_space_for_a_paused_sender_without_an_expected_count(harness, admin, run):
+    admin.save_frames(run, range(100))  # The repair exceeds 1% of the receiver.
+    live = admin.create_run("live")
+    session_id = admin.open_session(live)
+    harness.store_frames(live, session_id, range(100), holders=(1, 2))
+    admin.report_frames(session_id, range(100))  # 20 s at 100 kB/s and the margin are 4,137,152 bytes.
+    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_200_000
+    harness.advance_time(3 * SENDER_SILENCE_TIMEOUT)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.advance_time(3)
+    assert count_single_copies(admin) == 38
 
 
 @pytest.mark.parametrize("silence_seconds", [2, 3 * SENDER_SILENCE_TIMEOUT], ids=["open", "paused and sealed"])

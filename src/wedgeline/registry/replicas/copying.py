@@ -17,7 +17,7 @@ from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
 from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.model.inventory import Liveness, Receiver, find_second_copies
+from wedgeline.registry.model.inventory import Liveness, Receiver, find_readable_copies, find_second_copies
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.replicas.space import IngestEstimate, SpaceBudget
 from wedgeline.registry.state import State
@@ -172,9 +172,8 @@ class CopyPlanner:
                 break
             record_count = min(TASK_SIZE, free_bytes) // (record_size or UNKNOWN_RECORD_SIZE)
             source = min(sources, key=lambda source: (source.has_hung_disk, self._source_loads[source.info.name]))
-            selected = bitmaps.take_lowest(
-                numbers & source.inventory[series], max(1, min(record_count, MAX_BATCH_RECORD_COUNT))
-            )
+            readable = find_readable_copies(series, numbers, [source])
+            selected = bitmaps.take_lowest(readable, max(1, min(record_count, MAX_BATCH_RECORD_COUNT)))
             if not selected:
                 sources.remove(source)
                 continue
