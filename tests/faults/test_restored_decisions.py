@@ -1,16 +1,19 @@
 """What a restore must not undo, and what it must."""
 
+import contextlib
 import signal
 
 import pytest
 
 import wedgeline
 from tests.support import run_cli, wait_until
+from tests.support.crystals import create_random_crystals, encode_stream
 from tests.support.monitoring import start_command
 from wedgeline.archive.destination import open_archive
 from wedgeline.cluster import probes
 from wedgeline.cluster.backup import dump_registry, restore_registry
 from wedgeline.cluster.preflight import check_cluster
+from wedgeline.merging import Merger, follow_runs
 from wedgeline.storage.segment import SEGMENT_SUFFIX
 
 
@@ -179,3 +182,20 @@ def test_read_that_awaits_adoption_does_not_report_an_unreachable_registry(clust
         for index in range(3):
             cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
         wait_until(lambda: "the registry did not answer" in get_read_error())
+
+
+def test_merge_of_two_runs_does_not_await_adoption(cluster, tmp_path):
+    path = tmp_path / "registry.dump"
+    with wedgeline.connect(cluster.config_path) as client:
+        open_archive(client, tmp_path / "archive", keeps_only_hits=False, may_release=False)
+        with contextlib.ExitStack() as senders:
+            for seed, name in enumerate("ab"):
+                sender = senders.enter_context(client.create_run(name, name, wedge_size=2).open_sender())
+                sender.send_frames(0, [name.encode()] * 2)
+                sender.flush()
+                client.claim_wedge(name, timeout=60).commit(encode_stream(create_random_crystals(range(2), seed)))
+            dump_registry(cluster.config, path, force=False)
+        restore_registry(cluster.config, path, force=True)
+        assert client.get_run("a", timeout=60).get_status(timeout=60).awaits_adoption
+        (statistics,) = follow_runs(client, ["a", "b"], Merger("P43212"), follow=False)
+    assert statistics.total.crystal_count == 4

@@ -63,7 +63,9 @@ class _DuplicateDetector:
 def _fetch_checksums(run: Run, first_frame: int, frame_count: int) -> dict[int, tuple[int, int]]:
     """Return the size and checksum of each saved frame by number, except where the registry has lost them."""
     info = run.info
-    request = GetFrameTable(info.run_id, first_frame, frame_count, awaits_reports=False, frame_set_id=info.frame_set_id)
+    request = GetFrameTable(  # `is_for_archive` includes the rows that await adoption. No payload is read.
+        info.run_id, first_frame, frame_count, awaits_reports=False, is_for_archive=True, frame_set_id=info.frame_set_id
+    )
     rows = unpack_rows(run.registry.call(request, FrameTable, DEFAULT_TIMEOUT).table)
     return {number: (size, checksum) for number, size, checksum in rows if size}
 
