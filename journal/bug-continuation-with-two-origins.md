@@ -11,9 +11,12 @@ which can take months. The check before a deletion accepts each file by the rule
 **Fix.** A run job reports the old image files of a continuation in `outdated_frames`, and the registry grants a wedge job for each. A deletion
 refuses a directory with files of both kinds. One that only 0.2.0 wrote is consistent, and is still accepted.
 
+A second tester (a model) found `is_archived` true during the conversion, and a deletion accepted through a reprocessed run's hard links, after
+which no job converted the files. A run job with outdated files now records no current version, and the original run's deletion checks every directory.
+
 **Rejected.** Leaving the old files out of the master file, or failing them in the audit: their released frames would be listed as lost.
 
 **Cost.** One optional field of `CommitArchiveJob`, and one rewrite of each such file. The deletion of a continuation reads the metadata of
 its files again.
 
-**Tests.** tests/compatibility/test_continuation_origin.py.
+**Tests.** tests/compatibility/test_continuation_origin.py, and `test_run_is_not_archived_until_a_run_job_finds_no_outdated_file`.

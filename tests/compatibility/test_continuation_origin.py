@@ -68,3 +68,21 @@ def test_export_with_two_origins_permits_no_deletion_until_it_is_repeated(cluste
     run_cli("export", "frames", run.name, layout.path, cluster=cluster)
     assert read_contents(layout.get_wedge_path(0)).origin is not None
     run.delete()
+
+
+def test_links_of_a_reprocessed_run_to_files_with_two_origins_permit_no_deletion(client, archive, start_archiver):
+    run = create_continuation(client, 2)
+    second_run = run.reprocess("second", "processor", wedge_size=2)
+    client.claim_wedge("processor", timeout=60).commit(b"result")
+    archiver, layout = start_archiver(), ExportLayout(archive / run.name, run.name)
+    wait_until_archived(run)
+    wait_until_archived(second_run)
+    stop_archiver(client, archiver)
+    replace_with_legacy_file(run, layout, 0)
+    (link_path := archive / "second" / layout.get_wedge_path(0).name).unlink()
+    link_path.hardlink_to(layout.get_wedge_path(0))
+    with pytest.raises(wedgeline.PreconditionError, match="has the time and angles of image 0"):
+        run.delete()
+    start_archiver()
+    wait_until(lambda: test_archive.try_deletion(run))
+    assert read_contents(link_path).origin is not None

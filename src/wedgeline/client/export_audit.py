@@ -133,7 +133,8 @@ class ExportAudit:
                 listed_frames = self._list_master_frames(location, load_start_message(own_attachments))
                 if found_frames - listed_frames:
                     self._problems.append(f"{layout.master_path} is absent, damaged or out of date")
-                if load_start_message(file_attachments) and (
+                # Only the original run's jobs convert the files, also those that another run's directory links.
+                if load_start_message(file_attachments if run.original_run else attachments) and (
                     path := self._find_other_time_origin(location, found_frames)
                 ):
                     self._problems.append(f"{path} has the time and angles of image 0, unlike the other files")

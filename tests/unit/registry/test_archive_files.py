@@ -455,3 +455,40 @@ def test_replaced_archive_waits_for_receivers_that_are_down_after_a_restore(harn
     harness.wait_until(lambda: outcome.reply)
     complete_all_jobs(harness, archiver)
     assert read_rows(admin, run) == create_rows(range(20))
+
+
+def test_failing_run_jobs_leave_the_slot_to_other_run_jobs_and_the_adoption(harness, admin):
+    failing_ids = {create_finished_run(admin, f"old-{index}", 0).run_id for index in range(10)}
+    ModelArchiver(harness).client.disconnect()
+    dump = dict(harness.store.values)
+    run, archiver = create_finished_run(admin, "forgotten"), release_frames(harness)
+    assert list_held_frames(harness) == []
+    restore_registry(harness, dump)
+    for attempt_index in range(80):
+        if attempt_index == 40:
+            failing_ids.remove(recovered_id := max(failing_ids))
+            del archiver.files.masters[recovered_id]
+        if isinstance(job := archiver.claim_job(), control.RunJob) and job.run_id in failing_ids:
+            archiver.client.call(control.FailArchiveJob(job.token, "cannot read the packed records"))
+            harness.advance_time(4)  # The backoff of a slot.
+        elif job:
+            archiver.commit_job(job)
+    status = admin.get_status(run)
+    assert (status.saved_frame_count, status.awaits_adoption) == (20, False)
+    assert recovered_id in archiver.files.masters
+
+
+def test_run_is_not_archived_until_a_run_job_finds_no_outdated_file(harness, admin):
+    run, archiver = create_finished_run(admin), ModelArchiver(harness)
+    run_job_count = 0
+    for _ in range(40):
+        if isinstance(job := archiver.claim_job(), control.RunJob):
+            archiver.commit_job(job, outdated_frames=BitMap([0]).serialize())
+            run_job_count += 1
+        elif job:
+            archiver.commit_job(job)
+        assert not admin.get_status(run).is_archived
+    assert 1 < run_job_count < 10  # The repeats have a backoff.
+    harness.advance_time(MAX_BACKOFF)
+    complete_all_jobs(harness, archiver)
+    assert admin.get_status(run).is_archived

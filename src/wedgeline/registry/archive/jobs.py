@@ -141,14 +141,18 @@ class Jobs:
             return True
         run = state.get_run(job.key.run_id)
         frames, stub_frames = decode_bitmap(request.frames), decode_bitmap(request.stub_frames)
-        outdated_frames = decode_bitmap(request.outdated_frames)
+        outdated_frames = (
+            BitMap() if job.key.export_id else decode_bitmap(request.outdated_frames) & run.frame_set.saved
+        )
         directories = self._open_directories(job, run, request.directory_names)
         if job.plan:
             is_resolved = self._commit_wedge_job(job, job.plan, run, directories, request, ends_in_release)
         else:
-            is_resolved = self._commit_run_job(job, run, directories[0], frames, stub_frames, request.is_complete)
+            is_complete = request.is_complete and not outdated_frames
+            is_resolved = self._commit_run_job(job, run, directories[0], frames, stub_frames, is_complete)
             if not job.key.export_id:
-                self._planner.add_suspects(run.frame_set, outdated_frames & run.frame_set.saved)
+                self._planner.add_suspects(run.frame_set, outdated_frames)
+                is_resolved &= not outdated_frames
                 lost_stubs = self._retention.restore_discards(run.frame_set, job.recorded_stubs - frames - stub_frames)
                 is_resolved &= self._record_objects(run, request, ends_in_release, bool(lost_stubs))
         for directory in () if job.key.export_id else directories:

@@ -2,7 +2,7 @@
 
 The archive's order: a scan after a recovery, run jobs, releases, new wedges, repairs, and the scrub. While releases
 lag or several run jobs fail, those get only one slot ahead of the wedges: after a recovery or an upgrade, every run
-has one.
+has one. Run jobs that have failed follow the others, and are last before the scrub if they do not precede the wedges.
 
 - A wedge waits while its worker writes a draft. So does the next wedge of each such worker. A longer backlog is
   archived at once, and workers then read it from the archive. Releases wait for neither.
@@ -64,6 +64,7 @@ class Planner:
         self.unarchived_run_ids: set[int] = set()
         self._run_job_times: dict[tuple[int, int], float] = {}  # The earliest start of the next, by run and export id.
         self._suspects: dict[JobKey, None] = {}
+        self._failed_run_keys: dict[JobKey, None] = {}  # Run jobs without a commit since, by the time of the failure.
         scrub_time = state.clock.service + state.settings.scrub_interval
         self._scrubs = Scrub(self._advance_run_cursor, scrub_time), Scrub(self._advance_wedge_cursor, scrub_time)
         self._next_planning_time = 0.0
@@ -92,6 +93,7 @@ class Planner:
         self._outdated_run_ids &= state.runs.keys()
         self.unarchived_run_ids &= state.runs.keys()
         self._suspects = {key: None for key in self._suspects if key.run_id in state.runs}
+        self._failed_run_keys = {key: None for key in self._failed_run_keys if key.run_id in state.runs}
         self._run_job_times = {key: time for key, time in self._run_job_times.items() if time > state.clock.service}
 
     def _plan_frame_set(self, frame_set: FrameSet, archive: schema.ArchiveRecord) -> None:
@@ -163,9 +165,15 @@ class Planner:
         if archive.scanned_epoch < state.head.recovery_epoch:
             yield SCAN_KEY
             return
-        run_keys = self._iter_run_jobs()
+        failed_keys = self._failed_run_keys
+        run_keys = (key for key in self._iter_run_jobs() if key not in failed_keys)
+        retry_keys = [
+            key
+            for key in failed_keys
+            if key.run_id in state.runs and (key in self._suspects or self._is_run_job_due(key.run_id))
+        ]
         is_limited = run_jobs_fail or (needs_release and self._retention.is_lagging)
-        yield from itertools.islice(run_keys, 1 if is_limited else None)
+        yield from itertools.islice(itertools.chain(run_keys, sorted(retry_keys)), 1 if is_limited else None)
         if needs_release:
             yield from itertools.starmap(JobKey, self._retention.iter_release_jobs(plans.values()))
         new_wedges = {key: plan.unarchived_wedges for key, plan in plans.items()}
@@ -175,7 +183,8 @@ class Planner:
                 due_wedges = wedge_indexes - owner.drafting - owner.ready[: len(owner.drafting)]
                 yield from (JobKey(owner.run_id, index) for index in due_wedges)
         yield from run_keys
-        yield from (key for key in self._suspects if key.run_id in state.runs)
+        yield from (key for key in self._suspects if key.run_id in state.runs and key not in failed_keys)
+        yield from retry_keys
         for scrub in self._scrubs:
             if state.clock.service >= scrub.due_time:
                 previous = replace(archive)
@@ -187,9 +196,12 @@ class Planner:
                     state.batches.put_record(archive)
 
     def _iter_run_jobs(self) -> Iterator[JobKey]:
-        for run in filter(None, map(self._state.runs.get, sorted(self._outdated_run_ids))):
-            if (run.run_id, 0) not in self._run_job_times or (run.is_drained and not self._has_wedge_jobs(run)):
-                yield JobKey(run.run_id, None)
+        return (JobKey(run_id, None) for run_id in sorted(self._outdated_run_ids) if self._is_run_job_due(run_id))
+
+    def _is_run_job_due(self, run_id: int) -> bool:
+        if run_id not in self._outdated_run_ids or (run := self._state.runs.get(run_id)) is None:
+            return False
+        return (run_id, 0) not in self._run_job_times or (run.is_drained and not self._has_wedge_jobs(run))
 
     def _has_wedge_jobs(self, run: Run) -> bool:
         plan, owner_id = self.plans.get(run.info.frame_set_id), self.get_owner(run.frame_set).run_id
@@ -246,6 +258,11 @@ class Planner:
 
     # Jobs that have ended
 
+    def record_failure(self, key: JobKey) -> None:
+        if key.wedge_index is None and not key.export_id:
+            self._failed_run_keys.pop(key, None)
+            self._failed_run_keys[key] = None
+
     def finish_job(self, key: JobKey, run: Run, duration: float) -> None:
         """A plan costs time in proportion to the run, so it is made again at once only when it has run out."""
         now, frame_set_id = self._state.clock.service, run.info.frame_set_id
@@ -255,6 +272,7 @@ class Planner:
         if key.export_id:
             return
         self._suspects.pop(key, None)
+        self._failed_run_keys.pop(key, None)
         for scrub in self._scrubs:
             if key == scrub.key:
                 pause = SCRUB_PAUSE_FACTOR * min(duration, scrub.job_seconds)  # One stalled job must not stop it.

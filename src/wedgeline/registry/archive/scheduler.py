@@ -336,6 +336,7 @@ class ArchiveScheduler:
         self._end_job(slot, job.key)
         if job.has_new_frames and job.key not in self._failures:
             self._unwritten_keys.add(job.key)
+        self._planner.record_failure(job.key)
         self._record_failure(job.key, request.error if slot.options else None)
         return control.Done()
 
