@@ -99,6 +99,7 @@ historical. The current ones are in [performance](../docs/performance.md) and [s
 One file for each bug: who found it, its cause, its fix and its test. The README lists those that are open.
 
 - [adoption-never-completed](bug-adoption-never-completed.md): An adoption from the archive never completed
+- [adoption-wait-reported-as-outage](bug-adoption-wait-reported-as-outage.md): A read that awaited adoption said that the registry did not answer
 - [archive-change-skips-adoption](bug-archive-change-skips-adoption.md): A change of `DIR` after a restore dropped released frames
 - [archive-marker-without-identity](bug-archive-marker-without-identity.md): Frames were released onto the wrong file system
 - [archive-unreadable-to-group](bug-archive-unreadable-to-group.md): The archiver's service file hid the archive from the group
@@ -111,6 +112,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [caught-read-error](bug-caught-read-error.md): A caught MemoryError in a frame read committed a partial result
 - [check-passes-for-stuck-run](bug-check-passes-for-stuck-run.md): `status --check` passed for runs that only an operator could end
 - [claims-depose-coordinator](bug-claims-depose-coordinator.md): A burst of claims on one connection deposed the coordinator
+- [close-excludes-frames-of-successor](bug-close-excludes-frames-of-successor.md): A sender's close excluded the frames of its successor
 - [close-in-signal-handler](bug-close-in-signal-handler.md): `Sender.close` in a signal handler could wait for ever
 - [complete-while-sender-is-presumed-dead](bug-complete-while-sender-is-presumed-dead.md): A run read as complete while its sender was only presumed dead
 - [concurrent-close](bug-concurrent-close.md): `close` succeeded with frames unsaved while another thread was closing
@@ -119,14 +121,17 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [continuation-with-two-origins](bug-continuation-with-two-origins.md): A continuation had files with two time origins after the upgrade
 - [corrupt-chunk-in-master](bug-corrupt-chunk-in-master.md): An image with a corrupt compressed block failed reads of the master file
 - [corrupt-database-blocks-restart](bug-corrupt-database-blocks-restart.md): A corrupt database with the longest log kept the registry down
+- [corrupt-dump-replaces-intact](bug-corrupt-dump-replaces-intact.md): A dump of a corrupt registry replaced an intact one
 - [corrupt-leader-spreads](bug-corrupt-leader-spreads.md): Rejoining registry nodes copied a corrupt leader's database
 - [cursor-after-restore](bug-cursor-after-restore.md): A result iterator silently mixed two histories across a restore
 - [dashboard-redirect](bug-dashboard-redirect.md): The dashboard redirected a request without its secret to the secret URL
 - [default-channel-mask](bug-default-channel-mask.md): The default channel got another channel's mask
 - [delayed-endpoint](bug-delayed-endpoint.md): A series was closed while a lagging connection held a part of it
 - [delete-erases-only-copies](bug-delete-erases-only-copies.md): `run delete` erased the only copies without `--force`
+- [deleted-parent-leaves-stage-open](bug-deleted-parent-leaves-stage-open.md): A stage stayed open after its parent was deleted during the series
 - [deletion-drops-last-copies](bug-deletion-drops-last-copies.md): A deletion removed the only copy of results or metadata, or left a stale master file
 - [detector-link-outage](bug-detector-link-outage.md): An outage of the detector's link lost its queued images
+- [digest-covers-unimported-copies](bug-digest-covers-unimported-copies.md): An edit of a module that nothing imported stopped a run
 - [digest-misses-named-files](bug-digest-misses-named-files.md): The code digest missed files that a command names
 - [digest-misses-new-files](bug-digest-misses-new-files.md): The code digest missed files that appeared, disappeared or had a space in their path
 - [digest-misses-search-path](bug-digest-misses-search-path.md): The code digest missed modules on `sys.path` and `PYTHONPATH`
@@ -160,15 +165,19 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [hidden-errors-and-growth](bug-hidden-errors-and-growth.md): Background errors were hidden or fatal, and bookkeeping grew without limit
 - [hit-rate-after-discards](bug-hit-rate-after-discards.md): The hit rate read 100% for wedges that were processed after their non-hits were discarded
 - [host-name-splits-domain](bug-host-name-splits-domain.md): Two names of one host were two failure domains
+- [hung-disk-blocks-export](bug-hung-disk-blocks-export.md): Exports omitted readable records of a receiver with a hung read
 - [hung-disk-holds-buffer-pool](bug-hung-disk-holds-buffer-pool.md): A hung disk held the buffers that a receiver's other disks needed
+- [hung-disk-starves-repair](bug-hung-disk-starves-repair.md): Records on a hung disk stalled the repair of the receiver's other disks
 - [hung-disk-stays-healthy](bug-hung-disk-stays-healthy.md): A hung disk stayed "Healthy", and kept its repair tasks
 - [hung-earlier-archive](bug-hung-earlier-archive.md): A hung earlier archive occupied every slot of the new one
 - [hung-reads-count-as-copies](bug-hung-reads-count-as-copies.md): A run stayed complete while its last copies were on a disk that answered no read
 - [hung-scratch-disk](bug-hung-scratch-disk.md): A worker with a hung scratch disk renewed its lease for ever
 - [hung-second-disk-stops-sender](bug-hung-second-disk-stops-sender.md): One hung disk of a receiver with two stopped an open sender
+- [idle-claims-starve-other-processor](bug-idle-claims-starve-other-processor.md): Expiring claims of one processor starved the claims of another
 - [idle-endpoint-drops-series](bug-idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
 - [ignored-sigchld](bug-ignored-sigchld.md): With an inherited ignored SIGCHLD, a crashed program's output was accepted
 - [import-drops-settings](bug-import-drops-settings.md): `run import` dropped the gap policy and the stages
+- [import-drops-uncertain-count](bug-import-drops-uncertain-count.md): An import was complete although the original may have lost its last frames
 - [import-of-renamed-run](bug-import-of-renamed-run.md): The import of a run that a restore had renamed dropped its attachments and exclusions
 - [import-output-deadlock](bug-import-output-deadlock.md): A worker hung at its start if its processor printed much at import
 - [import-silent-differences](bug-import-silent-differences.md): `run import` gave other frames or another count than the run had, and exited with 0
@@ -205,6 +214,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [padded-series-id](bug-padded-series-id.md): `{series_id:04}` named series 1 "1000"
 - [parked-claims-in-one-turn](bug-parked-claims-in-one-turn.md): All parked claims were answered in one turn of the event loop
 - [path-drops-large-packets](bug-path-drops-large-packets.md): No wedge completed over a path that dropped only large packets
+- [paused-sender-without-count](bug-paused-sender-without-count.md): Repair takes the space of a paused sender without an expected frame count (open)
 - [pools-exceed-memory-limit](bug-pools-exceed-memory-limit.md): Pools exceeded the memory of the machine or the process
 - [prefetch-timeout-under-gil](bug-prefetch-timeout-under-gil.md): Every attempt failed if native code held the GIL for 30 s
 - [priority-change-starves-run](bug-priority-change-starves-run.md): A lowered priority starved a run
@@ -217,7 +227,8 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [refused-transaction-retried](bug-refused-transaction-retried.md): A transaction that etcd refuses permanently was retried as an outage
 - [release-stops-ingest](bug-release-stops-ingest.md): Receivers filled although `archive --release` ran
 - [removed-scratch-directory](bug-removed-scratch-directory.md): A worker failed every wedge after its scratch directory was removed
-- [reordered-start-splits-series](bug-reordered-start-splits-series.md): A reordered start message split a series with unique ids
+- [reordered-start-splits-series](bug-reordered-start-splits-series.md): A reordered start message splits a series with unique ids
+- [repair-shortfall-without-second-domain](bug-repair-shortfall-without-second-domain.md): Status said that repair lacked space on nearly empty disks
 - [repair-takes-last-frames-space](bug-repair-takes-last-frames-space.md): Repair on full disks left an open sender too little for its last frames
 - [repair-takes-space-of-senders](bug-repair-takes-space-of-senders.md): Repair took the space that a sender's expected frames needed
 - [repeated-deletion-removes-shared-frames](bug-repeated-deletion-removes-shared-frames.md): Repeating a deletion after a restore removed the frames of a forgotten run
@@ -237,6 +248,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [restore-fails-open-sender](bug-restore-fails-open-sender.md): A restore that forgot a run failed its open sender
 - [restore-forgets-earlier-archive](bug-restore-forgets-earlier-archive.md): A restore forgot the frames of an earlier archive
 - [restore-forgets-released-frames](bug-restore-forgets-released-frames.md): A restore made released frames unreadable
+- [restore-omits-accept-disks](bug-restore-omits-accept-disks.md): The restore procedure omitted `receiver accept-disks`
 - [restore-reactivates-receivers](bug-restore-reactivates-receivers.md): A restore returned retired receivers to service
 - [restore-rejects-replaced-archive](bug-restore-rejects-replaced-archive.md): A restore rejected an archive whose file system was replaced after the dump
 - [restore-revived-closed-sender](bug-restore-revived-closed-sender.md): A restore revived a closed sender, which blocked the finish
@@ -244,7 +256,9 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [restored-run-refuses-results](bug-restored-run-refuses-results.md): A deleted run that a restore brought back never completed
 - [results-name-other-images](bug-results-name-other-images.md): The results of a reprocessed run named another run's images
 - [retired-name-reused](bug-retired-name-reused.md): A new receiver got a retired name, and stored nothing
+- [rewritten-file-refuses-commits](bug-rewritten-file-refuses-commits.md): A file that the program rewrote on some wedges had the other commits refused
 - [rewritten-parameter-file](bug-rewritten-parameter-file.md): A command that wrote a parameter file failed for ever
+- [same-code-has-two-fingerprints](bug-same-code-has-two-fingerprints.md): Workers with the same code had different fingerprints
 - [sender-misses-interrupt](bug-sender-misses-interrupt.md): A waiting sender could miss Ctrl-C
 - [sender-queue-starves-repair](bug-sender-queue-starves-repair.md): A queue on a sender's own link starved repair on idle receivers
 - [short-future-timeout-never-expires](bug-short-future-timeout-never-expires.md): A very short timeout of a frame's future never expired
@@ -255,7 +269,10 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [slow-etcd-renews-leases](bug-slow-etcd-renews-leases.md): A slow etcd renewed a paused worker's lease for ever
 - [slow-name-server](bug-slow-name-server.md): A slow name server stopped every connection, and crashed programs at exit
 - [slow-readers-hold-read-pool](bug-slow-readers-hold-read-pool.md): Four slow readers held a receiver's read pool
+- [small-frames-block-repair](bug-small-frames-block-repair.md): An open run of small frames stopped repair on nearly empty disks
 - [stage-indexing-rate](bug-stage-indexing-rate.md): Blanks counted as hits when a parent passed whole wedges to its stage
+- [staged-file-locks-out-new-host](bug-staged-file-locks-out-new-host.md): A file that the program created once locked out workers on other hosts
+- [stale-bytecode-under-new-digest](bug-stale-bytecode-under-new-digest.md): A worker ran old bytecode under the digest of the edited source
 - [startup-drops-valid-copy](bug-startup-drops-valid-copy.md): A starting receiver erased the valid copy of a record
 - [starved-reads](bug-starved-reads.md): Reads starved beside ingest
 - [status-deposes-coordinators](bug-status-deposes-coordinators.md): Status and exclusions deposed each coordinator in turn
@@ -264,9 +281,11 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [summary-omits-accept-disks](bug-summary-omits-accept-disks.md): A stalled run advised adding a receiver while receivers awaited `accept-disks`
 - [surviving-programs](bug-surviving-programs.md): Programs outlived their attempt or their worker
 - [swapped-start-messages](bug-swapped-start-messages.md): Two short series with the same ids swapped their start messages
+- [swapped-starts-when-ids-begin-to-repeat](bug-swapped-starts-when-ids-begin-to-repeat.md): Two series swapped their start messages when their ids began to repeat
 - [takeover-keeps-dead-lease](bug-takeover-keeps-dead-lease.md): A takeover kept the lease of a dead worker
 - [takeover-loses-exclusion](bug-takeover-loses-exclusion.md): A takeover lost the exclusion that a sender's close had asked for
 - [timeout-despite-progress](bug-timeout-despite-progress.md): Frames timed out on a slow link while acknowledgments kept arriving
+- [transform-refuses-large-user-data](bug-transform-refuses-large-user-data.md): `--transform` failed on every attempt for an image with large `user_data`
 - [two-markers-at-first-start](bug-two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
 - [unadopted-frames-called-unsaved](bug-unadopted-frames-called-unsaved.md): After a restore, frames that awaited adoption were called unsaved and could be excluded
 - [unbounded-store-test](bug-unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion
@@ -275,10 +294,11 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [unobserved-signals](bug-unobserved-signals.md): A signal that the worker did not see truncated an accepted result
 - [unseekable-standard-output](bug-unseekable-standard-output.md): A program could no longer write HDF5 to its standard output
 - [unsent-frames-after-early-finish](bug-unsent-frames-after-early-finish.md): A finish before the sender's close excluded no unsent frames
-- [unsent-frames-of-late-sender](bug-unsent-frames-of-late-sender.md): The close of a sender that opened after the finish excluded nothing
+- [unsent-frames-of-late-sender](bug-unsent-frames-of-late-sender.md): The close of a sender that opened after the finish excludes nothing
 - [unverified-hdf5-metadata](bug-unverified-hdf5-metadata.md): Damaged HDF5 metadata passed verification, or made it hang
 - [upgrade-into-another-archive](bug-upgrade-into-another-archive.md): An upgrade into another archive kept symbolic links
 - [upgrade-keeps-symbolic-links](bug-upgrade-keeps-symbolic-links.md): The upgrade kept the symbolic links of a run with its deleted original's name
+- [used-shared-memory-removed](bug-used-shared-memory-removed.md): A worker removed a shared memory file that another process had open
 - [wedges-wait-for-operator](bug-wedges-wait-for-operator.md): Three kinds of wedge with saved frames wait for an operator
 - [withheld-wedges-blamed-on-fingerprint](bug-withheld-wedges-blamed-on-fingerprint.md): Status blamed the workers' fingerprint for wedges that awaited the archive
 - [worker-replaces-results](bug-worker-replaces-results.md): The worker credential could destroy accepted results
