@@ -16,3 +16,4 @@ The first version [guessed these directories](bug-digest-covers-unimported-copie
 exports, is not found.
 
 **Tests.** `test_digest_covers_imports_from_an_added_search_directory` and `test_digest_omits_installed_packages_on_the_search_path`.
+For a computed directory, `test_digest_covers_imports_from_a_computed_search_directory` is expected to fail.

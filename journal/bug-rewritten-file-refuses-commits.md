@@ -10,4 +10,5 @@ The odd ones failed for ever with "added or removed".
 **Limit.** If a command names no input file, a named output that exists after only some executions changes that number, and those
 commits are refused with an error.
 
-**Test.** `test_program_may_rewrite_a_parameter_file_with_the_same_content_on_some_wedges`.
+**Test.** `test_program_may_rewrite_a_parameter_file_with_the_same_content_on_some_wedges`. For the limit,
+`test_output_of_some_executions_does_not_change_the_file_count` is expected to fail.

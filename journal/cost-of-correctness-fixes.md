@@ -12,3 +12,12 @@ Three alternating runs of each commit on an idle 32-core VM, with three receiver
 
 The causes were not measured one by one. Archivers and the drafts of workers write wedge files with the same code, so they need about
 twice the cores for compressed images. The coordinator's limit in commits a second was not measured again.
+
+The later fixes for hung disks and for the sender's waits cost nothing measurable. The set-up was the same, after one untimed run of each
+commit: 936dfe5 before, and beb4f35 after.
+
+| Work | Before | After |
+|---|---|---|
+| 600 frames of 9 MB from one sender, frames/s | 379, 371, 410 | 395, 414, 414 |
+| Reading and comparing them, frames/s | 214, 215, 217 | 220, 223, 220 |
+| 1,000,000 frames of 2 kB, thousand frames/s | 540, 639, 618 | 620, 623, 668 |

@@ -90,6 +90,8 @@ def test_run_is_not_complete_after_a_sender_presumed_dead_returns_with_refused_f
                 run.finish(timeout=120)
                 with pytest.raises(wedgeline.IncompleteRunError, match="--frame-count 100"):
                     run.wait_until_complete(60)
+                run.finish(100, timeout=120)  # From here on, only the sender's return makes the count uncertain.
+                assert run.wait_until_complete(60).frame_count == 100
                 print(file=sender.stdin, flush=True)
                 wait_until(lambda: sender.send_signal(signal.SIGCONT) or sender.poll() is not None, 60)
                 assert sender.returncode == 1

@@ -123,6 +123,27 @@ def test_digest_covers_imports_from_an_added_search_directory(monkeypatch, scrip
     assert load_files(script).compute_digest() != digest
 
 
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, reason="only constant expressions of `sys.path` are evaluated")
+def test_digest_covers_imports_from_a_computed_search_directory(monkeypatch):
+    monkeypatch.setenv("LIBRARY", "pipeline")
+    Path("run.py").write_text("sys.path.insert(0, os.environ['LIBRARY'])\nimport helper\n")
+    digest = load_files("python run.py").compute_digest()
+    Path("pipeline/helper.py").write_text("# edited")
+    assert load_files("python run.py").compute_digest() != digest
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(
+    strict=True, reason="without an input file, the run's digest counts each named file that has appeared"
+)
+def test_output_of_some_executions_does_not_change_the_file_count():
+    code_files = load_files("refine --output refined.cell")
+    file_count = code_files.count_files()
+    Path("refined.cell").touch()
+    assert code_files.count_files() == file_count
+
+
 @pytest.mark.parametrize("directory", ["../software", "environment/site-packages"])
 def test_digest_omits_installed_packages_on_the_search_path(monkeypatch, directory):
     monkeypatch.chdir("pipeline")
