@@ -4,11 +4,13 @@ import io
 import shlex
 import sys
 from pathlib import Path
+from unittest import mock
 
 import h5py
 import pytest
 
 from tests.unit.test_program_run import WAIT_FOR_EXIT, run_script
+from wedgeline.worker import slot
 from wedgeline.worker.code_files import CodeFiles
 from wedgeline.worker.command import CommandError
 
@@ -157,12 +159,66 @@ def test_digest_omits_installed_packages_on_the_search_path(monkeypatch, directo
 
 
 @pytest.mark.parametrize(
+    "script",
+    [
+        "env PYTHONPATH=pipeline python run.py",
+        "python prepare.py && python append.py",
+        "python branch.py",
+    ],
+)
+def test_digest_covers_an_imported_module_that_another_search_directory_also_has(monkeypatch, script):
+    monkeypatch.setenv("PYTHONPATH", "stable" if script.startswith("env") else "")
+    Path("stable").mkdir()
+    Path("stable/helper.py").touch()
+    Path("run.py").write_text("import helper")
+    Path("prepare.py").write_text("sys.path.append('stable')\nimport json")
+    Path("append.py").write_text("sys.path.append('pipeline')\nimport helper")
+    Path("branch.py").write_text(
+        "if is_test: sys.path.insert(0, 'pipeline')\nelse: sys.path.insert(0, 'stable')\nimport helper"
+    )
+    digest = load_files(script).compute_digest()
+    Path("pipeline/helper.py").write_text("# edited")
+    assert load_files(script).compute_digest() != digest
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only base names with a code suffix count as missing")
+@pytest.mark.parametrize(
+    "script", ["cp -u pipeline/inner/refine.sh . && sh refine.sh", "tar xf release.tar; ./indexer base.cell"]
+)
+def test_staged_copy_counts_as_a_missing_file(script):
+    assert load_files(script).has_missing_files()
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dry run always restarts the child, which scans again")
+def test_dry_run_does_not_add_an_output_to_the_digest(monkeypatch):
+    script = "refine base.cell refined.geom"
+    code_files = load_files(script)
+    digests = [code_files.compute_digest()]
+    child = mock.Mock(has_missing_files=code_files.has_missing_files())
+    child.kill.side_effect = lambda: digests.append(load_files(script).compute_digest())
+    context = mock.Mock(fingerprint=script)
+    context.stopping.is_set.return_value = False
+    monkeypatch.setattr(slot, "Attempt", mock.Mock())
+    monkeypatch.setattr(slot.Slot, "_run_processor", lambda *_: Path("refined.geom").write_text("output"))
+    slot.Slot(context, 0, child)._execute_dry_run(mock.Mock(reason=repr(script)))
+    assert digests[-1] == digests[0]
+
+
+SHADOWED_COPY_MARKS = [
+    pytest.mark.timeout(60),
+    pytest.mark.xfail(strict=True, raises=AssertionError, reason="every copy on a search path is hashed"),
+]
+
+
+@pytest.mark.parametrize(
     ("python_path", "statement", "is_imported"),
     [
         ("", "sys.path.insert(0, os.path.dirname(__file__))", False),
         ("", "sys.path.insert(0, os.environ['LIBRARY']); print('pipeline')", False),
-        ("", "sys.path.append('pipeline')", False),
-        ("pipeline", "", False),
+        pytest.param("", "sys.path.append('pipeline')", False, marks=SHADOWED_COPY_MARKS),
+        pytest.param("pipeline", "", False, marks=SHADOWED_COPY_MARKS),
         ("", "sys.path.insert(0, os.path.dirname(os.path.dirname(__file__)))", True),
     ],
 )

@@ -3,8 +3,8 @@
 Rules:
 - A Python file brings every file that its `import` statements name below the same root directory, whether or not the
   statement has run yet. PYTHONPATH and `sys.path` add roots below the parent of the first root, and relative ones
-  below the working directory. A module is left out of such a root if an earlier root shadows it. So are other
-  installed packages, because they may differ between hosts.
+  below the working directory. A module is hashed in every root that has it, because the order of the roots at run time
+  is unknown. Other installed packages are left out, because they may differ between hosts.
 - A command line brings the scripts, parameter files and executables that it names. Executables that come from PATH or
   from the system, and Python itself, are left out for the same reason. So is a file that the command line itself
   writes. A relative path is looked up in the working directory, and in each directory that the command changes to.
@@ -181,10 +181,8 @@ class CodeFiles:
         file_count = None
         while names and file_count != len(self._signatures):  # A new file may add names and search paths.
             file_count = len(self._signatures)
-            roots = self._list_roots(root)
-            for index, directory in enumerate(roots):
-                # An import may precede an insertion into `sys.path`, so nothing shadows `root`.
-                names = names + self._add_modules(directory, names.copy(), [] if directory == root else roots[:index])
+            for directory in self._list_roots(root):
+                names = names + self._add_modules(directory, names.copy())
 
     def _list_roots(self, root: Path) -> list[Path]:
         """Return `root` and the search directories that have the processor's own code, each once, in search order."""
@@ -201,8 +199,8 @@ class CodeFiles:
                 roots[real_path] = real_path
         return list(roots.values())
 
-    def _add_modules(self, root: Path, names: list[list[str]], earlier_roots: list[Path]) -> list[list[str]]:
-        """Add the modules below `root` that `earlier_roots` do not shadow, and return the names that they import."""
+    def _add_modules(self, root: Path, names: list[list[str]]) -> list[list[str]]:
+        """Add the modules below `root`, and return the names that they import."""
         imported_names = []
         own_package = names[0][:1] if names and root.name in PACKAGE_DIRECTORY_NAMES else None
         seen_names = set()
@@ -213,8 +211,6 @@ class CodeFiles:
             if (name := ".".join(parts)) in seen_names:
                 continue
             seen_names.add(name)
-            if any(_has_module(earlier_root, parts[:1]) for earlier_root in earlier_roots):
-                continue
             names.append(parts[:-1])
             stem = str(root.joinpath(*parts))
             for ending in ("/__init__.py", ".py", *importlib.machinery.EXTENSION_SUFFIXES):

@@ -1,0 +1,11 @@
+# After a dry run, a slot takes its program's output for an input (open)
+
+**Found by** an independent tester (a model). The command wrote `refined.geom`, and a run of the earlier code had a backlog. The worker executed
+a dry run on that run, and then discarded every result of a new run with "refined.geom has changed".
+
+**Cause.** A named output that does not exist yet counts as a missing file. `_execute_dry_run` always restarts the child, which loses
+`_generated_paths`, so the new child hashes the output.
+
+**Fix.** None was attempted. Write the output below `{scratch}`, or put `{wedge}` in its name.
+
+**Test.** `test_dry_run_does_not_add_an_output_to_the_digest`, expected to fail.
