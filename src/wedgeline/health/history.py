@@ -43,9 +43,11 @@ class Sample(NamedTuple):
 
 
 class RunHistory:
-    def __init__(self, sample: Sample) -> None:
+    def __init__(self, sample: Sample, is_new_run: bool = False) -> None:
+        """The results that a new run has at its first `sample` count as recent."""
         self._samples = deque([sample], maxlen=SAMPLE_COUNT)
-        self._result_samples = deque([sample])  # Those that had new results, over the last `RECENT_SECONDS`.
+        baseline = sample._replace(counters={}, completed_frame_count=0) if is_new_run else sample
+        self._result_samples = deque([baseline])  # Those that had new results, over the last `RECENT_SECONDS`.
         self.frame_time = sample.sample_time  # Of the last sample with new frames.
         self.loss_time = -math.inf  # Of the last sample with new failed frames.
         self.trend = Trend.STEADY

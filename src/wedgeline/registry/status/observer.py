@@ -183,7 +183,7 @@ class Observer:
 
     def _get_history(self, run: Run) -> RunHistory:
         if run.run_id not in self._histories:
-            self._histories[run.run_id] = RunHistory(self._create_sample(run))
+            self._histories[run.run_id] = RunHistory(self._create_sample(run), run.run_id >= self._first_new_run_id)
         return self._histories[run.run_id]
 
     def _create_sample(self, run: Run) -> Sample:
