@@ -10,7 +10,7 @@ again with `--force`, which now removed the frames too. With an archive, the rep
 **Fix.** After a recovery, a forced deletion of the last run over earlier frames is refused until an archiver has listed the archive's runs.
 A `recovered-*` run is exempt, because it stands for the forgotten ones.
 
-If no archive directory has the frames, the receivers show the earlier deletion: they lack a result or attachment of the run, but hold its frames.
+If the present archive lacks any of the frames, the receivers show the earlier deletion: they lack a result or attachment of the run, but hold its frames.
 The forced deletion then leaves those to a `recovered-*` run.
 
 **Open.** If the dump has no result or attachment of the run, or a receiver that was down still has them all, nothing shows the earlier deletion.

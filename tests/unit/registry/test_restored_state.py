@@ -152,6 +152,39 @@ def test_repeated_deletion_keeps_the_frames_of_a_forgotten_run(harness, admin, h
     assert admin.call(control.ListRuns()).runs == []
 
 
+@pytest.mark.parametrize(("archived_count", "is_archive_forgotten"), [(10, False), (10, True), (20, True)])
+@pytest.mark.timeout(300)
+def test_repeated_deletion_keeps_the_frames_that_the_archive_lacks(
+    harness, admin, run, archived_count, is_archive_forgotten
+):
+    archiver = ModelArchiver(harness, may_release=False)
+    admin.save_frames(run, range(archived_count))
+    archiver.complete_jobs()
+    if archived_count < 20:
+        admin.save_frames(run, range(archived_count, 20))
+    admin.finish_run(run)
+    admin.complete_wedges()
+    assert admin.get_status(run).archived_frame_count == archived_count
+    dump = dict(harness.store.values)
+    admin.create_run("second", source=run, processor=None)
+    admin.call(control.DeleteRun(run.run_id, force=True))
+    harness.advance_time(5)
+    restore_registry(harness, dump)
+    if is_archive_forgotten:
+        admin.wait_for_reply(control.ForgetArchive(control.HostPath("host", b"/archive")))
+    else:
+        archiver = ModelArchiver(harness, may_release=False)
+        job = archiver.claim_job()
+        assert isinstance(job, control.ScanJob)
+        archiver.commit_job(job)
+    admin.wait_for_reply(control.DeleteRun(run.run_id, force=True))
+    harness.advance_time(REPAIR_DELAY)
+    assert list_held_frames(harness) == list(range(20))
+    (placeholder,) = admin.call(control.ListRuns()).runs
+    admin.wait_for_reply(control.DeleteRun(placeholder.run_id, force=True))
+    harness.wait_until(lambda: not list_held_frames(harness))
+
+
 def test_repeated_deletion_of_a_run_whose_frames_were_removed_leaves_no_run(harness, admin):
     run = restore_deleted_run(harness, admin, is_reprocessed=False)
     admin.wait_for_reply(control.DeleteRun(run.run_id, force=True))

@@ -172,13 +172,16 @@ class Deleter:
     def _has_forgotten_successor(self, run: Run) -> bool:
         """Whether a deletion that a recovery has undone removed the objects of `run`, but left its frames.
 
-        It did so for another run over them, which is forgotten too. An archive directory would keep the frames.
+        It did so for another run over them, which is forgotten too. Frames in the present archive need no run.
         """
         state, frame_set, locations = self._state, run.frame_set, self._state.locations
         if len(frame_set.run_ids) > 1 or run.run_id >> ID_COUNTER_BITS >= state.head.recovery_epoch:
             return False
         copies = state.copies.get_frame_copies(frame_set.frame_set_id)
-        if copies.list_archive_directories() or frame_set.saved <= locations.find_lost_frames(frame_set.frame_set_id):
+        held_frames = frame_set.saved - copies.released.numbers - locations.find_lost_frames(frame_set.frame_set_id)
+        if archive := state.copies.archive:
+            held_frames -= copies.find_archived_frames(archive.archive_id)
+        if not held_frames:
             return False
         for series in locations.list_series(run.run_id):
             locations.assess_series(series)
