@@ -98,3 +98,20 @@ def test_imported_run_keeps_an_uncertain_frame_count(cluster, client, archive, s
     assert import_and_finish_run("uncertain", 3) == (10, True)
     run.finish(10)
     assert import_and_finish_run("confirmed", 0) == (10, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the adoption of a run does not read its master file")
+@pytest.mark.timeout(300)
+def test_adopted_run_keeps_an_uncertain_frame_count(cluster, client, start_archiver, tmp_path):
+    start_archiver()
+    wait_until(lambda: client.get_status().archive)
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    run = client.create_run("run", None, WEDGE_SIZE)
+    send_frames(run, range(10))
+    run.finish(may_lack_last_frames=True)
+    wait_until_archived(run)
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    wait_until(lambda: "run" in [each.name for each in client.list_runs()])
+    (run := client.get_run("run")).finish(timeout=120)
+    status = run.get_status()
+    assert (status.frame_count, status.is_frame_count_uncertain) == (10, True)

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import wedgeline
-from tests.support import run_cli
+from tests.support import run_cli, wait_until
 from wedgeline.cli.frame_numbers import parse_frame_numbers
 
 
@@ -175,3 +175,18 @@ def test_sender_that_exits_by_an_exception_after_the_finish_excludes_no_frame(cl
     send_frames(run, range(4))
     assert run.get_status().excluded_frame_count == 0
     assert client.claim_wedge(name, timeout=60).excluded_frames == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored finish treats every close as final")
+@pytest.mark.timeout(300)
+def test_partition_sender_that_exits_by_an_exception_after_the_finish_excludes_no_frame(client, name):
+    run = client.create_run(name, name, wedge_size=4, on_gap="exclude")
+    with run.open_sender(partition=wedgeline.Partition(1, 2)) as other_sender:
+        for number in (1, 3):
+            other_sender.send_frame(number, b"frame").result()
+        with pytest.raises(FileNotFoundError), run.open_sender(partition=wedgeline.Partition(0, 2)) as sender:
+            sender.send_frame(0, b"frame").result()
+            run.finish(4)
+            raise FileNotFoundError
+    wait_until(lambda: run.get_status().is_finished)
+    assert run.get_status().excluded_frame_count == 0
