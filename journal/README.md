@@ -116,6 +116,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [close-in-signal-handler](bug-close-in-signal-handler.md): `Sender.close` in a signal handler could wait for ever
 - [complete-while-sender-is-presumed-dead](bug-complete-while-sender-is-presumed-dead.md): A run read as complete while its sender was only presumed dead
 - [concurrent-close](bug-concurrent-close.md): `close` succeeded with frames unsaved while another thread was closing
+- [confirmed-count-not-rearchived](bug-confirmed-count-not-rearchived.md): A confirmed frame count did not reach the archive until the scrub
 - [connect-exceeds-timeout](bug-connect-exceeds-timeout.md): `connect` waited for a name server beyond its timeout
 - [continuation-angle](bug-continuation-angle.md): A continuation was exported with the angle and time of image 0
 - [continuation-with-two-origins](bug-continuation-with-two-origins.md): A continuation had files with two time origins after the upgrade
@@ -137,6 +138,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [digest-misses-search-path](bug-digest-misses-search-path.md): The code digest missed modules on `sys.path` and `PYTHONPATH`
 - [documented-signatures](bug-documented-signatures.md): The manual gave `commit` another order of parameters
 - [drain-of-absent-disk](bug-drain-of-absent-disk.md): `drain` retired a receiver whose disk was not mounted
+- [dry-run-makes-output-an-input](bug-dry-run-makes-output-an-input.md): After a dry run, a slot takes its program's output for an input (open)
 - [earlier-archive-hangs-during-read](bug-earlier-archive-hangs-during-read.md): An earlier archive that hangs during a read holds a slot (open)
 - [earlier-archive-without-id](bug-earlier-archive-without-id.md): A restore forgot the frames in an earlier archive of 0.2.0
 - [edited-processor](bug-edited-processor.md): An edited processor mixed two programs' results in one run
@@ -146,12 +148,14 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [exclude-gaps-of-late-partition](bug-exclude-gaps-of-late-partition.md): `exclude_gaps` excluded a partition that had not opened
 - [exclusion-erases-history](bug-exclusion-erases-history.md): An exclusion erased the history of a wedge
 - [export-refuses-valid-input](bug-export-refuses-valid-input.md): An export needed huge pages, and a valid bitshuffle chunk was refused
+- [failed-partition-excludes-retry](bug-failed-partition-excludes-retry.md): The failed sender of a partition excludes the frames of its retry
 - [failing-run-jobs-starve-wedges](bug-failing-run-jobs-starve-wedges.md): Failing run jobs occupied every slot of the archiver
 - [finish-never-takes-effect](bug-finish-never-takes-effect.md): `finish` never took effect after a paused partition had closed, or on full disks
 - [finish-omits-frames](bug-finish-omits-frames.md): `finish` omitted frames without listing a gap
 - [finish-timeout-cuts-off-frames](bug-finish-timeout-cuts-off-frames.md): A timeout let `finish` cut off acknowledged frames
 - [finished-runs-share-one-weight](bug-finished-runs-share-one-weight.md): Finished runs share one weight against open runs (open)
 - [first-archiver-on-wrong-disk](bug-first-archiver-on-wrong-disk.md): The very first archiver can release frames to an empty mount point (open)
+- [first-results-not-recent](bug-first-results-not-recent.md): The hit rate of the last 10 s omitted a run's first results
 - [followers-skip-unreachable-records](bug-followers-skip-unreachable-records.md): A following export listed intact records as lost
 - [foreign-directory-finalized](bug-foreign-directory-finalized.md): A receiver finalizes the segments of another cluster's directory (open)
 - [foreign-dump](bug-foreign-dump.md): A restore accepted another cluster's dump
@@ -223,6 +227,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [receiver-resource-and-name-checks](bug-receiver-resource-and-name-checks.md): Three smaller faults of a receiver
 - [recovered-run-attachments](bug-recovered-run-attachments.md): A recovered run got another run's geometry
 - [recovered-run-lacks-geometry](bug-recovered-run-lacks-geometry.md): A recovered run exports without its mask and geometry (open)
+- [refused-deletion-reports-false-loss](bug-refused-deletion-reports-false-loss.md): A refused deletion can make intact frames count as lost (open)
 - [refused-frames-of-returned-sender](bug-refused-frames-of-returned-sender.md): A run stayed complete after it had refused the frames of a returning sender
 - [refused-transaction-retried](bug-refused-transaction-retried.md): A transaction that etcd refuses permanently was retried as an outage
 - [release-stops-ingest](bug-release-stops-ingest.md): Receivers filled although `archive --release` ran
@@ -231,6 +236,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [repair-shortfall-without-second-domain](bug-repair-shortfall-without-second-domain.md): Status said that repair lacked space on nearly empty disks
 - [repair-takes-last-frames-space](bug-repair-takes-last-frames-space.md): Repair on full disks left an open sender too little for its last frames
 - [repair-takes-space-of-senders](bug-repair-takes-space-of-senders.md): Repair took the space that a sender's expected frames needed
+- [repeated-deletion-of-a-partly-archived-run](bug-repeated-deletion-of-a-partly-archived-run.md): Repeating the deletion of a partly archived run removed the frames that the archive lacked
 - [repeated-deletion-removes-shared-frames](bug-repeated-deletion-removes-shared-frames.md): Repeating a deletion after a restore removed the frames of a forgotten run
 - [repeated-finish-excludes-idle-sender](bug-repeated-finish-excludes-idle-sender.md): A repeated finish excluded the later frames of an idle sender
 - [repeated-series-ids](bug-repeated-series-ids.md): Images were stored in the next series' run
@@ -248,6 +254,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [restore-fails-open-sender](bug-restore-fails-open-sender.md): A restore that forgot a run failed its open sender
 - [restore-forgets-earlier-archive](bug-restore-forgets-earlier-archive.md): A restore forgot the frames of an earlier archive
 - [restore-forgets-released-frames](bug-restore-forgets-released-frames.md): A restore made released frames unreadable
+- [restore-forgets-uncertain-count](bug-restore-forgets-uncertain-count.md): A run that returns from the archive loses its uncertain frame count
 - [restore-omits-accept-disks](bug-restore-omits-accept-disks.md): The restore procedure omitted `receiver accept-disks`
 - [restore-reactivates-receivers](bug-restore-reactivates-receivers.md): A restore returned retired receivers to service
 - [restore-rejects-replaced-archive](bug-restore-rejects-replaced-archive.md): A restore rejected an archive whose file system was replaced after the dump
@@ -261,6 +268,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [same-code-has-two-fingerprints](bug-same-code-has-two-fingerprints.md): Workers with the same code had different fingerprints
 - [sender-misses-interrupt](bug-sender-misses-interrupt.md): A waiting sender could miss Ctrl-C
 - [sender-queue-starves-repair](bug-sender-queue-starves-repair.md): A queue on a sender's own link starved repair on idle receivers
+- [shadowed-import-mixes-results](bug-shadowed-import-mixes-results.md): An edit of an imported module mixed the results of two programs
 - [short-future-timeout-never-expires](bug-short-future-timeout-never-expires.md): A very short timeout of a frame's future never expired
 - [sigcont-hides-sigterm](bug-sigcont-hides-sigterm.md): SIGCONT before SIGTERM hid the signal from a slot's trace
 - [sigpipe-kills-sender](bug-sigpipe-kills-sender.md): A receiver's death killed the sender's program
@@ -271,6 +279,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [slow-readers-hold-read-pool](bug-slow-readers-hold-read-pool.md): Four slow readers held a receiver's read pool
 - [small-frames-block-repair](bug-small-frames-block-repair.md): An open run of small frames stopped repair on nearly empty disks
 - [stage-indexing-rate](bug-stage-indexing-rate.md): Blanks counted as hits when a parent passed whole wedges to its stage
+- [staged-copy-gets-no-dry-run](bug-staged-copy-gets-no-dry-run.md): A new host gets no wedge if its local copy has the name of the original (open)
 - [staged-file-locks-out-new-host](bug-staged-file-locks-out-new-host.md): A file that the program created once locked out workers on other hosts
 - [stale-bytecode-under-new-digest](bug-stale-bytecode-under-new-digest.md): A worker ran old bytecode under the digest of the edited source
 - [startup-drops-valid-copy](bug-startup-drops-valid-copy.md): A starting receiver erased the valid copy of a record
