@@ -9,6 +9,7 @@ from tests.faults import test_archive
 from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run, send_frames, wait_for_release
 from tests.faults.test_archive_files import commit_wedges, create_image_run, stop_archiver, wait_until_archived
 from tests.support import run_cli, wait_until
+from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.wedge_file import read_stubs
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
@@ -100,7 +101,6 @@ def test_imported_run_keeps_an_uncertain_frame_count(cluster, client, archive, s
     assert import_and_finish_run("confirmed", 0) == (10, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the adoption of a run does not read its master file")
 @pytest.mark.timeout(300)
 def test_adopted_run_keeps_an_uncertain_frame_count(cluster, client, start_archiver, tmp_path):
     start_archiver()
@@ -115,3 +115,74 @@ def test_adopted_run_keeps_an_uncertain_frame_count(cluster, client, start_archi
     (run := client.get_run("run")).finish(timeout=120)
     status = run.get_status()
     assert (status.frame_count, status.is_frame_count_uncertain) == (10, True)
+
+
+@pytest.mark.timeout(300)
+def test_uncertain_frame_count_survives_repeated_restores_until_it_is_confirmed(
+    cluster, client, archive, start_archiver, tmp_path
+):
+    def restore_registry():
+        generation = read_frame_lists(master_path).generation
+        run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+        wait_until(lambda: read_frame_lists(master_path).generation > generation)
+        wait_until(lambda: not run.get_status().awaits_adoption)
+
+    start_archiver()
+    wait_until(lambda: client.get_status().archive)
+    run, master_path = (
+        client.create_run("run", None, WEDGE_SIZE, expected_frame_count=10),
+        archive / "run/run_master.h5",
+    )
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    send_frames(run, range(10))
+    run.finish(10, may_lack_last_frames=True)
+    wait_until_archived(run)
+    restore_registry()
+    run_cli("status", "run", cluster=cluster)
+    restore_registry()
+    run.finish(timeout=120)
+    assert run.get_status().is_frame_count_uncertain
+    run.finish(10)
+    wait_until_archived(run)
+    assert not run.get_status().is_frame_count_uncertain
+    restore_registry()
+    run.finish(timeout=120)
+    assert not run.get_status().is_frame_count_uncertain
+
+
+@pytest.mark.timeout(300)
+def test_outdated_master_file_does_not_undo_a_confirmation_in_the_dump(cluster, client, start_archiver, tmp_path):
+    archiver = start_archiver()
+    run = client.create_run("run", None, WEDGE_SIZE)
+    send_frames(run, range(10))
+    run.finish(may_lack_last_frames=True)
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+    run.finish(10)
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    start_archiver()
+    wait_until_archived(run)
+    assert not run.get_status().is_frame_count_uncertain
+
+
+@pytest.mark.timeout(300)
+def test_release_during_the_audit_of_a_deletion_marks_no_frame_as_lost(client, start_archiver):
+    def read_files_then_release(read_file, paths):
+        rows = list(map(read_file, paths))
+        archiver = start_archiver("--release")
+        release_run(client, run)
+        stop_archiver(client, archiver)
+        return iter(rows)
+
+    archiver = start_archiver()
+    run = client.create_run("run", None, WEDGE_SIZE)
+    send_frames(run, range(WEDGE_SIZE))
+    wait_until(lambda: run.get_status().archived_frame_count == WEDGE_SIZE)
+    stop_archiver(client, archiver)
+    send_frames(run, range(WEDGE_SIZE, 10))
+    run.finish()
+    with pytest.raises(wedgeline.PreconditionError):
+        run.delete(map_files=read_files_then_release)
+    status = run.get_status()
+    assert (status.released_frame_count, status.lost_frame_count) == (10, 0)

@@ -21,6 +21,7 @@ from wedgeline.backoff import compute_backoff
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import RunNotFoundError, StaleTokenError, StorageError, UnavailableError, WedgelineError
+from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, MAX_TEXT_LENGTH
@@ -185,11 +186,20 @@ class Slot:
         """A writer calls this after it has fenced the others, so an older file never replaces a newer."""
         self._client.registry.call(control.RenewArchiveJob(token, replaces_file=True), control.Done)
 
+    def _report_uncertainty(self, token: int, directory: ExportDirectory) -> None:
+        """Call before the master file is replaced. After a recovery, only it may have `is_frame_count_uncertain`."""
+        lists = read_frame_lists(directory.master_path)
+        if lists and lists.is_frame_count_uncertain and lists.generation:
+            request = control.RenewArchiveJob(token, uncertain_generation=lists.generation)
+            self._client.registry.call(request, control.Done)
+
     def _write_run_files(self, job: control.RunJob) -> control.CommitArchiveJob:
         validate_lease = functools.partial(self._validate_lease, job.token)
         files = self.open_run_files(job.run_id, job.sources)
         files.update_attachments()
         files.link_absent_files(self._destination.iter_directories(job.sources))
+        if isinstance(self._settings, control.ArchiveSettings) and job.generation == job.token:
+            self._report_uncertainty(job.token, files.directory)
         self.last_master = files.update_master(job.generation, validate_lease)
         objects: list[RecordSet] = []
         is_complete = True

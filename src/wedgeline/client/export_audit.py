@@ -232,6 +232,8 @@ class ExportAudit:
     ) -> BitMap:
         """Also tell the registry what the directories of an archive hold and lack."""
         verified_frames, read_rows = BitMap(), partial(_read_rows_or_error, attachments or {})
+        exports = self._registry.call(control.GetExports(self._run.run_id), control.ExportList, self._timeout)
+        released_frames = decode_bitmap(exports.released_frames)
         for location in locations:
             wedge_size, found_frames, absent_frames = location.wedge_size, BitMap(), BitMap()
             wedge_indexes = find_wedges(frames - verified_frames, wedge_size)
@@ -247,7 +249,13 @@ class ExportAudit:
             verified_frames |= found_frames
             if location.marker_id and is_mounted(location) and (found_frames or absent_frames):
                 bitmaps = found_frames.serialize(), absent_frames.serialize()
-                send_reports(self._registry, [control.ReportFiles(self._run.run_id, location.directory_id, *bitmaps)])
+                report = control.ReportFiles(
+                    self._run.run_id,
+                    location.directory_id,
+                    *bitmaps,
+                    unreleased_frames=(absent_frames - released_frames).serialize(),
+                )
+                send_reports(self._registry, [report])
         return verified_frames
 
     def _match_rows(self, location: control.FrameLocation, wedge_index: int, rows: set[Row]) -> BitMap:

@@ -326,7 +326,7 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             f"`wedgeline run reprocess {run.name} NEW` processes every saved frame"
         )
         yield Finding(Health.WARNING, "Frames not processed", detail)
-    if run.is_frame_count_uncertain:
+    if run.is_frame_count_uncertain and run.frame_count is not None:
         detail = (
             f"frames after the {run.frame_count:,} of this run may exist: the gateway lost a connection to the "
             "detector, a sender died while two failure domains restarted or lost records, a sender vanished without "

@@ -323,6 +323,7 @@ class ReportFiles(Message, frozen=True):
     frames: bytes  # Roaring bitmap, like the next.
     absent_frames: bytes
     lacks_objects: bool = False  # A released result or attachment is absent or damaged.
+    unreleased_frames: bytes = EMPTY_BITMAP  # Those of `absent_frames` that were not released when the read began.
 
 
 class RecordResultExport(Message, frozen=True):
@@ -508,6 +509,7 @@ class RenewArchiveJob(Message, frozen=True):
 
     token: Identifier
     replaces_file: bool = False  # The job is about to replace a file. Those of a run job are outdated until its commit.
+    uncertain_generation: int = 0  # Of the master file that a run job replaces, if it has `is_frame_count_uncertain`.
 
 
 class FailArchiveJob(Message, frozen=True):

@@ -8,7 +8,6 @@ from tests.unit.registry.test_retention import release_frames
 from wedgeline.protocol import control
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ReportFiles has no version of the directory")
 @pytest.mark.timeout(300)
 def test_report_from_before_a_release_marks_no_frame_as_lost(harness, admin):
     run = admin.create_run(processor=None)
@@ -19,10 +18,14 @@ def test_report_from_before_a_release_marks_no_frame_as_lost(harness, admin):
     admin.finish_run(run)
     (location,) = admin.call(control.GetExports(run.run_id)).frame_locations
     absent_frames = BitMap(range(10, 20)).serialize()
-    stale_report = control.ReportFiles(run.run_id, location.directory_id, BitMap().serialize(), absent_frames)
+    stale_report = control.ReportFiles(
+        run.run_id, location.directory_id, BitMap().serialize(), absent_frames, unreleased_frames=absent_frames
+    )
     release_frames(harness)
     status = admin.get_status(run)
     if (status.released_frame_count, status.lost_frame_count) != (20, 0):
         pytest.fail(f"the setup did not release 20 intact frames: {status}")
     admin.call(stale_report)
     assert admin.get_status(run).lost_frame_count == 0
+    admin.call(control.ReportFiles(run.run_id, location.directory_id, BitMap().serialize(), absent_frames))
+    assert admin.get_status(run).lost_frame_count == 10

@@ -147,6 +147,22 @@ class Adopter:
             record.is_frame_count_uncertain = True
             self._state.batches.put_record(record)
 
+    def adopt_uncertainty(self, run: Run, generation: int) -> None:
+        """Take `is_frame_count_uncertain` from the master file with `generation`, if a recovery has forgotten that.
+
+        Any other master file shows a state that the registry knows, and a caller may have confirmed the count since.
+        """
+        state, record, archive = self._state, run.frame_set.record, self._state.copies.archive
+        copies = state.copies.get_frame_copies(record.frame_set_id)
+        directory = copies.find_directory(run.info, archive.archive_id) if archive else None
+        if not self.predates_recovery(generation) or (directory and generation <= directory.generation):
+            return
+        record.is_frame_count_uncertain = True
+        if record.pending_finish:
+            record.pending_finish = replace(record.pending_finish, may_lack_last_frames=True)
+        state.batches.put_record(record)
+        state.changed_run_ids.update(run.frame_set.run_ids)
+
     def adopt_objects(self, run: Run, verified_objects: list[RecordSet]) -> None:
         for records in verified_objects if self.has_lost_objects(run) else ():
             if records.series.collection_id == run.run_id:

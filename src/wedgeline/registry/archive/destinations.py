@@ -150,6 +150,8 @@ class Destinations:
         run = self._state.get_run(request.run_id)
         copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
         frames, absent_frames = decode_bitmap(request.frames), decode_bitmap(request.absent_frames)
+        # The job that has released a frame since then has verified its file, which it may have written after the read.
+        absent_frames -= decode_bitmap(request.unreleased_frames) & copies.released.numbers
         if (directory := copies.directories.get(request.directory_id)) and directory.archive_id:
             self.record_frames(directory, frames & copies.released.numbers, absent_frames)
             if request.lacks_objects and directory.run_id == run.run_id:

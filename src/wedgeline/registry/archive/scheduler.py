@@ -316,6 +316,8 @@ class ArchiveScheduler:
 
     def renew_job(self, call: PendingCall, request: control.RenewArchiveJob) -> control.Reply:
         _, job = self._renew_lease(call, request.token)
+        if request.uncertain_generation and isinstance(job.message, control.RunJob) and not job.key.export_id:
+            self._adopter.adopt_uncertainty(self._state.get_run(job.key.run_id), request.uncertain_generation)
         if request.replaces_file and isinstance(job.message, control.RunJob) and not job.key.export_id:
             self._jobs.invalidate_run_files(self._state.get_run(job.key.run_id))
         return control.Done()

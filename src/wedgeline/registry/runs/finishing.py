@@ -260,7 +260,8 @@ class Finisher:
                 or partitions.may_have_lost_last_frames(frame_set)
                 or (record.abandoned_epoch > 0 and self._sessions.has_two_absent_domains())
             )
-            record.is_frame_count_uncertain = may_lack_last_frames and not has_expected_count
+            # The adoption of a master file can have set it while the run was open.
+            record.is_frame_count_uncertain |= may_lack_last_frames and not has_expected_count
         self._exclude_unsent_frames(frame_set, frame_count, finish.stopped_early)
         has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
         record.expects_partitions = has_unclosed_partition and not abandons_partitions
