@@ -1,6 +1,7 @@
 """A run's archive directory stays its own, has every file of the run, and can be imported with its settings."""
 
 import shutil
+import time
 
 import pytest
 
@@ -9,8 +10,11 @@ from tests.faults import test_archive
 from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run, send_frames, wait_for_release
 from tests.faults.test_archive_files import commit_wedges, create_image_run, stop_archiver, wait_until_archived
 from tests.support import run_cli, wait_until
+from wedgeline.client.verification import verify_run
 from wedgeline.formats.master_file import read_frame_lists
+from wedgeline.formats.result_file import read_index
 from wedgeline.formats.wedge_file import read_stubs
+from wedgeline.protocol import control
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
 start_archiver = test_archive.start_archiver
@@ -186,3 +190,72 @@ def test_release_during_the_audit_of_a_deletion_marks_no_frame_as_lost(client, s
         run.delete(map_files=read_files_then_release)
     status = run.get_status()
     assert (status.released_frame_count, status.lost_frame_count) == (10, 0)
+
+
+@pytest.mark.timeout(300)
+def test_corrupt_result_index_blocks_the_deletion_and_is_rewritten(client, archive, start_archiver):
+    archiver = start_archiver()
+    run = create_run(client, "run", 10, find_hits=lambda numbers: [numbers[3]])
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+    content = (path := archive / "run/run_results.bin.index.json").read_bytes()
+    for old, new in [(b'"worker_id":"', b'"worker_id":"x'), (b"hit_frames", b"hit_framer"), (b":[3]", b":[2]")]:
+        path.write_bytes(content.replace(old, new))
+        with pytest.raises(wedgeline.PreconditionError, match="run_results"):
+            run.delete()
+    start_archiver()
+    wait_until(lambda: test_archive.try_deletion(run))
+    assert [part.hit_frames for part in read_index(archive / "run/run_results.bin").results] == [[3], [8]]
+
+
+@pytest.mark.timeout(300)
+def test_export_does_not_hide_a_corrupt_archive_file_from_verify(cluster, client, archive, start_archiver, tmp_path):
+    archiver = start_archiver("--release")
+    release_run(client, run := create_run(client, "run", 10))
+    stop_archiver(client, archiver)
+    run_cli("export", "frames", "run", tmp_path / "export", cluster=cluster)
+    run_cli("verify", "run", cluster=cluster)
+    path = archive / "run/run_data_000000.h5"
+    path.write_bytes(path.read_bytes().replace(create_frame(2)[500_000:][:512], bytes(512)))
+    report = verify_run(client, run)
+    assert (report.is_valid, report.under_replicated_frames, report.lost_frames) == (False, [(2, 2)], [])
+    assert str(path) in report.archive_problems
+    start_archiver("--release")
+    wait_until(lambda: verify_run(client, run).is_valid)
+    shutil.rmtree(tmp_path / "export")
+    assert run.read_frame(2) == create_frame(2)
+
+
+@pytest.mark.parametrize("pattern", ["run/run_results.bin", "run/*/geometry"])
+@pytest.mark.timeout(300)
+def test_verify_reports_a_lost_object_to_the_registry(client, archive, start_archiver, pattern):
+    def count_released_objects():
+        archived = client.registry.call(control.GetArchivedObjects(run.info.run_id), control.ArchivedObjects)
+        return sum(len(records.decode_numbers()) for records in archived.objects)
+
+    run = client.create_run("run", "processor", WEDGE_SIZE, attachments={"geometry": b"geometry"})
+    send_frames(run, [0])
+    run.finish()
+    client.claim_wedge("processor", timeout=60, lease_duration=600).commit(bytes(60_000_000))
+    archiver = start_archiver("--release")
+    wait_until(lambda: count_released_objects() == 2, 120)
+    stop_archiver(client, archiver)
+    next(archive.glob(pattern)).unlink()
+    assert verify_run(client, run).lost_object_count == 1
+    assert run.get_status().lacks_archived_objects
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a corrupt frame keeps the master file outdated")
+@pytest.mark.timeout(400)
+def test_master_file_is_not_rewritten_while_a_released_frame_is_corrupt(client, archive, start_archiver):
+    start_archiver("--release")
+    release_run(client, run := create_run(client, "run", 10))
+    with (archive / "run/run_data_000000.h5").open("r+b") as file:
+        file.seek(file.read().index(create_frame(2)[500_000:][:512]))
+        file.write(bytes(512))
+    verify_run(client, run)
+    generations, deadline = set(), time.monotonic() + 240
+    while time.monotonic() < deadline:
+        generations.add(read_frame_lists(archive / "run/run_master.h5").generation)
+        assert len(generations) <= 4
+        time.sleep(0.5)

@@ -186,3 +186,16 @@ def test_stream_that_matches_only_its_own_index_is_no_copy(client, shared_cluste
     path.unlink()
     ResultExporter(client, run, path, "crystfel").replace_file()
     run.delete()
+
+
+@pytest.mark.parametrize("change", ["finish", "uncertain_finish", "confirmation"])
+def test_master_file_from_before_a_finish_blocks_the_deletion(client, export, change):
+    run = create_run(client, range(10), None)
+    if change == "confirmation":
+        run.finish(10, may_lack_last_frames=True)
+    export(run, "--allow-incomplete")
+    run.finish(10, may_lack_last_frames=change == "uncertain_finish")
+    with pytest.raises(PreconditionError, match="out of date"):
+        run.delete()
+    export(run, "--allow-incomplete")
+    run.delete()

@@ -186,7 +186,7 @@ class ResultExporter:
             is_current = file.index.generation == generation and len(file.index.results) == len(self._entries)
             if is_current or self._unlisted_wedges.intersect(file.wedge_indexes):
                 evict_file(self._path)
-                if all(file.read_part(entry) is not None for entry in self._entries):
+                if all(map(file.has_intact_result, self._entries)):
                     return self._omit_unlisted_results(file.index)
         self._generation = generation
         update_file(self._path, replace_file)

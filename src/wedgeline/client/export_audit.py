@@ -179,6 +179,10 @@ class ExportAudit:
                 status.excluded_frames
             ):
                 return BitMap()
+            if status.is_finished and not (
+                lists.is_finished and lists.is_frame_count_uncertain == status.is_frame_count_uncertain
+            ):
+                return BitMap()
         return lists.exported_frames
 
     def _verify_metadata(self, location: control.FrameLocation) -> bool:
@@ -207,19 +211,30 @@ class ExportAudit:
                     self._add_problem(path, location.directory.host, None)
         return frames - missing_frames
 
-    def count_lost_objects(self, archived: control.ArchivedObjects, released: dict[Series, BitMap]) -> int:
+    def count_lost_objects(
+        self, archived: control.ArchivedObjects, released: dict[Series, BitMap], reports_loss: bool = False
+    ) -> int:
         """Count the `released` results and attachments that no file holds."""
 
         def is_released(pointer: ObjectPointer) -> bool:
             return pointer.row[0] in released.get(pointer.series, ())
 
         names = [name for name, pointer in self._run.attachments.items() if is_released(pointer)]
-        lost_count = sum(not self._verify_attachment(name, archived.locations) for name in names)
+        lost_names = [name for name in names if not self._verify_attachment(name, archived.locations)]
+        lost_wedges = BitMap()
         if sum(map(len, released.values())) > len(names):
             entries = self._reader.list_accepted_results(self._timeout)
             wedge_indexes = BitMap(entry.wedge_index for entry in entries if is_released(entry.pointer))
-            lost_count += len(wedge_indexes - self._verify_results(wedge_indexes, archived.result_files))
-        return lost_count
+            lost_wedges = wedge_indexes - self._verify_results(wedge_indexes, archived.result_files)
+        for location in archived.locations if reports_loss else ():
+            layout = get_layout(location)
+            paths = [layout.attachment_directory / name for name in lost_names]
+            paths += [layout.results_path] if lost_wedges else []
+            if any(can_confirm_loss(location, path) for path in paths):
+                empty = control.EMPTY_BITMAP
+                report = control.ReportFiles(self._run.run_id, location.directory_id, empty, empty, lacks_objects=True)
+                send_reports(self._registry, [report])
+        return len(lost_names) + len(lost_wedges)
 
     def describe_problems(self) -> str:
         """Return a clause for each of the first files that lacked something, or an empty string."""
@@ -286,7 +301,7 @@ class ExportAudit:
                 entries = [
                     entry
                     for entry in self._reader.list_accepted_results(self._timeout)
-                    if entry.wedge_index in missing_wedges and result_file.read_part(entry) is not None
+                    if entry.wedge_index in missing_wedges and result_file.has_intact_result(entry)
                 ]
                 missing_wedges -= BitMap(entry.wedge_index for entry in entries) - self._find_false_parts(
                     result_file, entries

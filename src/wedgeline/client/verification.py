@@ -1,11 +1,13 @@
 """Has every receiver read its copies of a run from disk, and counts the valid ones."""
 
+import os
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.client.client import Client
@@ -48,6 +50,13 @@ class _ReceiverScan:
     byte_count: int = 0
     corrupt_count: int = 0
     error: str | None = None
+
+
+def _omit_exports(archived: control.ArchivedObjects, exports: control.ExportList) -> control.ArchivedObjects:
+    locations = [each for each in exports.frame_locations if each.directory_id not in exports.export_ids]
+    paths = {location.directory.path for location in locations}
+    files = [file for file in archived.result_files if os.path.dirname(file.path) in paths]
+    return replace(archived, locations=locations, result_files=files)
 
 
 def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = lambda _: None) -> VerificationReport:
@@ -107,13 +116,25 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
             lost_frames |= numbers - once
     released_frames = decode_bitmap(exports.released_frames) - decode_bitmap(exports.discarded_frames)
     audit = ExportAudit(run, DEFAULT_TIMEOUT, map)
-    lost_frames |= released_frames - audit.verify_frames(released_frames, exports.frame_locations)
-    stub_frames = decode_bitmap(exports.stub_frames)
-    lost_stubs = stub_frames - audit.verify_stubs(stub_frames, exports.frame_locations)
+    archive_files, stub_frames = _omit_exports(archived, exports), decode_bitmap(exports.stub_frames)
+    absent_frames = released_frames - audit.verify_frames(released_frames, archive_files.locations)
+    absent_stubs = stub_frames - audit.verify_stubs(stub_frames, archive_files.locations)
+    absent_object_count = audit.count_lost_objects(archive_files, released_objects)
+    # A released record that only an export holds is not lost, but under-replicated: the user may remove the export.
+    export_locations = [each for each in exports.frame_locations if each.directory_id in exports.export_ids]
+    export_audit = ExportAudit(run, DEFAULT_TIMEOUT, map)
+    exported_frames = export_audit.verify_frames(absent_frames, export_locations)
+    single_frames |= absent_frames & exported_frames
+    lost_frames |= absent_frames - exported_frames
+    lost_stubs = absent_stubs - export_audit.verify_stubs(absent_stubs, export_locations)
+    lost_object_count = absent_object_count and export_audit.count_lost_objects(
+        archived, released_objects, reports_loss=True
+    )
     totals[0] += sum(map(len, released_objects.values()))
-    lost_counts[0] += audit.count_lost_objects(archived, released_objects)
+    single_counts[0] += max(absent_object_count - lost_object_count, 0)
+    lost_counts[0] += lost_object_count
     return VerificationReport(
-        is_valid=not (lost_frames or lost_stubs or any(single_counts + lost_counts)),
+        is_valid=not (absent_frames or absent_stubs or any(single_counts + lost_counts)),
         frame_count=totals[1] + len(released_frames),
         released_frame_count=len(released_frames),
         archive_problems=audit.describe_problems(),

@@ -7,7 +7,7 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.protocol.control import AcceptedResult
-from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum
+from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum, decode_bitmap
 from wedgeline.protocol.status import Gap
 
 INDEX_SUFFIX = ".index.json"
@@ -101,3 +101,19 @@ class ResultFile:
         if self.index.format == "raw" and self.index.group is None:
             return data if ObjectPointer.create(pointer.collection_id, pointer.object_id, data) == pointer else None
         return data if format_checksum(data) == part.checksum else None
+
+    def has_intact_result(self, result: AcceptedResult) -> bool:
+        """Also compare the index entry of `result` with the registry's values, because the index has no checksum."""
+        if (data := self.read_part(result)) is None:
+            return False
+        part = self._parts[result.wedge_index, result.pointer.object_id]
+        if (part.worker_id, part.counters) != (result.worker_id, result.counters):
+            return False
+        if self.index and self.index.creation_time is None and part.checksum is None:  # Version 0.1.0 wrote no more.
+            return True
+        return (part.checksum, part.hit_frames, part.excluded_frames, part.is_complete) == (
+            format_checksum(data),
+            None if result.hit_frames is None else list(decode_bitmap(result.hit_frames)),
+            list(decode_bitmap(result.excluded_frames)) if result.excluded_frames else [],
+            result.is_complete,
+        )

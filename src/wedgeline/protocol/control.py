@@ -354,6 +354,7 @@ class ExportList(Message, frozen=True):
     discarded_frames: bytes  # Roaring bitmap.
     stub_frames: bytes  # The discarded and released frames whose metadata was archived.
     earlier_frames: dict[int, bytes]  # The released frames that the present archive lacks, by directory id.
+    export_ids: list[int] = []  # The directory ids of those `frame_locations` that belong to no archive.
 
 
 class GetLostRecords(Message, frozen=True):

@@ -152,7 +152,7 @@ def test_repeated_deletion_keeps_the_frames_of_a_forgotten_run(harness, admin, h
     assert admin.call(control.ListRuns()).runs == []
 
 
-@pytest.mark.parametrize(("archived_count", "is_archive_forgotten"), [(10, False), (10, True), (20, True)])
+@pytest.mark.parametrize(("archived_count", "is_archive_forgotten"), [(10, False), (10, True), (20, False), (20, True)])
 @pytest.mark.timeout(300)
 def test_repeated_deletion_keeps_the_frames_that_the_archive_lacks(
     harness, admin, run, archived_count, is_archive_forgotten
@@ -173,6 +173,8 @@ def test_repeated_deletion_keeps_the_frames_that_the_archive_lacks(
     if is_archive_forgotten:
         admin.wait_for_reply(control.ForgetArchive(control.HostPath("host", b"/archive")))
     else:
+        if archived_count == 20:  # The user has removed the directory of the deleted run.
+            archiver.files.rows.clear()
         archiver = ModelArchiver(harness, may_release=False)
         job = archiver.claim_job()
         assert isinstance(job, control.ScanJob)

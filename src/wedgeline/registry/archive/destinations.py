@@ -182,6 +182,7 @@ class Destinations:
             bitmaps.serialize_bitmap(copies.discarded.numbers),
             bitmaps.serialize_bitmap(copies.find_released_stubs()),
             {key: bitmaps.serialize_bitmap(frames) for key, frames in copies.find_earlier_frames().items()},
+            [key for key, directory in copies.directories.items() if directory.archive_id is None],
         )
 
     def get_lost_records(self, _: PendingCall, request: control.GetLostRecords) -> control.Reply:

@@ -179,7 +179,8 @@ class Deleter:
             return False
         copies = state.copies.get_frame_copies(frame_set.frame_set_id)
         held_frames = frame_set.saved - copies.released.numbers - locations.find_lost_frames(frame_set.frame_set_id)
-        if archive := state.copies.archive:
+        # Until the adoption, the recorded frames are those of the dump, and the user may have removed their files.
+        if (archive := state.copies.archive) and not state.awaits_adoption(frame_set):
             held_frames -= copies.find_archived_frames(archive.archive_id)
         if not held_frames:
             return False
