@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -18,12 +19,29 @@ READ_SIZE = 1 << 18
 
 _Message = TypeVar("_Message")
 
+_socket_stats: dict[int, os.stat_result] = {}  # By descriptor, which may have been closed and reused since.
+
+
+def _release_inherited_sockets() -> None:
+    """Call in a forked child. The registry awaits a dead sender for as long as any process has its socket open."""
+    while _socket_stats:
+        descriptor, socket_stat = _socket_stats.popitem()
+        with contextlib.suppress(OSError):
+            if os.path.samestat(os.fstat(descriptor), socket_stat):
+                with open(os.devnull, "rb") as null_file:  # The inherited transport may still close `descriptor`.
+                    os.dup2(null_file.fileno(), descriptor, inheritable=False)
+
+
+os.register_at_fork(after_in_child=_release_inherited_sockets)
+
 
 async def open_stream(endpoint: Endpoint, credential: Credential) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
     """Connect and authenticate. The caller sets the timeout."""
     reader, writer = await _connect_stream(endpoint)
     try:
-        configure_socket(writer.get_extra_info("socket"))
+        tcp_socket = writer.get_extra_info("socket")
+        configure_socket(tcp_socket)
+        _socket_stats[tcp_socket.fileno()] = os.fstat(tcp_socket.fileno())
         handshake = ClientHandshake(credential, endpoint.name)
         write_bytes(writer, handshake.greeting)
         try:
