@@ -177,7 +177,6 @@ def test_sender_that_exits_by_an_exception_after_the_finish_excludes_no_frame(cl
     assert client.claim_wedge(name, timeout=60).excluded_frames == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored finish treats every close as final")
 @pytest.mark.timeout(300)
 def test_partition_sender_that_exits_by_an_exception_after_the_finish_excludes_no_frame(client, name):
     run = client.create_run(name, name, wedge_size=4, on_gap="exclude")
@@ -190,3 +189,14 @@ def test_partition_sender_that_exits_by_an_exception_after_the_finish_excludes_n
             raise FileNotFoundError
     wait_until(lambda: run.get_status().is_finished)
     assert run.get_status().excluded_frame_count == 0
+    send_frames(run, [2], partition=wedgeline.Partition(0, 2))
+    assert client.claim_wedge(name, timeout=60).excluded_frames == []
+
+
+def test_partition_sender_that_closes_after_the_finish_excludes_its_unsent_frames(client, name):
+    run = client.create_run(name, name, wedge_size=4, on_gap="exclude")
+    send_frames(run, [1, 3], partition=wedgeline.Partition(1, 2))
+    with run.open_sender(partition=wedgeline.Partition(0, 2)) as sender:
+        sender.send_frame(0, b"frame").result()
+        run.finish(4)
+    assert client.claim_wedge(name, timeout=60).excluded_frames == [2]

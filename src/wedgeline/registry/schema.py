@@ -310,6 +310,7 @@ class SessionRecord(Record):
     is_presumed_dead: bool = False  # `sender_state` became UNKNOWN by a timeout, without a close of its connection.
     is_exclusion_pending: bool = False  # Its sender closed after the finish, and its unsent frames await exclusion.
     may_end_when_idle: bool = False  # It was reopened after the finish, so a final report alone is not a close.
+    may_have_successor: bool = False  # Its sender closed without `has_sent_all` while a finish was pending.
 
 
 class RunRecord(Record):

@@ -555,9 +555,7 @@ class SenderCore:
             self._is_report_urgent = False
             report = ledger.create_report(self.session_id, self.stripe_size, is_final, self._pending_numbers)
             self._call_registry(
-                replace(report, has_sent_all=not self.may_have_successor)
-                if is_final and is_after_finish and self._is_closing
-                else report
+                replace(report, has_sent_all=not self.may_have_successor) if is_final and self._is_closing else report
             )
 
     def _handle_answer(self, reply: control.Reply) -> None:

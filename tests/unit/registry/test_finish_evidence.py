@@ -344,6 +344,29 @@ def test_close_after_the_finish_excludes_the_unsent_frames(harness, admin, endin
     assert admin.get_status(run).excluded_frame_count == (0 if ending == "idle report" else 2)
 
 
+@pytest.mark.parametrize("ending", ["close request", "final report"])
+@pytest.mark.parametrize("has_retry", [False, True])
+def test_stored_finish_excludes_no_frame_of_a_failed_partition(harness, admin, ending, has_retry):
+    run = admin.create_run(on_gap="exclude")
+    sender, session_id = start_sender(harness, run, [0], 1, Partition(0, 2))
+    other_sender, other_session_id = start_sender(harness, run, [1, 3], 4, Partition(1, 2))
+    admin.finish_run(run, 6)
+    if ending == "final report":
+        sender.report_frames(session_id, is_final=True)
+    else:
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
+    harness.restart_coordinator()
+    if has_retry:
+        sender, session_id = start_sender(harness, run, [2], 3, Partition(0, 2))
+        sender.report_frames(session_id, is_final=True, has_sent_all=True)
+    other_sender.call(control.CloseSender(run.frame_set_id, other_session_id, "next", has_sent_all=True))
+    harness.wait_until(lambda: admin.get_status(run).is_finished)
+    other_sender.finish_run(run, 6)
+    assert admin.get_status(run).excluded_frame_count == (2 if has_retry else 1)
+    admin.finish_run(run, stopped_early=True)
+    assert admin.get_status(run).excluded_frame_count == (2 if has_retry else 3)
+
+
 def test_exclusion_after_a_close_survives_a_takeover_during_sealing(harness, admin):
     run = admin.create_run(on_gap="exclude")
     sender, session_id = start_sender(harness, run, [0, 1, 4], 5)

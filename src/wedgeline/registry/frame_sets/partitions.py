@@ -61,9 +61,15 @@ def has_presumed_dead_sender(frame_set: FrameSet) -> bool:
     )
 
 
-def select_closed_partitions(frame_set: FrameSet, numbers: BitMap, first_session_id: int = 0) -> BitMap:
-    """Return the `numbers` whose latest sender has closed, and has a session id of at least `first_session_id`."""
+def select_closed_partitions(
+    frame_set: FrameSet, numbers: BitMap, first_session_id: int = 0, awaits_successors: bool = False
+) -> BitMap:
+    """Return the `numbers` whose latest sender has closed, and has a session id of at least `first_session_id`.
+
+    With `awaits_successors`, omit the sessions with `may_have_successor`.
+    """
     records = (record for record in list_latest_sessions(frame_set) if record.session_id >= first_session_id)
+    records = (record for record in records if not (awaits_successors and record.may_have_successor))
     return bitmaps.select_partitions(numbers, (record.partition for record in records if is_sender_closed(record)))
 
 

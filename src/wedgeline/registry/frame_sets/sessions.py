@@ -312,6 +312,7 @@ class Sessions:
         failures = self._normalize_failures(request.failures, records[0].partition) if records else []
         for record in records:
             if record.sender_state != SenderState.CLOSED:
+                self._record_possible_successor(record, request.has_sent_all)
                 self._seal_for_sender(record.session_id, request)
                 if failures and not self._is_superseded(frame_set, record.session_id, record.partition):
                     self._state.save_frames(frame_set, record.session_id, parse_rows(b""), failures)
@@ -320,6 +321,12 @@ class Sessions:
             frame_set.record.sender_extent = min(request.frame_extent, limits.MAX_FRAME_COUNT)
             self._state.batches.put_record(frame_set.record)
         return frame_set
+
+    def _record_possible_successor(self, record: SessionRecord, has_sent_all: bool) -> None:
+        """Call before the close of the sender of `record` is stored."""
+        is_finish_pending = self._state.frame_sets[record.frame_set_id].record.pending_finish is not None
+        if is_finish_pending and not is_sender_closed(record):
+            record.may_have_successor = not has_sent_all
 
     def is_silent(self, record: SessionRecord) -> bool:
         """Whether the sender of `record` has made no request for `SENDER_SILENCE_TIMEOUT`."""
@@ -372,6 +379,8 @@ class Sessions:
             self._state.save_frames(session.frame_set, record.session_id, rows, failures)
         session.contact_time = self._state.clock.service
         session.is_disconnected, session.restart_count = False, 0
+        if request.is_final:
+            self._record_possible_successor(record, request.has_sent_all)
         self._update_sender(record, SenderState.IDLE if request.is_final else SenderState.ACTIVE, request.frame_extent)
         # A repeated report has the position of the original, and shows nothing about the time since.
         if is_new := request.receipt_position > session.receipt_position and is_whole_report(request):

@@ -13,7 +13,8 @@ Rules:
 - A stage gets each exclusion of its parent, after the parent. A takeover between the two repeats the second.
 - With `on_gap="exclude"`, a gap is excluded when its sender reports it, or once the run is finished and that sender
   has closed. A gap that a crashed sender leaves is excluded only on request, or by a finish with `stopped_early`.
-  So is a gap of a sender from before a recovery, which may have forgotten its crash, or that of a later sender.
+  So is a gap of a sender from before a recovery, which may have forgotten its crash, or that of a later sender,
+  and a gap of a sender that closes without `has_sent_all` while a finish is pending, because a retry may follow.
 """
 
 from pyroaring import BitMap
@@ -114,7 +115,9 @@ class Excluder:
             frames = numbers - frame_set.select_pending_frames(numbers)
             if not stopped_early:
                 first_session_id = self._state.head.recovery_epoch << ID_COUNTER_BITS
-                frames = partitions.select_closed_partitions(frame_set, frames, first_session_id)
+                frames = partitions.select_closed_partitions(
+                    frame_set, frames, first_session_id, awaits_successors=True
+                )
             self._exclude_gaps(run, frames, UNREPORTED_REASON)
 
     def _list_excluding_runs(self, frame_set: FrameSet) -> list[Run]:
