@@ -166,3 +166,22 @@ def test_signal_handler_that_interrupts_a_send_cannot_wait_for_the_sender(client
         monkeypatch.setattr(sender._intake, "_can_admit", lambda *_: getattr(sender, method_name)())  # Under its lock.
         sender.send_frame(5, b"frame")
     assert run.read_frame(0) == b"frame"
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("method_name", ["close", "flush"])
+def test_signal_handler_that_interrupts_the_copy_of_an_image_is_refused(client, monkeypatch, method_name):
+    image = np.zeros((512, 512), "uint16")
+    image_format = wedgeline.ImageFormat(image.shape, "uint16")
+    run = client.create_run(f"image-handler-{method_name}", None, image_format=image_format)
+
+    def copy_array(array):
+        with pytest.raises(wedgeline.InvalidRequestError, match="signal handler"):
+            getattr(sender, method_name)()
+        return array.copy()
+
+    with run.open_sender() as sender:
+        sender.send_image(0, image)
+        monkeypatch.setattr(sender._image_pipeline, "_copy_array", copy_array)
+        sender.send_image(1, image)
+    assert run.get_status().saved_frame_count == 2

@@ -5,6 +5,7 @@ import operator
 import queue
 import secrets
 import threading
+import time
 from collections.abc import Callable, Iterable, Mapping, MutableSequence, Sequence
 from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, Literal, Self
@@ -29,7 +30,7 @@ from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 from wedgeline.sender import events
 from wedgeline.sender.driver import OutcomeCallback, SenderDriver
-from wedgeline.sender.futures import FutureList, wait_for_item
+from wedgeline.sender.futures import FutureList, Waiter
 from wedgeline.sender.pool import is_pooled
 from wedgeline.sender.remote import RemotePayload
 
@@ -254,7 +255,7 @@ class Sender:
 
     def _check_caller(self, method_name: str) -> None:
         self._driver.loop.check_caller(method_name)
-        if self._intake.is_locked_by_caller:
+        if self._intake.is_locked_by_caller or self._intake.is_reserved_by_caller:
             raise InvalidRequestError(
                 f"a signal handler called {method_name} inside another call of this sender, which would wait for ever; "
                 "raise an exception in the handler, and close the sender with `with` or in `finally`"
@@ -338,20 +339,19 @@ class Sender:
     def _wait_for_report(self, is_final: bool) -> None:
         for reservation in self._intake.list_reservations():
             reservation.future.exception()
-        try:
-            self._wait_for_outcomes(is_final).get(timeout=self._call_timeout)
-        except queue.Empty:
+        waiter = self._wait_for_outcomes(is_final)
+        if not waiter.wait_for_notification(time.monotonic() + self._call_timeout):
             raise UnavailableError(
                 f"the registry did not confirm the sender's report within {self._call_timeout:g} s "
                 f"({self._registry.describe_problems()}); "
                 "acknowledged frames are safe, and it adopts them when it returns"
-            ) from None
+            )
 
-    def _wait_for_outcomes(self, is_final: bool) -> queue.SimpleQueue[None]:
-        """Return a queue that gets an item when the registry knows the outcomes."""
-        waiter: queue.SimpleQueue[None] = queue.SimpleQueue()
+    def _wait_for_outcomes(self, is_final: bool) -> Waiter:
+        """Return a waiter that is notified when the registry knows the outcomes."""
+        waiter = Waiter()
         self._intake.post_event(events.FlushRequested(waiter, is_final))
-        wait_for_item(waiter)
+        waiter.wait_for_notification()
         return waiter
 
     def _abort(self) -> None:

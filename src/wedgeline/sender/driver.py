@@ -8,7 +8,6 @@ import contextlib
 import itertools
 import logging
 import math
-import queue
 import secrets
 import threading
 import time
@@ -23,6 +22,7 @@ from wedgeline.rpc.registry_client import RegistryClient
 from wedgeline.sender import events
 from wedgeline.sender.core import SenderCore, SenderSettings, State
 from wedgeline.sender.failover import FailoverSettings
+from wedgeline.sender.futures import Waiter
 from wedgeline.sender.intake import Intake
 from wedgeline.sender.pool import FramePool
 from wedgeline.sender.remote import RemotePayload
@@ -88,7 +88,7 @@ class SenderDriver:
             )
             self.core = SenderCore(settings, opened, membership, loop.now)
             self._update_intake()
-            loop.call_soon(partial(loop.add_driver, self, membership, is_added := queue.SimpleQueue[None]()))
+            loop.call_soon(partial(loop.add_driver, self, membership, is_added := Waiter()))
         try:
             self._wait_for_streams(is_added)
         except KeyboardInterrupt:  # No caller could close this sender, so it would hold its partition for ever.
@@ -138,11 +138,10 @@ class SenderDriver:
         self._is_detached = True
         self._wake()
 
-    def _wait_for_streams(self, is_added: queue.SimpleQueue[None]) -> None:
+    def _wait_for_streams(self, is_added: Waiter) -> None:
         """The first batches should not avoid a receiver merely because it connected last."""
         deadline = time.monotonic() + CONNECT_WAIT
-        with contextlib.suppress(queue.Empty):
-            is_added.get(timeout=CONNECT_WAIT)
+        is_added.wait_for_notification(deadline)
         while self.loop.streams.connecting_streams and time.monotonic() < deadline:
             time.sleep(0.002)
 
@@ -189,7 +188,7 @@ class SenderDriver:
             case events.SendHeartbeats():
                 self.loop.streams.send_heartbeats(action, self._get_load)
             case events.NotifyFlush(waiter):
-                waiter.put(None)
+                waiter.notify()
             case events.WarnOfDelay(problem):
                 logger.warning("frames of run %s are waiting: %s", self._run_name, problem)
 
@@ -216,14 +215,14 @@ class SenderLoop:
         if threading.current_thread() is self._thread:
             raise InvalidRequestError(f"the callback of a future called {method_name}, which would wait for ever")
 
-    def add_driver(self, driver: SenderDriver, membership: Membership, is_added: queue.SimpleQueue[None]) -> None:
+    def add_driver(self, driver: SenderDriver, membership: Membership, is_added: Waiter) -> None:
         self._apply_membership(membership)
         self._drivers[driver.sender_id] = driver
         for event in (events.MembershipChanged(self._membership), *self.streams.list_latest_events()):
             driver.handle_event(event)
         driver.handle_event(events.ReportRequested())
         driver.handle_tick()
-        is_added.put(None)
+        is_added.notify()
 
     def send_remote_batch(self, payload: RemotePayload, message: data.WriteBatch, receiver: str) -> None:
         payload.holder.set_membership(self._membership)

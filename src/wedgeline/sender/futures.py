@@ -7,8 +7,8 @@ methods from the shared outcome. It initializes its base class only when somethi
 `wait` and `as_completed` hold the conditions of earlier futures while they initialize a later one, which takes the lock
 of its outcome. The holder of that lock must therefore never take a condition that another thread can reach.
 
-A thread waits on a `SimpleQueue`, never on a `threading.Event`: that takes its lock in Python code, where a
-`KeyboardInterrupt` leaves the lock held.
+A thread waits on a `Waiter`, never on a `threading.Event`: that takes its lock in Python code, where a
+`KeyboardInterrupt` leaves the lock held. `SimpleQueue.get` ignores a timeout that expires inside a signal handler.
 """
 
 import contextlib
@@ -16,7 +16,6 @@ import functools
 import itertools
 import logging
 import math
-import queue
 import threading
 import time
 from collections import UserList
@@ -32,18 +31,32 @@ DoneCallback = Callable[[Future[None]], object]
 SIGNAL_CHECK_INTERVAL = 0.2
 
 
-def wait_for_item(waiter: queue.SimpleQueue[None], deadline: float = math.inf) -> None:
-    """Take an item from `waiter`, or return at `deadline`.
+class Waiter:
+    """A semaphore that one thread waits on, and that a signal handler or `KeyboardInterrupt` cannot block."""
 
-    Each `get` is short, because a signal that arrives just before it blocks, or on another thread, is handled only when
-    it returns. The first has no wait: CPython can ignore a timeout that expires in the first `get` of a new queue.
-    """
-    timeout = 0.0
-    while timeout >= 0:
-        with contextlib.suppress(queue.Empty):
-            waiter.get(timeout=timeout)
-            return
-        timeout = min(deadline - time.monotonic(), SIGNAL_CHECK_INTERVAL)
+    def __init__(self) -> None:
+        self._notifications: list[None] = []
+        self._lock = threading.Lock()  # `notify` releases it.
+        self._lock.acquire()
+
+    def notify(self) -> None:
+        self._notifications.append(None)
+        with contextlib.suppress(RuntimeError):  # An earlier call has released it.
+            self._lock.release()
+
+    def wait_for_notification(self, deadline: float = math.inf) -> bool:
+        """Consume one notification, or return False at `deadline`.
+
+        Each `acquire` is short, because a signal that arrives just before it blocks, or on another thread, is handled
+        only when it returns.
+        """
+        while not self._notifications:
+            timeout = min(deadline - time.monotonic(), SIGNAL_CHECK_INTERVAL)
+            if timeout <= 0:
+                return False
+            self._lock.acquire(timeout=timeout)
+        self._notifications.pop()
+        return True
 
 
 def _complete_future(future: Future[None], error: WedgelineError | None) -> None:
@@ -61,7 +74,7 @@ class BatchOutcome:
         self.is_resolved = False
         self.error: WedgelineError | None = None
         self.partial_errors: dict[int, WedgelineError | None] = {}
-        self.waiters: set[queue.SimpleQueue[None]] = set()
+        self.waiters: set[Waiter] = set()
         self.initialized_futures: list[FrameFuture] = []
         self.callbacks: list[tuple[FrameFuture, DoneCallback]] = []
 
@@ -82,7 +95,7 @@ class BatchOutcome:
         for future in done_futures:
             _complete_future(future, future.exception())
         for waiter in waiters:
-            waiter.put(None)
+            waiter.notify()
         for future, callback in callbacks:
             try:
                 callback(future)
@@ -151,7 +164,7 @@ class FrameFuture(Future[None]):
 
     def _wait_until_done(self, timeout: float | None) -> None:
         deadline = math.inf if timeout is None else time.monotonic() + timeout
-        outcome, waiter = self._outcome, queue.SimpleQueue[None]()
+        outcome, waiter = self._outcome, Waiter()
         while True:
             with outcome.lock:
                 outcome.waiters.discard(waiter)
@@ -160,7 +173,7 @@ class FrameFuture(Future[None]):
                 if time.monotonic() >= deadline:
                     raise TimeoutError
                 outcome.waiters.add(waiter)
-            wait_for_item(waiter, deadline)
+            waiter.wait_for_notification(deadline)
 
 
 class FutureList(UserList[Future[None]]):

@@ -66,6 +66,7 @@ class ImagePipeline:
             self.encoder.write_message(header, array, payload)
             return self._intake.add_frame(frame_number, mark_immutable(payload))
         reservation = Reservation(frame_number, message_size, self._intake.usage)
+        reservation.caller_thread_id = threading.get_ident()
         try:
             self._intake.reserve_frame(reservation)
             if not reservation.future.done():
@@ -74,6 +75,7 @@ class ImagePipeline:
                     self._undelivered_jobs.append(job)
                 finally:
                     self._jobs.put(job)  # Also after `KeyboardInterrupt`, since later jobs wait for this one.
+                reservation.caller_thread_id = None
         except BaseException as error:
             self._fail_image(reservation, error)
             raise

@@ -5,7 +5,6 @@ that only around calls and loops, so changes that belong together have no call b
 """
 
 import itertools
-import queue
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -18,7 +17,7 @@ from wedgeline.protocol.records import Payload
 from wedgeline.sender import events
 from wedgeline.sender.batch import MAX_BUFFERED_FRAME_COUNT, BufferUsage, FrameBatch
 from wedgeline.sender.core import OVERFLOW_MESSAGE, SenderCore
-from wedgeline.sender.futures import BatchOutcome, FrameFuture, wait_for_item
+from wedgeline.sender.futures import BatchOutcome, FrameFuture, Waiter
 from wedgeline.sender.remote import RemotePayload
 
 MIN_STRIPE_BYTES = 64 << 10  # Frames whose stripe would be smaller share a batch with those of other stripes.
@@ -34,6 +33,7 @@ class Reservation:
         self.usage = usage
         self.outcome = BatchOutcome()
         self.future = FrameFuture(self.outcome, 0)
+        self.caller_thread_id: int | None = None  # Set until that thread has queued the job that produces the payload.
 
 
 class Intake:
@@ -59,7 +59,7 @@ class Intake:
         self._events: list[events.Event] = []
         self._reservations: dict[Reservation, None] = {}
         self._broken_wedges = BitMap()
-        self._space_waiters: list[queue.SimpleQueue[None]] = []
+        self._space_waiters: list[Waiter] = []
         # Set by `copy_core_state`.
         self.stripe_size: int | None = None
         self._session_id = 0
@@ -206,6 +206,10 @@ class Intake:
     def is_locked_by_caller(self) -> bool:
         return bool(self._lock._is_owned())  # type: ignore[attr-defined]
 
+    @property
+    def is_reserved_by_caller(self) -> bool:
+        return any(entry.caller_thread_id == threading.get_ident() for entry in self.list_reservations())
+
     def require_open(self) -> None:
         if self.is_closed:
             raise InvalidRequestError("the sender is closed")
@@ -277,7 +281,7 @@ class Intake:
     def notify_space_waiters(self) -> None:
         with self._lock:
             for waiter in self._space_waiters:
-                waiter.put(None)
+                waiter.notify()
             self._space_waiters.clear()
 
     def _can_admit(self, usage: BufferUsage, size: int, frame_count: int) -> bool:
@@ -344,13 +348,13 @@ class Intake:
         return batch, is_new
 
     def _wait_for_space(self, usage: BufferUsage, size: int, frame_count: int) -> None:
-        waiter: queue.SimpleQueue[None] = queue.SimpleQueue()
+        waiter = Waiter()
         while True:
             with self._lock:
                 if self._can_admit(usage, size, frame_count):
                     return
                 self._space_waiters.append(waiter)
-            wait_for_item(waiter)
+            waiter.wait_for_notification()
 
     def _handle_overflow(self, usage: BufferUsage, number: int, size: int) -> FrameFuture | None:
         """Return the future of the refused frame, or None once the frame may fit."""

@@ -1,12 +1,14 @@
 import asyncio
+import signal
 import threading
+import time
 from concurrent.futures import FIRST_EXCEPTION, as_completed, wait
 
 import pytest
 
 from tests.support import wait_until
 from wedgeline.errors import FrameRefusedError
-from wedgeline.sender.futures import BatchOutcome, FrameFuture, FutureList
+from wedgeline.sender.futures import SIGNAL_CHECK_INTERVAL, BatchOutcome, FrameFuture, FutureList
 
 
 def create_futures(count):
@@ -98,3 +100,17 @@ def test_timeout_that_expires_as_the_wait_starts_is_not_infinite():
     for index in range(100_000):
         with pytest.raises(TimeoutError):
             future.result(index % 5000 / 1e9)
+
+
+@pytest.mark.timeout(60)
+def test_timeout_expires_after_a_slow_signal_handler():
+    future = FrameFuture(BatchOutcome(), 0)
+    timer = threading.Timer(0.3, signal.pthread_kill, (threading.get_ident(), signal.SIGUSR1))
+    previous_handler = signal.signal(signal.SIGUSR1, lambda *_: time.sleep(2 * SIGNAL_CHECK_INTERVAL))
+    try:
+        timer.start()
+        with pytest.raises(TimeoutError):
+            future.result(2)
+    finally:
+        timer.join()
+        signal.signal(signal.SIGUSR1, previous_handler)
