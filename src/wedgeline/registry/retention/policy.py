@@ -25,10 +25,11 @@ from wedgeline.protocol import control
 from wedgeline.protocol.records import RecordSet
 from wedgeline.protocol.status import DISCARDED_REASON
 from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.frame_sets.report_barrier import request_frame_reports
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.replica_policy import count_records, index_objects
 from wedgeline.registry.model.run import Run
-from wedgeline.registry.parking import PendingCall
+from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
 from wedgeline.registry.runs.exclusion import Excluder
@@ -114,6 +115,10 @@ class Retention:
         if source is None:
             return self._run_requests.create_run(call, request)
         if request.run_id not in state.runs:
+            copies = state.copies.get_frame_copies(source.info.frame_set_id)
+            # An exclusion is permanent, and a sender may have an unreported acknowledgment for a repeat.
+            if request_frame_reports(call, source.frame_set, copies.discarded.numbers & copies.released.numbers):
+                raise NotReadyError(Topic(TopicKind.REPORT, source.info.frame_set_id))
             self._discards.cancel_discards(source.frame_set)  # First, so that it is durable whenever the run is.
         reply = self._run_requests.create_run(call, request)
         # Also for a repeated request, because a takeover may have lost the writes that followed the run's record.

@@ -64,8 +64,12 @@ class RunQueries:
         if is_reader and request.awaits_reports and self._select_undetermined_frames(frame_set, numbers):
             return INVENTORY_TOPIC
         is_current = False
-        if request.awaits_reports and frame_set.active_sessions and (unsaved := numbers - frame_set.saved):
-            if request_frame_reports(call, frame_set, unsaved):
+        absent_frames = numbers - frame_set.saved
+        if is_reader:  # A sender may have an unreported acknowledgment for the repeat of a discarded frame.
+            copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
+            absent_frames |= numbers & copies.discarded.numbers & copies.released.numbers
+        if request.awaits_reports and frame_set.active_sessions and absent_frames:
+            if request_frame_reports(call, frame_set, absent_frames):
                 return Topic(TopicKind.REPORT, frame_set.frame_set_id)
             is_current = not request_reports(call, frame_set, frame_set.active_sessions.values())
         return control.FrameTable(
