@@ -10,7 +10,7 @@ The same test could fail its inventory assertion. `Store.delete_collection` fail
 repeated write claims its records later, on another thread, and so created the collection again.
 
 **Fix.** The test waits for each append after the deletion that races it. A repeat fails if its collection was deleted after its
-submission. A test that runs for 240 s prints the stack of every thread, and `.ci/run` prints the slowest tests, the load, and
+submission. A test that times out prints the stack of every thread, and `.ci/run` prints the slowest tests, the load, and
 the free memory and disk space.
 
 **Check of the cause.** The test ran with `faulthandler` on an ext4 loop device that was frozen for 12 s once the store had opened.

@@ -613,7 +613,7 @@ class ReportFrames(Message, frozen=True):
     receipt_position: Position = Position()  # From the latest `ReportReceipt` received before this report was built.
     frame_extent: Count = 0  # One more than the highest frame number that the sender has accepted, buffered or not.
     retried_frames: bytes | None = None  # Roaring bitmap that covers the reported gaps which are in the buffer again.
-    has_sent_all: bool = False  # With `is_final`: its run was finished while it was open, and it has closed for good.
+    has_sent_all: bool = False  # With `is_final`: its sender has closed, and expects no successor.
 
 
 class CloseSender(Message, frozen=True):
