@@ -299,3 +299,33 @@ def test_standard_output_file_is_read_after_its_last_writer():
 
 def test_redirection_to_the_standard_output_truncates_nothing():
     assert run_script("echo first; echo last > /dev/stdout")[0] == b"first\nlast\n"
+
+
+@pytest.mark.parametrize("first_writer", ["cat", "dd status=none of=/dev/stdout"])
+@pytest.mark.parametrize("has_inotify", [True, False])
+def test_reopening_the_standard_output_truncates_nothing(first_writer, has_inotify, monkeypatch):
+    if not has_inotify:
+        monkeypatch.setattr("wedgeline.worker.truncation_watch._libc.inotify_init1", lambda flags: -1)
+    script = f"echo first | {first_writer}; echo last | dd status=none of=/dev/stdout"
+    assert run_script(script)[0] == b"first\nlast\n"
+
+
+def test_transient_seek_error_truncates_nothing():
+    Path("loop.sh").write_text("for line in first last; do echo $line | dd status=none of=/dev/stdout; done")
+    script = "if mkdir failed; then echo seek >&2; exit 1; fi; sh loop.sh"
+    assert run_script(script)[0] == b"first\nlast\n"
+
+
+def test_program_that_seeks_is_refused_only_if_it_reopens_written_output():
+    Path("write.py").write_text("with open('/dev/stdout', 'wb') as f: f.write(b'?b'); f.seek(0); f.write(b'a')\n")
+    assert run_script(f"{PYTHON} write.py")[0] == b"ab"
+    with pytest.raises(CommandError, match=r"write the result to \{output\}"):
+        run_script(f"echo first; {PYTHON} write.py")
+
+
+def test_program_reopens_hdf5_on_its_standard_output():
+    Path("write.py").write_text(
+        "import h5py\nfor mode in 'wa':\n    with h5py.File('/dev/stdout', mode) as file: file[mode] = [7]\n"
+    )
+    with h5py.File(io.BytesIO(run_script(f"{PYTHON} write.py")[0])) as file:
+        assert set(file) == {"w", "a"}

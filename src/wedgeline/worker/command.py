@@ -30,6 +30,7 @@ from wedgeline.worker.program_run import (
     CommandError,
     OutputMode,
     ProgramStreams,
+    TruncatedOutputError,
     UnseekableOutputError,
     UntraceableProgramError,
     run_program,
@@ -106,12 +107,20 @@ class _Command:
     needs_stdout_file: bool
 
     def __call__(self, wedge: Wedge) -> bytes:
-        while True:  # Each error occurs at most once.
+        is_file_refused = False
+        while True:  # Each error is retried at most once.
             try:
                 return self._run_attempt(wedge)
             except UntraceableProgramError:
                 self.is_traced = False
-            except UnseekableOutputError:
+            except TruncatedOutputError:
+                self.needs_stdout_file, is_file_refused = False, True
+            except UnseekableOutputError as error:
+                if is_file_refused:
+                    raise CommandError(
+                        "write the result to {output}: a file as the standard output may have been truncated by "
+                        f"another open of /dev/stdout, and with a pipe {error}"
+                    ) from None
                 self.needs_stdout_file = True
 
     def _run_attempt(self, wedge: Wedge) -> bytes:
