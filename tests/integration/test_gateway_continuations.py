@@ -90,6 +90,52 @@ def test_restart_does_not_mix_two_detectors_with_equal_ids(start_gateway, detect
     assert get_saved_counts() == expected_counts
 
 
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_last_images_do_not_join_the_next_series_with_equal_ids(start_gateway, detector, client, is_killed):
+    first = create_series(20)
+    second = create_series(20, series_unique_id=first.series_unique_id, seed=2)
+    gateway = start_gateway()
+    detector.send_messages(first.encode_start(), *map(first.encode_image, range(10)))
+    run = wait_for_saved_frames(gateway, client, 10)
+    gateway.kill() if is_killed else gateway.stop()
+    wait_until(lambda: not run.get_status().sender_count)
+    gateway = start_gateway("--reorder-timeout", "50s", prefix=gateway.prefix)
+    detector.send_messages(*map(first.encode_image, range(10, 20)), first.encode_end(), second.encode_start())
+    gateway.wait_for_events("run_created")
+    gateway.stop()  # Images 10-19 stop waiting for a start message, after the run of `second` was created.
+    last_part = run if is_killed else client.get_run(f"{run.name}-part2")
+    assert_images(last_part, first, range(0 if is_killed else 10, 20))
+    gateway = start_gateway(prefix=gateway.prefix)
+    detector.send_messages(*map(second.encode_image, range(20)), second.encode_end())
+    next_run = client.get_run(gateway.wait_for_events("run_finished")[0]["run"])
+    assert_images(next_run, second, range(20))
+    assert next_run.attachments[START_ATTACHMENT] == second.encode_start()
+
+
+@pytest.mark.parametrize("is_series_open", [False, True])
+def test_series_continues_after_its_first_part_is_deleted(start_gateway, detector, client, is_series_open):
+    gateway, series = start_gateway(), create_series(30)
+    detector.send_series(series, range(1, 10))
+    run = gateway.wait_for_finished_runs(client, 1)["1"]
+    detector.send_images(series, range(10, 20))
+    second_part = client.get_run(gateway.wait_for_events("run_created", 2)[1]["run"])
+    wait_until(lambda: second_part.get_status().saved_frame_count == 10)
+    detector.send_messages(series.encode_end())
+    gateway.wait_for_events("run_finished", 2)
+    if is_series_open:  # Its writer has adopted both parts before the deletion.
+        detector.send_images(series, [19])
+        gateway.wait_for_events("late_frames", 2)
+    run.delete(force=True)
+    detector.send_images(series, range(20, 30))
+    third_part = client.get_run(gateway.wait_for_events("run_created", 3)[2]["run"])
+    assert third_part.name == f"{run.name}-part3"
+    detector.send_messages(series.encode_image(0), series.encode_end())  # It is in the range of the deleted part.
+    runs = gateway.wait_for_finished_runs(client, 4)
+    assert_images(third_part, series, range(20, 30))
+    assert (third_part.attachments[START_ATTACHMENT], list_gaps(third_part)) == (series.encode_start(), [])
+    assert_images(runs["1-part4"], series, [0])
+
+
 def test_copy_of_a_run_does_not_take_its_images(start_gateway, detector, client):
     run, prefix = start_series_and_kill_gateway(start_gateway, detector, client, series := create_series(30))
     imported_run = client.create_run(f"imported-{run.name}", "other", metadata=run.metadata)

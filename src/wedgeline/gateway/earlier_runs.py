@@ -4,7 +4,7 @@ Detectors reuse series ids. To mix two series in one run is worse than to split 
 """
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 from pyroaring import BitMap
 
@@ -58,38 +58,52 @@ def _get_frame_extent(status: RunStatus) -> int:
 
 
 def find_earlier_runs(
-    client: Client, settings: GatewaySettings, key: SeriesKey, list_images: Callable[[], list[Image]]
+    client: Client,
+    settings: GatewaySettings,
+    key: SeriesKey,
+    list_images: Callable[[], list[Image]],
+    later_chain_ids: Container[object],
 ) -> list[Run]:
-    """Return the chain of runs that the images continue, or no run if they contradict it or a part of it was deleted.
+    """Return the chain of runs that the images continue, or no run if they contradict it or belong to a deleted part.
 
     That is the newest chain with the ids `key`, unless it can consist of repeated images of the one before, or the
-    detectors of several endpoints each have an open one.
+    detectors of several endpoints each have an open one. Chains in `later_chain_ids` began after the images arrived.
     """
     runs = [run for run in list_gateway_runs(client) if get_series_key(run) == key and run.info.parent_run_id is None]
+    runs = [run for run in runs if "part" in run.metadata and run.metadata.get("chain_id") not in later_chain_ids]
     # Every detector counts `series_id` from 1, so only a unique id identifies a series on another endpoint.
     runs = [run for run in runs if shares_endpoint(run, settings)] or (runs if key.series_unique_id else [])
-    chains: dict[object, list[Run]] = {}  # By their newest run, in descending order.
-    for run in reversed(runs):
-        chains.setdefault(run.metadata.get("chain_id"), []).insert(0, run)
+    chains: dict[object, list[Run]] = {}
+    for run in runs:
+        chains.setdefault(run.metadata.get("chain_id"), []).append(run)
+    # By their oldest run, in descending order: a continuation can be newer than the run of the next series.
+    chains = dict(reversed(chains.items()))
     if len(open_chains := _list_open_chains(list(chains.values())[: len(set(settings.endpoints))])) > 1:
         images = list_images()
-        matches = [chain for chain in open_chains if images and all(is_same_series(run, images) for run in chain)]
+        matches = [chain for chain in open_chains if images and _continues_chain(chain, images)]
         return matches[0] if len(matches) == 1 else []
     candidates: list[list[Run]] = []  # Oldest first.
     for chain in chains.values():
-        if not _has_all_parts(chain):
-            break
         if candidates and _get_image_extent(chain) < max(map(_get_image_extent, candidates)):
             break
         candidates.insert(0, chain)
-        if chain[0].metadata.get("start_message") != "missing":
+        if chain[0].metadata.get("start_message") != "missing" or _get_deleted_extent(chain):
             break
     images = list_images() if candidates else []
-    return next((chain for chain in candidates if not images or all(is_same_series(run, images) for run in chain)), [])
+    return next((chain for chain in candidates if not images or _continues_chain(chain, images)), [])
 
 
-def _has_all_parts(chain: list[Run]) -> bool:
-    return [run.metadata.get("part") for run in chain] == list(range(1, len(chain) + 1))
+def _continues_chain(chain: list[Run], images: list[Image]) -> bool:
+    """An image in the range of a deleted part may repeat an id, and no saved frame remains to compare it with."""
+    first_image_id = min(image_id for image_id, _ in images)
+    return first_image_id >= _get_deleted_extent(chain) and all(is_same_series(run, images) for run in chain)
+
+
+def _get_deleted_extent(chain: list[Run]) -> int:
+    """Return the highest `first_image_id` of a run whose preceding part is deleted, or 0."""
+    part_numbers = {0, *(run.metadata["part"] for run in chain)}
+    successors = [run for run in chain if run.metadata["part"] - 1 not in part_numbers]
+    return max((int(run.metadata["first_image_id"]) for run in successors), default=0)
 
 
 def _list_open_chains(chains: list[list[Run]]) -> list[list[Run]]:
@@ -97,9 +111,7 @@ def _list_open_chains(chains: list[list[Run]]) -> list[list[Run]]:
     return [
         chain
         for chain in chains
-        if _has_all_parts(chain)
-        and chain[0].metadata.get("start_message") != "missing"
-        and not chain[-1].get_status(0, NO_TIMEOUT).is_finished
+        if chain[0].metadata.get("start_message") != "missing" and not chain[-1].get_status(0, NO_TIMEOUT).is_finished
     ]
 
 

@@ -9,6 +9,7 @@ in the same way, before it is finished.
 import contextlib
 import itertools
 import logging
+import re
 import secrets
 import time
 from collections.abc import Callable, Sequence
@@ -49,6 +50,7 @@ logger = logging.getLogger(__name__)
 FALLBACK_TIMEOUT = 30.0
 FALLBACK_OCCUPANCY = 0.5
 ATTACHMENT_POLL_INTERVAL = 1.0
+_PART_SUFFIX = re.compile(r"-part\d+(\.\d+)?$")
 
 
 @dataclass(slots=True)
@@ -89,17 +91,20 @@ class SeriesRuns:
         series: DetectorSeries,
         attachments: AttachmentReads,
         on_outcome: Callable[[ImageBatch, WedgelineError | None], None],
+        on_new_chain: Callable[[str], None],
     ) -> None:
         self._client, self._settings, self._buffer, self._series = client, settings, buffer, series
         self._attachments = attachments
         self._on_outcome = on_outcome
+        self._on_new_chain = on_new_chain  # Called with a `chain_id` before its first run is created.
         self.parts: list[RunPart] = []
         self._reprocessed_run_ids: set[int] = set()
 
     def adopt_earlier_runs(self) -> None:
         """Continue the chain of runs with the ids of this series, unless its images show that they differ."""
         list_images = partial(self._buffer.list_images, self._series.queue)
-        runs = find_earlier_runs(self._client, self._settings, self._series.key, list_images)
+        key, later_chain_ids = self._series.key, self._series.later_chain_ids
+        runs = find_earlier_runs(self._client, self._settings, key, list_images, later_chain_ids)
         self._set_parts([RunPart(run, run.metadata["first_image_id"]) for run in runs])
 
     def bypass_held_run(self) -> None:
@@ -180,6 +185,11 @@ class SeriesRuns:
                     finish_run(self._client, run, reason, is_truncated, may_continue)
                 elif not run.get_status(0, NO_TIMEOUT).sender_count:
                     finish_run(self._client, run, reason, is_truncated=False, may_continue=True)
+
+    def list_remaining_parts(self) -> list[RunPart]:
+        """Return the parts to continue after a `RunNotFoundError`: none, unless only earlier parts are deleted."""
+        parts = [part for part in self.parts if self._find_existing_run(part.run) is part.run]
+        return parts if 0 < len(parts) < len(self.parts) and parts[-1] is self.parts[-1] else []
 
     def _find_existing_run(self, run: Run) -> Run | None:
         """Return `run` or, if it is deleted, the oldest stage or reprocessed run over its frames."""
@@ -263,12 +273,14 @@ class SeriesRuns:
     def _create_part(self, image_id: int) -> RunPart:
         series, settings, start = self._series, self._settings, self._series.start
         metadata: dict[str, Any]
+        part_number = max((part.run.metadata["part"] for part in self.parts), default=0) + 1
         if self.parts:
             first_run, source_run = self.parts[0].run, self._find_run_with_start()
             earlier_parts = [part for part in self.parts if part.first_image_id <= image_id]
-            previous = max(reversed(earlier_parts), key=lambda part: part.first_image_id)
-            first_image_id = previous.image_ids.stop
-            base_name = f"{settings.truncate_run_name(first_run.name, 112)}-part{len(self.parts) + 1}"
+            previous = max(reversed(earlier_parts), key=lambda part: part.first_image_id, default=self.parts[0])
+            first_image_id = previous.image_ids.stop if earlier_parts else 0  # Part 1 can be deleted.
+            name = _PART_SUFFIX.sub("", first_run.name) if first_run.metadata["part"] > 1 else first_run.name
+            base_name = f"{settings.truncate_run_name(name, 112)}-part{part_number}"
             metadata = source_run.metadata | {"continues": previous.run.name}
             processor = first_run.processor
             wedge_size = first_run.wedge_size
@@ -278,6 +290,7 @@ class SeriesRuns:
             base_name = format_run_name(settings.name_template, series.key, start, series.arrival_time)
             base_name = settings.truncate_run_name(base_name, MAX_BASE_NAME_LENGTH)
             metadata = {"source": SOURCE, **series.key._asdict(), "chain_id": secrets.token_hex(8)}
+            self._on_new_chain(metadata["chain_id"])
             metadata |= _describe_start(start) | {"endpoints": list(settings.endpoints)}
             processor = settings.processor
             wedge_size = settings.wedge_size
@@ -286,7 +299,7 @@ class SeriesRuns:
             metadata |= _describe_start(start)
             attachments[START_ATTACHMENT] = series.start_payload
         processor = None if is_store_only(metadata) else processor
-        metadata |= {"part": len(self.parts) + 1, "first_image_id": first_image_id}
+        metadata |= {"part": part_number, "first_image_id": first_image_id}
         armed_count = metadata["number_of_images"]
         is_count_valid = armed_count is not None and 0 <= armed_count <= MAX_FRAME_COUNT
         expected_count = max(armed_count - first_image_id, 0) if is_count_valid else None

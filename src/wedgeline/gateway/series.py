@@ -83,6 +83,8 @@ class DetectorSeries:
     ending_reason: str | None = None
     is_truncated: bool = False  # Images after the highest one may have been lost, and are gaps.
     may_continue: bool = False  # Further images may follow, and go to a continuation.
+    # Of later series with the same key, whose runs it cannot continue. Their writers add to it, at any time.
+    later_chain_ids: set[str] = field(default_factory=set)
     close_reason: str | None = None  # Set after the last change to any other field.
 
     @property

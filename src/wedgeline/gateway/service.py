@@ -226,9 +226,18 @@ class Gateway:
         candidates = [] if series.start else self._pool.list_writers()
         predecessors = [other for other in candidates if other.series.key == series.key and other.series.close_reason]
         attachments = self._attachment_reader.start_read()
+        on_new_chain = partial(self._record_new_chain, series)
         self._pool.add_writer(
-            SeriesWriter(self._client, self._settings, self._buffer, series, attachments, predecessors)
+            SeriesWriter(self._client, self._settings, self._buffer, series, attachments, predecessors, on_new_chain)
         )
+
+    def _record_new_chain(self, series: DetectorSeries, chain_id: str) -> None:
+        """Keep the series that arrived before `series` from continuing its runs. Thread-safe."""
+        with self._lock:
+            for other in (*self._tracker.list_open_series(), *(writer.series for writer in self._pool.list_writers())):
+                is_earlier = other is not series and other.first_message_time <= series.first_message_time
+                if is_earlier and other.start is None and other.key == series.key:
+                    other.later_chain_ids.add(chain_id)
 
     def _wake_writers(self) -> None:
         for writer in self._pool.running:

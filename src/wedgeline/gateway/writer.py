@@ -51,6 +51,7 @@ class SeriesWriter:
         series: DetectorSeries,
         attachments: AttachmentReads,
         predecessors: Sequence["SeriesWriter"],
+        on_new_chain: Callable[[str], None],
     ) -> None:
         self.series = series
         self._has_work = threading.Event()
@@ -58,7 +59,7 @@ class SeriesWriter:
         self.is_too_large = False
         self.saved_ids = BitMap()
         self._client, self._buffer, self._predecessors = client, buffer, list(predecessors)
-        self._runs = SeriesRuns(client, settings, buffer, series, attachments, self._record_outcome)
+        self._runs = SeriesRuns(client, settings, buffer, series, attachments, self._record_outcome, on_new_chain)
         self._needs_arming = series.start is not None
         self._needs_lookup = series.start is None and not series.is_independent
         self._failures: deque[tuple[ImageBatch, WedgelineError]] = deque()
@@ -259,13 +260,15 @@ class SeriesWriter:
             self._runs.bypass_held_run()
             self._partition_wait_start = None
         elif isinstance(error, RunNotFoundError | FrameConflictError):
+            remaining_parts = []
             with contextlib.suppress(WedgelineError):
                 if isinstance(error, FrameConflictError):
                     self._runs.finish_runs("another series reused its ids")
                 else:
                     reason = self.series.close_reason or "the original run was deleted during the series"
                     self._runs.finish_runs(reason, only_deleted_runs=True)
-            self._runs.parts = []
+                    remaining_parts = self._runs.list_remaining_parts()
+            self._runs.parts = remaining_parts
             self._partition_wait_start = None
         elif not isinstance(error, FrameRefusedError):  # That one means that somebody finished the run.
             time.sleep(RETRY_DELAY)
