@@ -1,7 +1,7 @@
 # A restarted gateway stored the last images of a series in the next series
 
 **Found by** an independent tester (a model). The detector repeated its ids and armed the next series within 1 s. Twenty images were
-processed with the next sample's start message.
+processed with the next sample's start message. A late end message likewise finished the next run before its first image.
 
 **Cause.** The images waited `--reorder-timeout` for a start message. Meanwhile the next series got its run, which was then the newest with
 those ids, and had no image that could contradict them.
@@ -13,4 +13,5 @@ Chains are now ordered by their oldest run, because the resulting continuation i
 
 **Cost.** One pass over the unsaved series for each new chain.
 
-**Test.** `tests/integration/test_gateway_continuations.py::test_last_images_do_not_join_the_next_series_with_equal_ids`.
+**Tests.** `tests/integration/test_gateway_continuations.py::test_last_images_do_not_join_the_next_series_with_equal_ids` and
+`test_late_end_message_does_not_finish_the_next_series`.

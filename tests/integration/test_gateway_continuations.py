@@ -112,6 +112,16 @@ def test_last_images_do_not_join_the_next_series_with_equal_ids(start_gateway, d
     assert next_run.attachments[START_ATTACHMENT] == second.encode_start()
 
 
+def test_late_end_message_does_not_finish_the_next_series(start_gateway, detector, client):
+    first = create_series(10)
+    second = create_series(20, series_unique_id=first.series_unique_id, seed=2)
+    run, prefix = start_series_and_kill_gateway(start_gateway, detector, client, first)
+    gateway = start_gateway("--reorder-timeout", "5s", prefix=prefix)
+    detector.send_messages(first.encode_end(), second.encode_start())
+    assert gateway.wait_for_events("run_finished")[0]["run"] == run.name
+    assert not client.get_run(gateway.wait_for_events("run_created")[0]["run"]).get_status().is_finished
+
+
 @pytest.mark.parametrize("is_series_open", [False, True])
 def test_series_continues_after_its_first_part_is_deleted(start_gateway, detector, client, is_series_open):
     gateway, series = start_gateway(), create_series(30)
