@@ -225,3 +225,41 @@ def test_drain_of_a_receiver_with_an_absent_disk_waits_for_every_second_copy(har
     harness.receivers[2].accepts_repair = True
     harness.wait_until(lambda: admin.get_cluster_status().receivers[0].state == "retired")
     assert harness.list_holders(series, 9) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("gap_state", "single_copy_count"),
+    [("reported", 0), ("excluded", 0), ("pending", 100), ("retried", 100)],
+)
+def test_repair_leaves_no_space_for_gaps_that_no_sender_will_fill(harness, admin, run, gap_state, single_copy_count):
+    admin.save_frames(run, range(100))  # The repair exceeds 1% of the receiver.
+    live = admin.create_run("live", expected_frame_count=10_000)
+    session_id, gaps = admin.open_session(live), BitMap(range(9990)).serialize()
+    harness.store_frames(live, session_id, [9990], holders=(1, 2))
+    failures = [control.FailedFrames(gaps, "vetoed")] if gap_state in ("reported", "retried") else []
+    admin.report_frames(session_id, [9990], failures=failures)
+    if gap_state == "excluded":
+        admin.call(control.ExcludeFrames(live.run_id, gaps, "vetoed"))
+    if gap_state == "retried":
+        admin.confirm_reports(session_id, retried_frames=gaps)
+    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_000_000
+    harness.advance_time(1)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.advance_time(3)
+    assert count_single_copies(admin) == single_copy_count
+
+
+def test_repair_leaves_space_for_a_sender_that_is_filling_reported_gaps(harness, admin, run):
+    admin.save_frames(run, range(100))
+    live = admin.create_run("live", expected_frame_count=10_000)
+    session_id = admin.open_session(live)
+    admin.report_frames(session_id, failures=[control.FailedFrames(BitMap(range(10_000)).serialize(), "refused")])
+    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_000_000
+    for second in range(6):
+        numbers = range(500 * second, 500 * (second + 1))
+        harness.store_frames(live, session_id, numbers, holders=(1, 2))
+        admin.report_frames(session_id, numbers)
+        if second == 3:
+            admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+        harness.advance_time(1)
+    assert count_single_copies(admin) == 100

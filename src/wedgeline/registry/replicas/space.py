@@ -11,9 +11,11 @@ from collections import Counter
 from typing import NamedTuple
 
 from wedgeline.protocol.records import Series
+from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.inventory import Receiver, group_by_domain
 from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory
+from wedgeline.registry.model.run import Run
 from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
@@ -33,6 +35,22 @@ class IngestEstimate(NamedTuple):
     stored_bytes: int = 0  # With the headers, padding and indexes of entries, if the batch sizes stay as they were.
 
 
+def estimate_remaining_frame_count(run: Run, frame_count: int, now: float) -> float:
+    """Return how many of `frame_count` frames the senders will still write. It is negative if more are saved.
+
+    Reported and excluded gaps count only while a sender buffers them again, or up to `INGEST_HORIZON` of ingest.
+    """
+    frame_set = run.frame_set
+    unsaved_count = frame_count - len(frame_set.saved)
+    gaps = (frame_set.find_failed_frames() | run.excluded) - frame_set.saved
+    if not gaps:
+        return unsaved_count
+    # A sender also writes excluded frames, so those past `extent` are still expected.
+    gaps &= bitmaps.create_range(0, min(frame_count, frame_set.extent))
+    gap_count = len(gaps - frame_set.find_retried_frames())
+    return min(unsaved_count, max(unsaved_count - gap_count, INGEST_HORIZON * frame_set.frame_rate.get_rate(now)))
+
+
 class SpaceBudget:
     def __init__(self, state: State, sessions: Sessions) -> None:
         self._state = state
@@ -44,7 +62,8 @@ class SpaceBudget:
         for frame_set in self._sessions.list_frame_sets_with_senders():
             expected_counts = (state.runs[run_id].info.expected_frame_count or 0 for run_id in frame_set.run_ids)
             saved_count = len(frame_set.saved)
-            remaining_count = (frame_set.record.frame_count or max(expected_counts)) - saved_count
+            run, frame_count = state.runs[min(frame_set.run_ids)], frame_set.record.frame_count or max(expected_counts)
+            remaining_count = estimate_remaining_frame_count(run, frame_count, state.clock.monotonic)
             if remaining_count >= 0 and saved_count:
                 byte_count += remaining_count * frame_set.saved_bytes / saved_count
                 overhead_bytes += remaining_count * self._compute_frame_overhead(frame_set.frame_set_id)

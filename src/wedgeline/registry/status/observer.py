@@ -29,6 +29,7 @@ from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet, GapClass, list_gaps
 from wedgeline.registry.model.run import COUNTER_LIMIT, Run
+from wedgeline.registry.replicas.space import estimate_remaining_frame_count
 from wedgeline.registry.runs.finishing import get_sender_extent, list_open_sessions
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.schema import SessionState
@@ -64,11 +65,12 @@ def count_workers(state: State, busy_worker_ids: set[str], processor: str | None
     return len(busy_worker_ids.union(claim.worker_id for claim in state.parked.list_claims(processor)))
 
 
-def estimate_expected_bytes(run: Run) -> float | None:
+def estimate_expected_bytes(run: Run, now: float) -> float | None:
     frame_set = run.frame_set
     if run.info.expected_frame_count is None or not frame_set.saved:
         return None
-    return max(run.info.expected_frame_count - len(frame_set.saved), 0) * frame_set.saved_bytes / len(frame_set.saved)
+    remaining_count = estimate_remaining_frame_count(run, run.info.expected_frame_count, now)
+    return max(remaining_count, 0) * frame_set.saved_bytes / len(frame_set.saved)
 
 
 def select_gaps(gap_classes: list[GapClass], is_pending: bool, frames: BitMap) -> list[GapClass]:
@@ -98,6 +100,7 @@ class Observer:
         self._space_history = SpaceHistory()
         self.defects: list[Finding] = []  # Of the last sample.
         self._histories: dict[int, RunHistory] = {}  # Of the runs that are not drained, by run id.
+        self._drained_run_ids: set[int] = set()  # Of the runs that were drained at any sample.
         self._next_sample_time = 0.0
         self._recovery_deadline = 0.0
         self._recovery_position = Position()
@@ -147,6 +150,7 @@ class Observer:
             self._confirmed_members = dict(self._store_status.members)
         runs = {run_id: run for run_id, run in state.runs.items() if not run.is_drained}
         self._histories = {run_id: history for run_id, history in self._histories.items() if run_id in runs}
+        self._drained_run_ids = state.runs.keys() - (runs.keys() - self._drained_run_ids)
         holder_ids: dict[str | None, set[str]] = defaultdict(set)
         for run in runs.values():
             holder_ids[run.info.processor].update(run.lease_counts)
@@ -183,7 +187,8 @@ class Observer:
 
     def _get_history(self, run: Run) -> RunHistory:
         if run.run_id not in self._histories:
-            self._histories[run.run_id] = RunHistory(self._create_sample(run), run.run_id >= self._first_new_run_id)
+            is_new_run = run.run_id >= self._first_new_run_id and run.run_id not in self._drained_run_ids
+            self._histories[run.run_id] = RunHistory(self._create_sample(run), is_new_run)
         return self._histories[run.run_id]
 
     def _create_sample(self, run: Run) -> Sample:
@@ -257,7 +262,7 @@ class Observer:
             self.is_recovering and any(other.frame_set_id < self._first_new_run_id for other in frame_sets)
         ):
             frame_sets = {}
-        expected_bytes = [estimate_expected_bytes(state.runs[min(other.run_ids)]) for other in frame_sets]
+        expected_bytes = [estimate_expected_bytes(state.runs[min(other.run_ids)], now) for other in frame_sets]
         free_bytes: dict[str, int] = {}  # By failure domain.
         for receiver in receivers.values():
             health, domain = receiver.health, receiver.info.failure_domain
