@@ -164,3 +164,42 @@ def test_invalid_input_is_refused(create_run, merge, tmp_path):
     assert "groups cannot be merged" in merge(*grouped_names, expected_status=2).stderr
     assert "at least one run" in merge(expected_status=2).stderr
     assert "ends in .mtz" in merge(run.name, "--output", tmp_path / "run.h5", expected_status=2).stderr
+
+
+@pytest.mark.parametrize("is_during_last_poll", [False, True])
+def test_merge_includes_later_results_of_a_drained_run(client, create_run, monkeypatch, is_during_last_poll):
+    def complete_first_run():
+        first_run.exclude_gaps("not sent")
+        commit_crystals(client.claim_wedge(first_run.processor, timeout=60), 0)
+
+    def add_result(run, result):
+        if is_during_last_poll and run.name == second_run.name:
+            complete_first_run()
+        Merger.add_result(merger, run, result)
+
+    second_run, (second_lease,) = create_run(1)
+    first_run = client.create_run(f"{second_run.name}-a", f"{second_run.name}-a", wedge_size=WEDGE_SIZE + 1)
+    with first_run.open_sender() as sender:
+        sender.send_frames(0, [b"other"] * WEDGE_SIZE)
+    first_run.finish(WEDGE_SIZE + 1)
+    merger = Merger("P43212")
+    monkeypatch.setattr(merger, "add_result", add_result)
+    reports = follow_runs(client, [first_run.name, second_run.name], merger)
+    assert next(reports).runs[first_run.name].is_drained
+    if not is_during_last_poll:
+        complete_first_run()
+    commit_crystals(second_lease, 1)
+    assert list(reports)[-1].total.crystal_count == 2 * WEDGE_SIZE
+
+
+def test_copy_with_one_frame_in_each_comparison_window_is_refused(client):
+    names = [f"merge-{uuid.uuid4().hex}" for _ in range(2)]
+    for name in names:
+        with client.create_run(name, name, wedge_size=1).open_sender() as sender:
+            for number in (0, 1000):
+                sender.send_frame(number, b"frame %d" % number)
+        for seed in range(2):
+            lease = client.claim_wedge(name, timeout=60)
+            lease.commit(encode_stream(create_random_crystals([lease.wedge_index], seed)))
+    with pytest.raises(InvalidRequestError, match="have the same frames"):
+        list(follow_runs(client, names, Merger("P43212"), follow=False))

@@ -41,6 +41,7 @@ class _DuplicateDetector:
 
     def __init__(self, runs: list[Run]) -> None:
         self._undecided_runs = {run.name: {other.name: other for other in runs if other is not run} for run in runs}
+        self._common_checksums: dict[frozenset[str], set[tuple[int, int]]] = {}  # By pair of run names.
 
     def validate_wedge(self, run: Run, wedge_index: int) -> None:
         first_frame = max(0, wedge_index * run.wedge_size - COMPARISON_MARGIN)
@@ -54,9 +55,12 @@ class _DuplicateDetector:
                 del other_runs[other.name]
                 continue
             pairs = {(checksums[number], other_checksums[number]) for number in checksums.keys() & other_checksums}
+            common_checksums = self._common_checksums.setdefault(frozenset((run.name, other.name)), set())
             if any(first != second for first, second in pairs):
                 del other_runs[other.name], self._undecided_runs[other.name][run.name]
-            elif len(pairs) > 1:  # One repeated payload, such as a blank image, can be in unrelated runs.
+                continue
+            common_checksums.update(first for first, _ in pairs)
+            if len(common_checksums) > 1:  # One repeated payload, such as a blank image, can be in unrelated runs.
                 raise _create_duplicate_error(other, run)
 
 
@@ -89,13 +93,23 @@ class _RunCursor:
         self._pending_entries: dict[int, AcceptedResult] = {}  # By wedge index.
         self._read_wedges = BitMap()
         self._is_drained = False
+        self._completed_wedge_count = 0  # At the last complete poll.
         self._lost_wedges: list[int] = []
 
     def get_progress(self) -> RunProgress:
         return RunProgress(len(self._read_wedges), self._is_drained, self._lost_wedges)
 
     def iter_new_results(self) -> Iterator[Result]:
-        status = self.run.get_status(0)  # Before the listing, which is therefore complete if the run is drained.
+        """A drained run gets further results if its gaps are filled or excluded."""
+        try:
+            status = self.run.get_status(0)  # Before the listing, which is therefore complete if the run is drained.
+        except RunNotFoundError:
+            if self._is_drained:  # A drained run can be deleted during the merge.
+                return
+            raise
+        if self._is_drained and status.is_drained and status.completed_wedge_count == self._completed_wedge_count:
+            return
+        self._is_drained = False
         self._list_new_entries()
         unreachable_wedges = BitMap()  # A receiver that is down may hold their results.
 
@@ -124,7 +138,7 @@ class _RunCursor:
         if len(self._read_wedges) + len(lost_wedges) < status.completed_wedge_count:  # A packed table is lost.
             lost_wedges.update(self.run.get_status().lost_result_wedges)
         self._lost_wedges = list(lost_wedges - self._read_wedges)
-        self._is_drained = status.is_drained
+        self._is_drained, self._completed_wedge_count = status.is_drained, status.completed_wedge_count
 
     def _read_results(self, entries: list[AcceptedResult], timeout: float) -> Iterator[Result]:
         try:
@@ -165,10 +179,11 @@ def follow_runs(
     reporter = _Reporter(merger, cursors, records_history=follow)
     while True:
         outage_warnings: list[str] = []
+        previous_progress = [cursor.get_progress() for cursor in cursors]
         report_time = time.monotonic() + BACKLOG_REPORT_INTERVAL
         for cursor in cursors:
             try:
-                for result in () if cursor.get_progress().is_drained else cursor.iter_new_results():
+                for result in cursor.iter_new_results():
                     merger.add_result(cursor.run, result)
                     reporter.extend_history()
                     if follow and time.monotonic() >= report_time:
@@ -178,7 +193,10 @@ def follow_runs(
                 if not follow:
                     raise
                 outage_warnings.append(f"the merge of run {cursor.run.name} waits for the cluster: {error}")
-        is_final = not follow or all(cursor.get_progress().is_drained for cursor in cursors)
+        progress = [cursor.get_progress() for cursor in cursors]
+        is_final = not follow or (not outage_warnings and all(each.is_drained for each in progress))
+        if is_final and follow and len(cursors) > 1 and progress != previous_progress:
+            continue  # One run can have become undrained while the results of another were read.
         yield reporter.create_report(is_final, outage_warnings)
         if is_final:
             return

@@ -48,7 +48,7 @@ class HistoryPoint(msgspec.Struct, frozen=True):
 
 class RunProgress(msgspec.Struct, frozen=True):
     result_count: int  # Merged so far.
-    is_drained: bool  # The run gets no further result, and each readable one is merged.
+    is_drained: bool  # Each readable result is merged, and only filling or excluding a gap adds another.
     lost_wedges: list[int]  # Their accepted results cannot be read, so the figures lack them.
 
 
