@@ -84,3 +84,33 @@ def test_import_finds_the_files_of_a_run_that_a_restore_renamed(client, shared_c
     path.write_bytes(msgspec.json.encode(msgspec.structs.replace(description, name=info.name, info=info)))
     run_cli("run", "import", path.parent, "--name", f"{run.name}-imported", cluster=shared_cluster)
     assert dict(client.get_run(f"{run.name}-imported").attachments) == {"geometry": b"first geometry"}
+
+
+@pytest.mark.parametrize(
+    ("field", "value"),
+    [
+        ("name", "other"),
+        ("processor", "other"),
+        ("wedge_size", 3),
+        ("metadata", {"a": 1}),
+        ("metadata_json", b"z}"),
+        pytest.param(
+            "group_by",
+            "other",
+            marks=[
+                pytest.mark.timeout(120),
+                pytest.mark.xfail(strict=True, reason="group_by has one copy and no checksum"),
+            ],
+        ),
+    ],
+)
+def test_import_reports_a_corrupt_description(client, shared_cluster, tmp_path, field, value):
+    run = create_run(client)
+    path = write_directory(client, run, tmp_path / "run").directory.description_path
+    description = msgspec.json.decode(path.read_bytes())
+    (description if field in description else description["info"])[field] = value
+    path.write_bytes(msgspec.json.encode(description))
+    name = f"{run.name}-imported"
+    result = run_cli("run", "import", path.parent, "--name", name, cluster=shared_cluster, expected_status=1)
+    assert path.name in result.stderr
+    assert client.get_run(name).get_status().saved_frame_count == 4

@@ -9,6 +9,7 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 from pyroaring import BitMap
 
 from wedgeline.archive.directory import ExportDirectory, RunDescription, read_description
@@ -79,9 +80,25 @@ def _read_run_files(
     """Return the attachments and the lists of the master file. Add what is absent or damaged to `omissions`."""
     attachments, info = _read_attachments(layout, description), description.info
     omissions += [f"attachment {key}" for key in (info.attachments if info else ()) if key not in attachments]
+    omissions += [
+        f"a verified value of {field} (its two copies in {layout.description_path.name} differ)"
+        for field in _list_inconsistent_fields(description)
+    ]
     if (lists := read_frame_lists(layout.master_path)) is None:
         omissions.append(f"the frame count and the exclusions of {layout.master_path.name}")
     return attachments, lists or FrameLists()
+
+
+def _list_inconsistent_fields(description: RunDescription) -> list[str]:
+    """Return the fields that differ from their copies in `description.info`. The file has no checksum."""
+    if (info := description.info) is None:
+        return []
+    try:
+        metadata = msgspec.json.decode(info.metadata_json)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        metadata = None
+    copies = {"name": info.name, "processor": info.processor, "wedge_size": info.wedge_size, "metadata": metadata}
+    return [field for field, value in copies.items() if getattr(description, field) != value]
 
 
 def _iter_stages(
