@@ -69,6 +69,7 @@ class RegistryLink:
 
     def run_syncs(self) -> None:
         """Never returns."""
+        self._context.store.record_sync(time.monotonic())
         while True:
             try:
                 self._stream_inventory()
@@ -87,6 +88,7 @@ class RegistryLink:
         scanner = HungRecordScanner(context.store, context.cache)
         while True:
             self._sync_requested.clear()
+            request_time = time.monotonic()
             running_task_ids, confirmed_task_ids = self._tasks.take_report()
             added, removed, is_complete = context.inventory.take_changes()
             request = control.SyncReceiver(
@@ -117,6 +119,8 @@ class RegistryLink:
             self._apply_directive(directive)
             if directive.needs_full_inventory:
                 return
+            if is_complete:  # Only then does the directive have tasks.
+                context.store.record_sync(request_time)
             sequence += 1
             descriptions = []
             for records in directive.describe:

@@ -11,6 +11,7 @@ blocks only after it has saved the list, so that a restart never takes a freed r
 
 import itertools
 import logging
+import math
 import threading
 import time
 from collections import Counter, defaultdict, deque
@@ -40,6 +41,7 @@ from wedgeline.storage.segment import Segment, get_copy_keys
 logger = logging.getLogger(__name__)
 
 # A drop that was decided before a repeated write was acknowledged must not undo it. This exceeds a drop's transit time.
+# It counts from the next sync with the registry, because a partition delays a drop without limit.
 REPEAT_PROTECTION_SECONDS = 10.0
 
 ChangeCallback = Callable[[Series, BitMap, bool], None]
@@ -70,7 +72,9 @@ class Catalog:
         self._segments: dict[int, Segment] = {}
         self._segment_ids = itertools.count()
         self._suspect_series: set[Series] = set()  # Those that may have quarantined records.
-        self._repeats: deque[tuple[float, Series, BitMap]] = deque()  # (end of the protection, series, numbers)
+        self._repeats: deque[tuple[float, Series, BitMap]] = deque()  # (time, series, numbers)
+        self._syncs: deque[tuple[float, float]] = deque()  # (reply time, request time)
+        self._repeat_horizon = math.inf  # Later repeats stay protected. It is infinite without a registry.
 
     def allocate_segment_id(self) -> int:
         return next(self._segment_ids)
@@ -260,9 +264,15 @@ class Catalog:
             collection.indexes[series.origin].claimed -= numbers
             if is_repeat:
                 self._expire_repeats()
-                self._repeats.append((time.monotonic() + REPEAT_PROTECTION_SECONDS, series, numbers))
+                self._repeats.append((time.monotonic(), series, numbers))
             self._prune_collection(collection, series.origin)
             self._claim_ended.notify_all()
+
+    def record_sync(self, request_time: float) -> None:
+        with self._lock:
+            self._repeat_horizon = min(self._repeat_horizon, request_time)
+            self._syncs.append((time.monotonic(), request_time))
+            self._expire_repeats()
 
     def add_segment(self, collection: Collection, segment: Segment) -> None:
         with self._lock:
@@ -404,7 +414,10 @@ class Catalog:
             segment.has_drops = segment.is_dirty = True
 
     def _expire_repeats(self) -> None:
-        while self._repeats and self._repeats[0][0] <= time.monotonic():
+        cutoff_time = time.monotonic() - REPEAT_PROTECTION_SECONDS
+        while self._syncs and self._syncs[0][0] <= cutoff_time:
+            _, self._repeat_horizon = self._syncs.popleft()
+        while self._repeats and self._repeats[0][0] <= min(cutoff_time, self._repeat_horizon):
             self._repeats.popleft()
 
     def _remove_segment(self, collection: Collection, segment: Segment) -> None:

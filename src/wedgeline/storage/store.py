@@ -244,6 +244,10 @@ class Store:
         added_page_count = sum(self._catalog.add_recovered_page(segment, page) for page in pages)
         segment.is_recovered = is_complete and added_page_count == len(pages)
 
+    def record_sync(self, request_time: float) -> None:
+        """Start the REPEAT_PROTECTION_SECONDS of the repeats before `request_time`. Later ones await the next call."""
+        self._catalog.record_sync(request_time)
+
     def drop_records(self, series: Series, numbers: BitMap, disk_ids: Collection[str]) -> BitMap:
         """Durably remove the copies of `numbers` that are on `disk_ids`, free their space, and return their numbers.
 

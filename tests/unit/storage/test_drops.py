@@ -4,6 +4,7 @@ import errno
 import os
 import random
 import shutil
+from types import SimpleNamespace
 
 import pytest
 from pyroaring import BitMap
@@ -200,3 +201,18 @@ def test_dropped_records_leave_nothing_in_memory(store):
 
     first_counts = write_and_drop_records(range(1000))
     assert not write_and_drop_records(range(1000, 41_000)) - first_counts
+
+
+def test_protection_of_a_repeat_counts_from_the_next_sync(store, monkeypatch):
+    now = 0.0
+    monkeypatch.setattr(catalog, "time", SimpleNamespace(monotonic=lambda: now))
+    store.write_records(FRAMES, create_records([0, 1]))
+    store.record_sync(now)
+    now += 1
+    store.write_records(FRAMES, create_records([1]))
+    store.record_sync(0.0)  # This request preceded the repeat.
+    now += 10 * catalog.REPEAT_PROTECTION_SECONDS
+    store.record_sync(now)
+    assert drop_numbers(store, FRAMES, range(2)) == {0}
+    now += catalog.REPEAT_PROTECTION_SECONDS
+    assert drop_numbers(store, FRAMES, range(2)) == {1}

@@ -421,6 +421,9 @@ class Sessions:
         frames = bitmaps.convert_to_bitmap(rows["number"]) & locations.get_released_frames(record.frame_set_id)
         if not frames:
             return rows
+        for receiver in locations.receivers.values():
+            if not receiver.is_up:  # If it restarts, it forgets the repeat, and no longer ignores the release's `Drop`.
+                bitmaps.remove_numbers(receiver.released_copies, session.series, frames)
         if not locations.has_inventories_since(call.position) or locations.has_unresolved_drops(session.series, frames):
             return None
         receivers = [receiver for receiver in locations.receivers.values() if receiver.is_readable]
