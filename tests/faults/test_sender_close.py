@@ -185,3 +185,29 @@ def test_signal_handler_that_interrupts_the_copy_of_an_image_is_refused(client, 
         monkeypatch.setattr(sender._image_pipeline, "_copy_array", copy_array)
         sender.send_image(1, image)
     assert run.get_status().saved_frame_count == 2
+
+
+@pytest.mark.timeout(60)
+def test_interrupt_during_the_scan_of_reservations_does_not_skip_the_flush(client, monkeypatch):
+    def raise_interrupt():
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    run = client.create_run("interrupted-scan", None)
+    with pytest.raises(KeyboardInterrupt), run.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 100)
+        monkeypatch.setattr(sender._intake, "list_reservations", raise_interrupt)
+    assert sender._intake.is_closed
+    assert run.get_status().saved_frame_count == 100
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("lock_name", ["core", "image"])
+def test_signal_handler_that_interrupts_the_holder_of_a_lock_is_refused(client, lock_name):
+    run = client.create_run(f"lock-handler-{lock_name}", None)
+    with run.open_sender() as sender:
+        sender.send_frame(0, b"frame")
+        lock = sender._driver.core_lock if lock_name == "core" else sender._image_lock
+        with lock, pytest.raises(wedgeline.InvalidRequestError, match="signal handler"):
+            sender.close()
+    assert run.read_frame(0) == b"frame"

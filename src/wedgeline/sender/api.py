@@ -55,6 +55,13 @@ _get_view_layout = operator.attrgetter("obj.__class__", "format", "strides")
 _FLAT_BYTES_LAYOUT = bytes, "B", (1,)
 
 
+def _create_reentrancy_error(method_name: str) -> InvalidRequestError:
+    return InvalidRequestError(
+        f"a signal handler called {method_name} inside another call of this sender, which would wait for ever; "
+        "raise an exception in the handler, and close the sender with `with` or in `finally`"
+    )
+
+
 class SenderStatus(msgspec.Struct, frozen=True):
     buffered_bytes: int
     buffered_frame_count: int
@@ -96,7 +103,7 @@ class Sender:
         self._get_image_format = get_image_format
         self._gap_reasons: set[str] = set()
         self._thread_state = threading.local()
-        self._image_lock = threading.Lock()
+        self._image_lock = threading.RLock()  # An `RLock` records its owner, for `_check_caller`.
         self._image_pipeline: ImagePipeline | None = None
 
     def __enter__(self) -> Self:
@@ -220,6 +227,8 @@ class Sender:
     def flush(self) -> None:
         """Wait until each frame sent so far is acknowledged or has failed, and the registry knows it."""
         self._check_caller("flush")
+        if self._intake.is_reserved_by_caller:
+            raise _create_reentrancy_error("flush")
         self._wait_for_report(is_final=False)
 
     def close(self) -> None:
@@ -230,10 +239,14 @@ class Sender:
         """Every caller waits for the outcome. The first interrupt is raised after the flush, and the second ends it."""
         self._check_caller("close")
         cause: BaseException | None = None
+        is_reentrant = False
         while True:
             try:
                 if cause:
                     logger.warning("saving the buffered frames of run %s; Ctrl-C again gives them up", self._run.name)
+                if self._intake.is_reserved_by_caller:  # Inside `try`, because it can take milliseconds.
+                    is_reentrant = True
+                    break
                 self._intake.close()
                 self._wait_for_report(is_final=True)
                 break
@@ -242,6 +255,8 @@ class Sender:
                 if interrupt_count > 1 or not isinstance(error, INTERRUPTS):
                     self._abort()
                     break
+        if is_reentrant:
+            raise cause or _create_reentrancy_error("close")
         with self._image_lock:
             if self._image_pipeline is not None:
                 self._image_pipeline.close()
@@ -254,12 +269,11 @@ class Sender:
             raise failure
 
     def _check_caller(self, method_name: str) -> None:
+        """Must not block: an interrupt in here skips the flush of `_close`."""
         self._driver.loop.check_caller(method_name)
-        if self._intake.is_locked_by_caller or self._intake.is_reserved_by_caller:
-            raise InvalidRequestError(
-                f"a signal handler called {method_name} inside another call of this sender, which would wait for ever; "
-                "raise an exception in the handler, and close the sender with `with` or in `finally`"
-            )
+        is_lock_owner = self._image_lock._is_owned() or self._driver.core_lock._is_owned()  # type: ignore[attr-defined]
+        if is_lock_owner or self._intake.is_locked_by_caller:
+            raise _create_reentrancy_error(method_name)
 
     def _create_unsaved_error(self) -> UnsavedFramesError | None:
         with self._driver.core_lock:
