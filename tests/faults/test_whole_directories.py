@@ -240,9 +240,19 @@ def test_verify_reports_a_lost_object_to_the_registry(client, archive, start_arc
     archiver = start_archiver("--release")
     wait_until(lambda: count_released_objects() == 2, 120)
     stop_archiver(client, archiver)
-    next(archive.glob(pattern)).unlink()
+    content = (path := next(archive.glob(pattern))).read_bytes()
+    path.unlink()
     assert verify_run(client, run).lost_object_count == 1
     assert run.get_status().lacks_archived_objects
+
+    path.write_bytes(content)
+    assert verify_run(client, run).is_valid
+    wait_until(lambda: not run.get_status().lacks_archived_objects, 10)
+
+    index_path = archive / "run/run_results.bin.index.json"
+    index_path.write_bytes(index_path.read_bytes().replace(b'"worker_id":"', b'"worker_id":"x'))
+    assert verify_run(client, run).lost_object_count == 0
+    assert not run.get_status().lacks_archived_objects
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a corrupt frame keeps the master file outdated")

@@ -199,3 +199,14 @@ def test_master_file_from_before_a_finish_blocks_the_deletion(client, export, ch
         run.delete()
     export(run, "--allow-incomplete")
     run.delete()
+
+
+def test_result_export_with_exclusions_past_the_frame_count_permits_the_deletion(client, export, tmp_path):
+    run = create_run(client, range(2), None)
+    run.exclude_frames(range(2, 4), "beam dump")
+    client.claim_wedge(run.name, timeout=60).commit(b"result")
+    index = ResultExporter(client, run, tmp_path / "results.bin").replace_file()
+    assert index.results[0].excluded_frames == [2, 3]
+    run.finish(3)
+    export(run)
+    run.delete()

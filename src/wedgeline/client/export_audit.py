@@ -225,7 +225,9 @@ class ExportAudit:
         if sum(map(len, released.values())) > len(names):
             entries = self._reader.list_accepted_results(self._timeout)
             wedge_indexes = BitMap(entry.wedge_index for entry in entries if is_released(entry.pointer))
-            lost_wedges = wedge_indexes - self._verify_results(wedge_indexes, archived.result_files)
+            lost_wedges = wedge_indexes - self._verify_results(
+                wedge_indexes, archived.result_files, compares_index=False
+            )
         for location in archived.locations if reports_loss else ():
             layout = get_layout(location)
             paths = [layout.attachment_directory / name for name in lost_names]
@@ -287,8 +289,10 @@ class ExportAudit:
         saved_rows = select_trusted_rows(location, unpack_rows(table))
         return BitMap(row[0] for row in restore_lost_rows(saved_rows, rows) if row in rows)
 
-    def _verify_results(self, wedge_indexes: BitMap, files: list[control.HostPath]) -> BitMap:
-        """Return those of `wedge_indexes` whose result one of `files` holds."""
+    def _verify_results(
+        self, wedge_indexes: BitMap, files: list[control.HostPath], compares_index: bool = True
+    ) -> BitMap:
+        """Return those of `wedge_indexes` whose result one of `files` holds. Only a deletion needs `compares_index`."""
         missing_wedges, status = wedge_indexes.copy(), self._reader.get_status(0, self._timeout)
         for file in files:
             if not missing_wedges:
@@ -301,7 +305,12 @@ class ExportAudit:
                 entries = [
                     entry
                     for entry in self._reader.list_accepted_results(self._timeout)
-                    if entry.wedge_index in missing_wedges and result_file.has_intact_result(entry)
+                    if entry.wedge_index in missing_wedges
+                    and (
+                        result_file.has_intact_result(entry, status.frame_count)
+                        if compares_index
+                        else result_file.read_part(entry) is not None
+                    )
                 ]
                 missing_wedges -= BitMap(entry.wedge_index for entry in entries) - self._find_false_parts(
                     result_file, entries

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from wedgeline.client.archive_reader import send_reports
 from wedgeline.client.client import Client
 from wedgeline.client.export_audit import ExportAudit
 from wedgeline.client.run import Run
@@ -120,6 +121,11 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
     absent_frames = released_frames - audit.verify_frames(released_frames, archive_files.locations)
     absent_stubs = stub_frames - audit.verify_stubs(stub_frames, archive_files.locations)
     absent_object_count = audit.count_lost_objects(archive_files, released_objects)
+    own_ids = [each.directory_id for each in archive_files.locations if each.run_id == run.info.run_id]
+    if own_ids and not (absent_object_count or absent_stubs):
+        report = control.ReportFiles(run.info.run_id, own_ids[0], control.EMPTY_BITMAP, control.EMPTY_BITMAP)
+        report = replace(report, verified_objects=archived.objects, verified_stubs=exports.stub_frames)
+        send_reports(client.registry, [report])
     # A released record that only an export holds is not lost, but under-replicated: the user may remove the export.
     export_locations = [each for each in exports.frame_locations if each.directory_id in exports.export_ids]
     export_audit = ExportAudit(run, DEFAULT_TIMEOUT, map)

@@ -102,8 +102,11 @@ class ResultFile:
             return data if ObjectPointer.create(pointer.collection_id, pointer.object_id, data) == pointer else None
         return data if format_checksum(data) == part.checksum else None
 
-    def has_intact_result(self, result: AcceptedResult) -> bool:
-        """Also compare the index entry of `result` with the registry's values, because the index has no checksum."""
+    def has_intact_result(self, result: AcceptedResult, frame_count: int | None = None) -> bool:
+        """Also compare the index entry of `result` with the registry's values, because the index has no checksum.
+
+        An entry from before the finish can list excluded frames from `frame_count` on, which the registry omits.
+        """
         if (data := self.read_part(result)) is None:
             return False
         part = self._parts[result.wedge_index, result.pointer.object_id]
@@ -111,7 +114,8 @@ class ResultFile:
             return False
         if self.index and self.index.creation_time is None and part.checksum is None:  # Version 0.1.0 wrote no more.
             return True
-        return (part.checksum, part.hit_frames, part.excluded_frames, part.is_complete) == (
+        excluded_frames = [number for number in part.excluded_frames if frame_count is None or number < frame_count]
+        return (part.checksum, part.hit_frames, excluded_frames, part.is_complete) == (
             format_checksum(data),
             None if result.hit_frames is None else list(decode_bitmap(result.hit_frames)),
             list(decode_bitmap(result.excluded_frames)) if result.excluded_frames else [],

@@ -324,6 +324,9 @@ class ReportFiles(Message, frozen=True):
     absent_frames: bytes
     lacks_objects: bool = False  # A released result or attachment is absent or damaged.
     unreleased_frames: bytes = EMPTY_BITMAP  # Those of `absent_frames` that were not released when the read began.
+    # Set by a `verify` that has read every released object and stub from the directories of archives.
+    verified_objects: list[RecordSet] | None = None
+    verified_stubs: bytes = EMPTY_BITMAP
 
 
 class RecordResultExport(Message, frozen=True):

@@ -155,8 +155,26 @@ class Destinations:
         if (directory := copies.directories.get(request.directory_id)) and directory.archive_id:
             self.record_frames(directory, frames & copies.released.numbers, absent_frames)
             if request.lacks_objects and directory.run_id == run.run_id:
-                self._save_record(replace(directory, version=None, lacks_objects=True))
+                # No job restores the version in an earlier archive, and `register_archive` resets it.
+                version = None if self._state.copies.archives[directory.archive_id].is_present else directory.version
+                self._save_record(replace(directory, version=version, lacks_objects=True))
+            elif request.verified_objects is not None and copies.lacks_objects(run.run_id):
+                self._clear_object_loss(run, request.verified_objects, decode_bitmap(request.verified_stubs))
         return control.Done()
+
+    def _clear_object_loss(self, run: Run, objects: list[RecordSet], stub_frames: AbstractBitMap) -> None:
+        """Reset `lacks_objects` if `objects` and `stub_frames` cover everything that is released by now."""
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        verified = {records.series: records.decode_numbers() for records in objects}
+        released = self._state.locations.get_released_objects(run.run_id)
+        if copies.find_released_stubs() - stub_frames or any(
+            numbers - verified.get(series, NO_FRAMES) for series, numbers in released.items()
+        ):
+            return
+        for directory in copies.list_archive_directories():
+            if directory.run_id == run.run_id and directory.lacks_objects:
+                self._save_record(replace(directory, lacks_objects=False))
+        self._state.changed_run_ids.update(run.frame_set.run_ids)
 
     def report_scrub(self, _: PendingCall, request: control.ReportScrub) -> control.Reply:
         run, now = self._state.get_run(request.run_id), self._state.clock.service

@@ -1,0 +1,15 @@
+# `verify` reported lost results, but never cleared the report
+
+**Found by** an independent tester (a model), who checked [the earlier fix](bug-verify-does-not-report-lost-results.md).
+
+**Symptom.** Without an archiver, status stayed critical after `RUN_results.bin` was put back and `verify` had passed.
+One changed `worker_id` in the index made `verify` report a loss, although every result was readable.
+
+**Cause.** Only an archiver's run job reset `lacks_objects`. The count of lost results used the deletion's comparison of index entries.
+
+**Fix.** A `verify` that reads every released result, attachment and stub from the archive reports them. The registry resets the flag
+if they cover all that is released by then. A result is lost only if its payload is unreadable. A loss report keeps the version of a directory in a forgotten archive, which no job would restore.
+
+**Cost.** Two optional fields in `ReportFiles`. As with frames, a file that is lost during a `verify` may need another read to be reported.
+
+**Test.** `test_verify_reports_a_lost_object_to_the_registry`.
