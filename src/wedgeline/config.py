@@ -123,6 +123,10 @@ class ClusterConfig(_Section, frozen=True, kw_only=True):
             if use_count > 1:
                 raise ValueError(f"{label} {value} is used {use_count} times")
 
+    def get_path(self) -> Path | None:
+        """Return the absolute path of the cluster file, if `load_config` has read this configuration."""
+        return None
+
     def get_receiver(self, name: str) -> ReceiverConfig:
         return _get_node(self.receivers, name, "receiver")
 
@@ -134,6 +138,13 @@ class ClusterConfig(_Section, frozen=True, kw_only=True):
         if match is None:
             raise ConfigurationError(f"{self.credential_file} is not a credential file; copy it again from its source")
         return Credential(Role[match[1].upper()], bytes.fromhex(match[2]))
+
+
+class _LoadedConfig(ClusterConfig, frozen=True, kw_only=True):
+    path: Path
+
+    def get_path(self) -> Path:
+        return self.path
 
 
 _Node = TypeVar("_Node", bound=NodeConfig)
@@ -197,4 +208,6 @@ def resolve_config_path(path: str | os.PathLike[str] | None) -> Path:
 
 def load_config(path: str | os.PathLike[str] | None = None) -> ClusterConfig:
     """Read the cluster file at `path`, or at `$WEDGELINE_CLUSTER` if `path` is None."""
-    return load_toml(resolve_config_path(path), ClusterConfig, "cluster")
+    config_path = resolve_config_path(path)
+    config = load_toml(config_path, ClusterConfig, "cluster")
+    return _LoadedConfig(**msgspec.structs.asdict(config), path=config_path.absolute())

@@ -59,7 +59,7 @@ class Client:
             raise UnavailableError(
                 f"the lookup of {', '.join(hosts)} did not end within {lookup_timeout:g} s; check the name servers"
             )
-        self.registry = RegistryClient(config.registry_nodes, credential)
+        self.registry = RegistryClient(config.registry_nodes, credential, config_path=config.get_path())
         self.records = RecordClient(credential, self.registry.get_membership)
         self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
         self._archive_access = ArchiveAccess(archive_directory)

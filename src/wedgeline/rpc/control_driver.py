@@ -6,6 +6,7 @@ import secrets
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from wedgeline.config import Credential
 from wedgeline.errors import UnavailableError
@@ -14,6 +15,7 @@ from wedgeline.protocol.codec import MessageParser, encode_message
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.rpc.control_channel import Action, ControlChannel, DeliverReply, OutgoingCall, SendCall
 from wedgeline.rpc.coordinator_search import OpenConnection
+from wedgeline.rpc.endpoints import EndpointSelector
 from wedgeline.rpc.framing import READ_SIZE, abort_stream, open_stream, write_bytes
 from wedgeline.transport.connection import Endpoint
 
@@ -37,11 +39,14 @@ class ControlDriver:
         credential: Credential,
         registry_id: str | None = None,
         seen_position: Position | None = None,
+        config_path: Path | None = None,
     ) -> None:
-        self._endpoints = {endpoint.name: endpoint for endpoint in coordinators}
+        self._selector = EndpointSelector(coordinators, config_path)
         self._credential = credential
         client_id = secrets.token_hex(16)
-        self.channel = ControlChannel(list(self._endpoints), client_id, registry_id, seen_position or Position())
+        self.channel = ControlChannel(
+            list(self._selector.endpoints), client_id, registry_id, seen_position or Position()
+        )
         self._connections: dict[int, _Connection] = {}
         self._task_group: asyncio.TaskGroup | None = None  # Set while `run_forever` runs.
         self._timer: asyncio.TimerHandle | None = None
@@ -112,7 +117,9 @@ class ControlDriver:
     async def _run_connection(self, connection_id: int, node_name: str) -> None:
         connection, parser = self._connections[connection_id], MessageParser(control.answer_decoder)
         try:
-            reader, connection.writer = await open_stream(self._endpoints[node_name], self._credential)
+            endpoint = self._selector.select_endpoint(node_name)
+            reader, connection.writer = await open_stream(endpoint, self._credential)
+            self._selector.record_handshake(endpoint)
             write_bytes(connection.writer, b"".join(connection.queued_data))
             while True:
                 parser.feed_bytes(await reader.read(READ_SIZE))

@@ -7,6 +7,7 @@ import time
 import weakref
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Future
+from pathlib import Path
 from typing import TypeVar
 
 import uvloop
@@ -36,11 +37,12 @@ class RegistryClient:
         credential: Credential,
         registry_id: str | None = None,
         seen_position: Position | None = None,
+        config_path: Path | None = None,
     ) -> None:
         self.credential = credential
         self.is_closed = False
         self.unanswered_request_keys: dict[Hashable, str] = {}  # Left by a caller for the next that asks the same.
-        self._driver = ControlDriver(coordinators, credential, registry_id, seen_position)
+        self._driver = ControlDriver(coordinators, credential, registry_id, seen_position, config_path)
         self._channel = self._driver.channel
         self._membership: Membership | None = None
         self._lock = threading.RLock()  # Orders each use of `_loop` before the close.

@@ -1,0 +1,52 @@
+"""Selects the address of a registry node, whose `host` an operator can replace in the cluster file."""
+
+import contextlib
+import threading
+import time
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+
+from wedgeline.config import load_config
+from wedgeline.errors import WedgelineError
+from wedgeline.transport.connection import Endpoint
+
+RELOAD_INTERVAL = 2.0
+
+
+class EndpointSelector:
+    """After a failure, attempts alternate between the file's host and the last that worked, so a wrong file is safe."""
+
+    def __init__(self, endpoints: Sequence[Endpoint], config_path: Path | None) -> None:
+        self.endpoints = {endpoint.name: endpoint for endpoint in endpoints}
+        self._config_path = config_path
+        self._configured_endpoints: dict[str, Endpoint] = {}
+        self._attempt_counts = Counter[str]()  # Since the last handshake, by node name.
+        self._reload_thread: threading.Thread | None = None
+        self._next_reload_time = 0.0
+
+    def select_endpoint(self, node_name: str) -> Endpoint:
+        endpoint = self.endpoints[node_name]
+        self._attempt_counts[node_name] += 1
+        if self._attempt_counts[node_name] % 2:
+            return endpoint
+        self._start_reload()
+        configured_endpoint = self._configured_endpoints.get(node_name, endpoint)
+        return endpoint if configured_endpoint.host == endpoint.host else configured_endpoint
+
+    def record_handshake(self, endpoint: Endpoint) -> None:
+        self.endpoints[endpoint.name] = endpoint
+        self._attempt_counts[endpoint.name] = 0
+
+    def _start_reload(self) -> None:
+        """Read on another thread, because the file system of `_config_path` can hang."""
+        is_running = self._reload_thread is not None and self._reload_thread.is_alive()
+        if self._config_path and not is_running and time.monotonic() >= self._next_reload_time:
+            self._next_reload_time = time.monotonic() + RELOAD_INTERVAL
+            self._reload_thread = threading.Thread(target=self._reload_config, name="wedgeline-config", daemon=True)
+            with contextlib.suppress(RuntimeError):  # At the thread limit, or during the interpreter's shutdown.
+                self._reload_thread.start()
+
+    def _reload_config(self) -> None:
+        with contextlib.suppress(WedgelineError):
+            self._configured_endpoints = {node.name: node for node in load_config(self._config_path).registry_nodes}
