@@ -1,19 +1,19 @@
-# A program that reopened its standard output had a truncated result accepted
+# A program that reopens its standard output has a truncated result accepted
 
-**Found by** an independent tester (a model). A loop of `dd of=/dev/stdout` left 3 of 30 lines. In a script it did so after one transient
-failure whose traceback contained "seek".
+**Open** in part.
+
+**Found by** an independent tester (a model). A loop of `dd of=/dev/stdout` in `--command` left 3 of 30 lines. In a script it did so after
+one transient failure whose traceback contained "seek".
 
 **Cause.** Both cases [make the standard output a file](bug-unseekable-standard-output.md), which each open with `O_TRUNC` empties.
 
-**Fix.** inotify shows whether the file was opened and modified after an earlier write. The result is then discarded, and the program is
-started again with a pipe. If it fails there, the attempt fails and names `{output}`. Without inotify, or after an overflow of its queue,
-the file counts as reopened.
+**Fix.** A slot returns to the pipe if the program fails with the file too. The first case remains, and so does a transient failure that
+ends between the two starts.
 
-**Rejected.** Trying a pipe first for every wedge still truncates the wedge with the transient failure. Polling the size misses most truncations.
+**Failed attempt.** inotify showed whether the file was opened and modified after a write, and the program was then started again with a
+pipe. inotify reports neither an open's flags nor its process. A second tester got 0 of 9 correct results from programs that update a header
+or rewrite a table, which 0.2.0 ran correctly, and one `cat` of the growing file had the same effect. The change was undone. A program that
+rewrites its table and one that means to append make the same system calls, so the worker cannot choose between them.
 
-**Cost.** One more start in each slot process. inotify does not report an open's flags, so a program that both seeks and reopens its output
-to append needs `{output}`. HDF5 files are exempt, because they are commonly reopened and cannot be concatenated: a program that creates
-one twice gets the second, as with `{output}`. Older kernels report the truncation before the open. The watch measures that order, but
-was tested on one kernel only.
-
-**Tests.** `tests/unit/test_command_files.py`, from `test_reopening_the_standard_output_truncates_nothing` on.
+**Tests.** `tests/unit/test_command_files.py`: `test_seek_error_that_a_file_does_not_cure_keeps_the_pipe`,
+`test_program_reopens_its_standard_output_to_update_it`, and the expected failure `test_reopening_the_standard_output_truncates_nothing`.

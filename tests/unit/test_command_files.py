@@ -9,10 +9,10 @@ from unittest import mock
 import h5py
 import pytest
 
-from tests.unit.test_program_run import WAIT_FOR_EXIT, run_script
+from tests.unit.test_program_run import WAIT_FOR_EXIT, create_wedge, run_script
 from wedgeline.worker import slot
 from wedgeline.worker.code_files import CodeFiles
-from wedgeline.worker.command import CommandError
+from wedgeline.worker.command import CommandError, create_command_processor
 
 PYTHON = shlex.quote(sys.executable)
 FILES = {
@@ -301,31 +301,27 @@ def test_redirection_to_the_standard_output_truncates_nothing():
     assert run_script("echo first; echo last > /dev/stdout")[0] == b"first\nlast\n"
 
 
-@pytest.mark.parametrize("first_writer", ["cat", "dd status=none of=/dev/stdout"])
-@pytest.mark.parametrize("has_inotify", [True, False])
-def test_reopening_the_standard_output_truncates_nothing(first_writer, has_inotify, monkeypatch):
-    if not has_inotify:
-        monkeypatch.setattr("wedgeline.worker.truncation_watch._libc.inotify_init1", lambda flags: -1)
-    script = f"echo first | {first_writer}; echo last | dd status=none of=/dev/stdout"
-    assert run_script(script)[0] == b"first\nlast\n"
-
-
-def test_transient_seek_error_truncates_nothing():
-    Path("loop.sh").write_text("for line in first last; do echo $line | dd status=none of=/dev/stdout; done")
-    script = "if mkdir failed; then echo seek >&2; exit 1; fi; sh loop.sh"
-    assert run_script(script)[0] == b"first\nlast\n"
-
-
-def test_program_that_seeks_is_refused_only_if_it_reopens_written_output():
-    Path("write.py").write_text("with open('/dev/stdout', 'wb') as f: f.write(b'?b'); f.seek(0); f.write(b'a')\n")
-    assert run_script(f"{PYTHON} write.py")[0] == b"ab"
-    with pytest.raises(CommandError, match=r"write the result to \{output\}"):
-        run_script(f"echo first; {PYTHON} write.py")
-
-
-def test_program_reopens_hdf5_on_its_standard_output():
+def test_program_reopens_its_standard_output_to_update_it():
     Path("write.py").write_text(
-        "import h5py\nfor mode in 'wa':\n    with h5py.File('/dev/stdout', mode) as file: file[mode] = [7]\n"
+        "for mode, data in [('wb', b'?b'), ('r+b', b'a')]:\n    open('/dev/stdout', mode, 0).write(data)\n"
     )
-    with h5py.File(io.BytesIO(run_script(f"{PYTHON} write.py")[0])) as file:
-        assert set(file) == {"w", "a"}
+    assert run_script(f"{PYTHON} write.py /dev/stdout")[0] == b"ab"
+
+
+def test_seek_error_that_a_file_does_not_cure_keeps_the_pipe():
+    Path("loop.sh").write_text(
+        "test -e calibration || { echo seek >&2; exit 1; }\n"
+        "for line in first last; do echo $line | dd status=none of=/dev/stdout; done"
+    )
+    processor = create_command_processor("sh loop.sh", None, None)
+    with pytest.raises(CommandError, match="seek"):
+        processor(create_wedge())
+    Path("calibration").touch()
+    assert processor(create_wedge()) == b"first\nlast\n"
+
+
+@pytest.mark.timeout(30)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each open with O_TRUNC empties the file")
+def test_reopening_the_standard_output_truncates_nothing():
+    script = "for line in first last; do echo $line | dd status=none of=/dev/stdout; done"
+    assert run_script(script)[0] == b"first\nlast\n"

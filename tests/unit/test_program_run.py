@@ -23,9 +23,13 @@ def use_temporary_directory(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
 
 
+def create_wedge():
+    return Wedge(run_name="run", wedge_index=0, frame_numbers=[0], iter_frames=lambda: iter([Frame(0, b"frame")]))
+
+
 def run_script(script, traces_signals=True):
     processor = create_command_processor(shlex.join(["sh", "-c", script]), None, Path.cwd(), None, traces_signals)
-    wedge = Wedge(run_name="run", wedge_index=0, frame_numbers=[0], iter_frames=lambda: iter([Frame(0, b"frame")]))
+    wedge = create_wedge()
     return processor(wedge), wedge
 
 

@@ -30,7 +30,6 @@ from wedgeline.worker.program_run import (
     CommandError,
     OutputMode,
     ProgramStreams,
-    TruncatedOutputError,
     UnseekableOutputError,
     UntraceableProgramError,
     run_program,
@@ -107,21 +106,17 @@ class _Command:
     needs_stdout_file: bool
 
     def __call__(self, wedge: Wedge) -> bytes:
-        is_file_refused = False
-        while True:  # Each error is retried at most once.
+        had_stdout_file = self.needs_stdout_file
+        while True:  # Each error occurs at most once.
             try:
                 return self._run_attempt(wedge)
             except UntraceableProgramError:
                 self.is_traced = False
-            except TruncatedOutputError:
-                self.needs_stdout_file, is_file_refused = False, True
-            except UnseekableOutputError as error:
-                if is_file_refused:
-                    raise CommandError(
-                        "write the result to {output}: a file as the standard output may have been truncated by "
-                        f"another open of /dev/stdout, and with a pipe {error}"
-                    ) from None
+            except UnseekableOutputError:
                 self.needs_stdout_file = True
+            except CommandError:
+                self.needs_stdout_file = had_stdout_file  # A failure with both is no evidence against the pipe.
+                raise
 
     def _run_attempt(self, wedge: Wedge) -> bytes:
         placeholders = _list_placeholders(self.template)

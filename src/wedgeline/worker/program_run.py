@@ -7,8 +7,7 @@ Rules:
 - Files are read only after the end of both pipes, which a background process inherits unless it is a daemon. A result
   on the standard output needs only the end of that.
 - A program that needs a regular file as its standard output, as HDF5 does, gets one. That file is read like any other,
-  and only when no process of the slot has it open. Each open of /dev/stdout can truncate it, so it is refused if the
-  program has reopened it after a write, unless it is an HDF5 file, which is updated in place.
+  and only when no process of the slot has it open.
 """
 
 import contextlib
@@ -28,7 +27,6 @@ from wedgeline.protocol.limits import MAX_OBJECT_SIZE
 from wedgeline.worker.process_tree import find_process_tree
 from wedgeline.worker.shared_memory import SharedMemoryTracker, remove_shared_memory
 from wedgeline.worker.signal_tracer import SignalTracer
-from wedgeline.worker.truncation_watch import TruncationWatch
 
 TRACKING_INTERVAL = 0.1  # Seconds between two checks of the program's shared memory and of the free space.
 EXIT_POLL_INTERVAL = 0.002
@@ -36,7 +34,6 @@ OPEN_STREAM_WARNING_DELAY = 10.0
 READ_SIZE = 1 << 20
 STDERR_TAIL_SIZE = 800  # The history of a wedge keeps 1,000 characters of a failure.
 MIN_FREE_BYTES = 64 << 10
-HDF5_SIGNATURE = b"\x89HDF\r\n\x1a\n"
 STDOUT_PATH_PATTERN = re.compile(r"/dev/stdout\b|/(?:dev|proc/self)/fd/1\b")
 PIPE_ERROR_PATTERN = re.compile(rf"seek|espipe|real path|{STDOUT_PATH_PATTERN.pattern}", re.IGNORECASE)
 
@@ -51,10 +48,6 @@ class UntraceableProgramError(Exception):
 
 class UnseekableOutputError(Exception):
     """The program failed with an error that a pipe as its standard output may have caused."""
-
-
-class TruncatedOutputError(Exception):
-    """The program may have truncated the file that is its standard output, after a write to it."""
 
 
 @dataclass(frozen=True)
@@ -104,7 +97,6 @@ def run_program(arguments: list[str], directory: Path, mode: OutputMode, is_trac
     with (
         contextlib.closing(SignalTracer()) if is_traced else contextlib.nullcontext() as tracer,
         mode.stdout_path.open("ab") if mode.stdout_path else contextlib.nullcontext() as stdout_file,
-        contextlib.closing(TruncationWatch(path)) if (path := mode.stdout_path) else contextlib.nullcontext() as watch,
         subprocess.Popen(
             arguments,
             stdin=subprocess.DEVNULL,
@@ -122,7 +114,6 @@ def run_program(arguments: list[str], directory: Path, mode: OutputMode, is_trac
         finally:
             if _poll_status(process, tracer) is None:
                 os.kill(process.pid, signal.SIGKILL)
-        may_be_truncated = watch is not None and watch.may_have_lost_data()
     status, tail = process.returncode, streams.format_tail()
     if status != 0 or (tracer and (tracer.needs_privileges or tracer.interruption)):
         remove_shared_memory(directory)
@@ -132,7 +123,7 @@ def run_program(arguments: list[str], directory: Path, mode: OutputMode, is_trac
     if tracer and (tracer.needs_privileges or (status != 0 and "ptrace" in tail.lower())):
         raise UntraceableProgramError
     if status != 0 and mode.keeps_stdout and not mode.stdout_path and PIPE_ERROR_PATTERN.search(tail):
-        raise UnseekableOutputError(f"{program} exited with status {status}{tail}")
+        raise UnseekableOutputError
     if status > 0:
         raise CommandError(f"{program} exited with status {status}{tail}")
     if status < 0:
@@ -144,14 +135,7 @@ def run_program(arguments: list[str], directory: Path, mode: OutputMode, is_trac
         )
     if was_disk_full:
         raise CommandError(f"{directory} was full while {program} ran, so its result may be partial and is discarded")
-    if may_be_truncated and mode.stdout_path and not _has_hdf5_signature(mode.stdout_path):
-        raise TruncatedOutputError
     return streams
-
-
-def _has_hdf5_signature(path: Path) -> bool:
-    with path.open("rb") as file:
-        return file.read(len(HDF5_SIGNATURE)) == HDF5_SIGNATURE
 
 
 def _wait_for_end(
