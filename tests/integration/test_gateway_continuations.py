@@ -112,6 +112,28 @@ def test_last_images_do_not_join_the_next_series_with_equal_ids(start_gateway, d
     assert next_run.attachments[START_ATTACHMENT] == second.encode_start()
 
 
+@pytest.mark.parametrize("has_deleted_part", [False, True])
+def test_late_run_of_a_series_does_not_hide_the_next_series(start_gateway, detector, client, has_deleted_part):
+    first = create_series(20)
+    second = create_series(20, series_unique_id=first.series_unique_id, seed=2)
+    gateway = start_gateway()
+    if has_deleted_part:
+        detector.send_messages(first.encode_start(), *map(first.encode_image, range(10)))
+        first_part = wait_for_saved_frames(gateway, client, 10)
+    gateway.stop()
+    gateway = start_gateway("--reorder-timeout", "50s", prefix=gateway.prefix)
+    detector.send_messages(*map(first.encode_image, range(10, 20)), first.encode_end(), second.encode_start())
+    gateway.wait_for_events("run_created")
+    gateway.stop()  # Images 10-19 get their run after that of `second`.
+    if has_deleted_part:
+        first_part.delete(force=True)
+    gateway = start_gateway(prefix=gateway.prefix)
+    detector.send_messages(*map(second.encode_image, range(20)), second.encode_end())
+    next_run = client.get_run(gateway.wait_for_events("run_finished")[0]["run"])
+    assert_images(next_run, second, range(20))
+    assert next_run.attachments.get(START_ATTACHMENT) == second.encode_start()
+
+
 def test_late_end_message_does_not_finish_the_next_series(start_gateway, detector, client):
     first = create_series(10)
     second = create_series(20, series_unique_id=first.series_unique_id, seed=2)

@@ -73,17 +73,13 @@ def find_earlier_runs(
     runs = [run for run in runs if "part" in run.metadata and run.metadata.get("chain_id") not in later_chain_ids]
     # Every detector counts `series_id` from 1, so only a unique id identifies a series on another endpoint.
     runs = [run for run in runs if shares_endpoint(run, settings)] or (runs if key.series_unique_id else [])
-    chains: dict[object, list[Run]] = {}
-    for run in runs:
-        chains.setdefault(run.metadata.get("chain_id"), []).append(run)
-    # By their oldest run, in descending order: a continuation can be newer than the run of the next series.
-    chains = dict(reversed(chains.items()))
-    if len(open_chains := _list_open_chains(list(chains.values())[: len(set(settings.endpoints))])) > 1:
+    chains = _group_chains(runs)
+    if len(open_chains := _list_open_chains(chains[: len(set(settings.endpoints))])) > 1:
         images = list_images()
         matches = [chain for chain in open_chains if images and _continues_chain(chain, images)]
         return matches[0] if len(matches) == 1 else []
     candidates: list[list[Run]] = []  # Oldest first.
-    for chain in chains.values():
+    for chain in chains:
         if candidates and _get_image_extent(chain) < max(map(_get_image_extent, candidates)):
             break
         candidates.insert(0, chain)
@@ -91,6 +87,18 @@ def find_earlier_runs(
             break
     images = list_images() if candidates else []
     return next((chain for chain in candidates if not images or _continues_chain(chain, images)), [])
+
+
+def _group_chains(runs: list[Run]) -> list[list[Run]]:
+    """Return the chains, latest series first. A run can be newer than those of the series in its `later_chain_ids`."""
+    chains: dict[object, list[Run]] = {}
+    for run in runs:
+        chains.setdefault(run.metadata.get("chain_id"), []).append(run)
+    chain_ids: list[object] = []
+    for chain_id, chain in chains.items():
+        later_ids = [other for other in chain[0].metadata.get("later_chain_ids", ()) if other in chain_ids]
+        chain_ids.insert(min(map(chain_ids.index, later_ids), default=len(chain_ids)), chain_id)
+    return [chains[chain_id] for chain_id in reversed(chain_ids)]
 
 
 def _continues_chain(chain: list[Run], images: list[Image]) -> bool:

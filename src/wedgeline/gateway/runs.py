@@ -300,6 +300,8 @@ class SeriesRuns:
             attachments[START_ATTACHMENT] = series.start_payload
         processor = None if is_store_only(metadata) else processor
         metadata |= {"part": part_number, "first_image_id": first_image_id}
+        if series.later_chain_ids:
+            metadata["later_chain_ids"] = sorted(series.later_chain_ids)
         armed_count = metadata["number_of_images"]
         is_count_valid = armed_count is not None and 0 <= armed_count <= MAX_FRAME_COUNT
         expected_count = max(armed_count - first_image_id, 0) if is_count_valid else None
