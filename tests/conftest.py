@@ -1,10 +1,12 @@
 """Local clusters for tests. Each is stopped and its data deleted afterwards; its logs stay in pytest's directory."""
 
 import contextlib
+import faulthandler
 import os
 import shutil
 
 import pytest
+from _pytest.faulthandler import fault_handler_stderr_fd_key
 
 from wedgeline import connect
 from wedgeline.cluster.local import LocalCluster
@@ -16,6 +18,13 @@ SMALL_RECEIVER_SETTINGS = {"buffer_pool": "64MiB", "result_reserve": "16MiB"}
 # The tests start thousands of interpreters. Each would compile its imports, and spin a BLAS thread on each core.
 os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 os.environ["OPENBLAS_THREAD_TIMEOUT"] = "4"
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_teardown(item):
+    """Restart the watchdog, because pytest cancels it and the timeout when a test fails."""
+    timeout = float(item.config.getini("faulthandler_timeout"))
+    faulthandler.dump_traceback_later(timeout, file=item.config.stash[fault_handler_stderr_fd_key])
 
 
 @contextlib.contextmanager
