@@ -52,7 +52,7 @@ class RegistryLink:
         self._info = ReceiverInfo(config.name, config.host, config.port, config.domain)
         self._boot_id = BOOT_ID_PATH.read_text().strip()
         self._registry = RegistryClient(
-            cluster.registry_nodes, context.credential, store.registry_id, store.seen_position
+            cluster.registry_nodes, context.credential, store.registry_id, store.seen_position, cluster.get_path()
         )
         self._sync_requested = threading.Event()
         self._tasks = TaskTracker(context.inventory)
