@@ -10,8 +10,8 @@ were open, and an exception left the `with` block of one. Its unsent frames were
 without it while a finish is stored gets `may_have_successor` in its record. Neither that finish nor a repeated one, which each other
 partition may call, excludes its unsent frames.
 
-**Cost and limit.** Those gaps wait for a retry, `exclude_gaps` or `finish(stopped_early=True)`. If the sender fails before the first
-`finish`, that call still excludes them, as documented. So does a stored finish with `stopped_early`.
+**Cost and limit.** Those gaps wait for a retry, `exclude_gaps` or `finish(stopped_early=True)`. A stored finish with `stopped_early` excludes them.
+For a failure without a stored finish, see [bug-later-finish-ignores-failed-partition.md](bug-later-finish-ignores-failed-partition.md).
 
 **Tests.** `test_partition_sender_that_exits_by_an_exception_after_the_finish_excludes_no_frame` and
 `test_stored_finish_excludes_no_frame_of_a_failed_partition`.

@@ -200,3 +200,54 @@ def test_partition_sender_that_closes_after_the_finish_excludes_its_unsent_frame
         sender.send_frame(0, b"frame").result()
         run.finish(4)
     assert client.claim_wedge(name, timeout=60).excluded_frames == [2]
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("has_retry", [True, False])
+def test_stored_finish_derives_no_frame_count_from_a_failed_partition(client, name, has_retry):
+    run = client.create_run(name, None, wedge_size=4)
+    send_frames(run, range(4), partition=wedgeline.Partition(0, 2, 4))
+    with pytest.raises(FileNotFoundError), run.open_sender(partition=wedgeline.Partition(1, 2, 4)) as sender:
+        sender.send_frame(4, b"frame").result()
+        run.finish()
+        raise FileNotFoundError
+    run.finish()
+    assert not run.get_status().is_finished
+    if has_retry:
+        send_frames(run, range(5, 8), partition=wedgeline.Partition(1, 2, 4))
+    else:
+        run.finish(stopped_early=True)
+    wait_until(lambda: run.get_status().is_finished)
+    assert run.get_status().frame_count == (8 if has_retry else 5)
+
+
+def fail_partition(run, partition, frame_number):
+    with pytest.raises(FileNotFoundError), run.open_sender(partition=partition) as sender:
+        sender.send_frame(frame_number, b"frame")
+        raise FileNotFoundError
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("is_finished_first", [True, False])
+def test_later_finish_excludes_no_frame_of_a_failed_partition(client, name, is_finished_first):
+    run = client.create_run(name, name, wedge_size=6, on_gap="exclude")
+    send_frames(run, [0, 3], partition=wedgeline.Partition(0, 3))
+    if is_finished_first:
+        run.finish(6)
+    fail_partition(run, wedgeline.Partition(1, 3), 1)
+    send_frames(run, [2], partition=wedgeline.Partition(2, 3))
+    run.finish(6)
+    send_frames(run, [4], partition=wedgeline.Partition(1, 3))
+    assert client.claim_wedge(name, timeout=60).excluded_frames == [5]
+
+
+@pytest.mark.timeout(300)
+def test_later_finish_derives_no_frame_count_from_a_failed_partition(client, name):
+    run = client.create_run(name, None, wedge_size=4)
+    fail_partition(run, wedgeline.Partition(1, 2, 4), 4)
+    send_frames(run, range(4), partition=wedgeline.Partition(0, 2, 4))
+    run.finish()
+    assert not run.get_status().is_finished
+    send_frames(run, range(5, 8), partition=wedgeline.Partition(1, 2, 4))
+    wait_until(lambda: run.get_status().is_finished)
+    assert run.get_status().frame_count == 8

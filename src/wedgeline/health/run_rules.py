@@ -290,7 +290,8 @@ def check_sender(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         yield _create_blocker(Health.WARNING, "Sender lost", detail, needs_action=True)
     elif run.is_finish_pending and not run.sender_count and run.seconds_since_frame >= NO_FRAMES_SECONDS:
         detail = (
-            f"the finish waits for a partition whose sender has not started, with {_format_saved_frames(run)} saved; "
+            "the finish waits for a partition whose sender has not started or has failed, "
+            f"with {_format_saved_frames(run)} saved; "
             f"start that sender, or use `{_format_finish_command(run)}`"
         )
         yield _create_blocker(Health.WARNING, "Partition missing", detail, needs_action=True)

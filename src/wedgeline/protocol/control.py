@@ -617,6 +617,7 @@ class ReportFrames(Message, frozen=True):
     frame_extent: Count = 0  # One more than the highest frame number that the sender has accepted, buffered or not.
     retried_frames: bytes | None = None  # Roaring bitmap that covers the reported gaps which are in the buffer again.
     has_sent_all: bool = False  # With `is_final`: its sender has closed, and expects no successor.
+    has_caller_failed: bool = False  # With `is_final`: an exception has left the sender's `with` block.
 
 
 class CloseSender(Message, frozen=True):
@@ -634,6 +635,7 @@ class CloseSender(Message, frozen=True):
     unreported_frames: bytes | None = None
     unreported_table: bytes = b""
     has_sent_all: bool = False
+    has_caller_failed: bool = False
 
 
 class ReportReceipt(Message, frozen=True):

@@ -152,6 +152,7 @@ class FrameSetRecord(Record):
     is_frame_count_uncertain: bool = False  # Acknowledged frames past it may have been lost before their report.
     abandoned_epoch: int = 0  # The recovery epoch whose forgotten frames a forced finish has stopped waiting for.
     lost_session_ids: list[int] = []  # Their senders' buffers were unknown when `frame_count` was fixed.
+    confirmed_epoch: int = 0  # The recovery epoch in which a caller last confirmed a fixed or pending frame count.
 
 
 class ArchiveRecord(Record):
@@ -310,7 +311,8 @@ class SessionRecord(Record):
     is_presumed_dead: bool = False  # `sender_state` became UNKNOWN by a timeout, without a close of its connection.
     is_exclusion_pending: bool = False  # Its sender closed after the finish, and its unsent frames await exclusion.
     may_end_when_idle: bool = False  # It was reopened after the finish, so a final report alone is not a close.
-    may_have_successor: bool = False  # Its sender closed without `has_sent_all` while a finish was pending.
+    may_have_successor: bool = False  # Its partition failed, or it closed without `has_sent_all` in a pending finish.
+    is_failed_partition: bool = False  # It has a partition, and its sender closed with `has_caller_failed`.
 
 
 class RunRecord(Record):

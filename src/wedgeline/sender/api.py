@@ -113,6 +113,7 @@ class Sender:
         if hasattr(self._thread_state, "has_closed"):  # This thread already has the outcome.
             return
         self._driver.core.may_have_successor |= exception is not None  # A retry may send the remaining frames.
+        self._driver.core.has_caller_failed |= exception is not None
         try:
             self._close(interrupt_count=int(isinstance(exception, KeyboardInterrupt)))
         except WedgelineError as error:

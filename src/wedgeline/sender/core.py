@@ -112,6 +112,7 @@ class SenderCore:
         self.delays = DelayTracker()
         # Another sender may follow, so a close excludes no unsent frames. One of a finished run only fills gaps.
         self.may_have_successor = opened.frame_count is not None
+        self.has_caller_failed = False  # An exception has left the sender's `with` block.
         self._now = now
         self._actions: list[events.Action] = []
         self._next_batch_id = settings.first_batch_id
@@ -512,7 +513,7 @@ class SenderCore:
             )
         elif self._is_closing and self._is_close_unreported:
             self._change_state(State.ENDING)
-            self._call_registry(replace(self._create_close_request(), has_sent_all=not self.may_have_successor))
+            self._call_registry(self._create_close_request())
         elif self._is_closing:
             self._change_state(State.CLOSED)
 
@@ -520,7 +521,10 @@ class SenderCore:
         return f"{self._settings.request_key}-{self.session_id}"
 
     def _create_close_request(self) -> control.CloseSender:
-        return self.ledger.create_close_request(self._run.frame_set_id, self.session_id, self._get_next_request_key())
+        request_key = self._get_next_request_key()
+        request = self.ledger.create_close_request(self._run.frame_set_id, self.session_id, request_key)
+        has_sent_all = self._is_closing and not self.may_have_successor
+        return replace(request, has_sent_all=has_sent_all, has_caller_failed=self.has_caller_failed)
 
     def _advance_open_session(self) -> None:
         ledger, idle_seconds = self.ledger, self._now - self._report_time
@@ -554,9 +558,10 @@ class SenderCore:
             self._report_time = self._now
             self._is_report_urgent = False
             report = ledger.create_report(self.session_id, self.stripe_size, is_final, self._pending_numbers)
-            self._call_registry(
-                replace(report, has_sent_all=not self.may_have_successor) if is_final and self._is_closing else report
-            )
+            if is_final and self._is_closing:
+                has_sent_all = not self.may_have_successor
+                report = replace(report, has_sent_all=has_sent_all, has_caller_failed=self.has_caller_failed)
+            self._call_registry(report)
 
     def _handle_answer(self, reply: control.Reply) -> None:
         if self.state is State.CLOSED:

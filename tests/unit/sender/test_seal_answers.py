@@ -1,5 +1,6 @@
 """The registry awaits a sender whose session it has sealed, so that sender always answers."""
 
+import pytest
 from pyroaring import BitMap
 
 from tests.unit.sender.test_core import RECEIPT, SEALED, Harness, describe_session
@@ -78,3 +79,13 @@ def test_report_names_the_gaps_that_are_buffered_again():
     harness.send_frame(5)
     harness.advance_time(1)
     assert list(decode_bitmap(harness.requests[0].retried_frames)) == [4]
+
+
+@pytest.mark.parametrize("is_closing", [True, False])
+def test_abort_reports_has_sent_all_only_during_a_close(is_closing):
+    harness = Harness()
+    harness.send_frame(0)
+    if is_closing:
+        harness.handle_event(events.FlushRequested(None, is_final=True))
+    harness.handle_event(events.Aborted(errors.UnavailableError("closed")))
+    assert harness.requests[-1].has_sent_all == is_closing

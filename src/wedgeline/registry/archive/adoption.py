@@ -157,6 +157,8 @@ class Adopter:
         directory = copies.find_directory(run.info, archive.archive_id) if archive else None
         if not self.predates_recovery(generation) or (directory and generation <= directory.generation):
             return
+        if generation >> ID_COUNTER_BITS < record.confirmed_epoch:
+            return
         record.is_frame_count_uncertain = True
         if record.pending_finish:
             record.pending_finish = replace(record.pending_finish, may_lack_last_frames=True)

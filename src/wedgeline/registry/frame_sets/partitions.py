@@ -73,11 +73,17 @@ def select_closed_partitions(
     return bitmaps.select_partitions(numbers, (record.partition for record in records if is_sender_closed(record)))
 
 
-def has_unclosed_partition(frame_set: FrameSet) -> bool:
-    """Whether the latest senders were partitioned, and some frame number has no sender among them that closed."""
-    periods = [record.partition.count * record.partition.block_size for record in list_latest_sessions(frame_set)]
+def has_unclosed_partition(frame_set: FrameSet, awaits_retries: bool = False) -> bool:
+    """Whether the latest senders were partitioned, and some frame number has no sender among them that closed.
+
+    With `awaits_retries`, a session with `is_failed_partition` does not count as closed.
+    """
+    records = list_latest_sessions(frame_set)
+    periods = [record.partition.count * record.partition.block_size for record in records]
     numbers = bitmaps.create_range(0, min(math.lcm(*periods), MAX_FRAME_COUNT))
-    return is_partitioned(frame_set) and select_closed_partitions(frame_set, numbers) != numbers
+    records = [record for record in records if not (awaits_retries and record.is_failed_partition)]
+    closed_partitions = (record.partition for record in records if is_sender_closed(record))
+    return is_partitioned(frame_set) and bitmaps.select_partitions(numbers, closed_partitions) != numbers
 
 
 def find_buffered_frames(frame_set: FrameSet, first_frame: int) -> BitMap:

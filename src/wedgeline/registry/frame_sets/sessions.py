@@ -312,7 +312,7 @@ class Sessions:
         failures = self._normalize_failures(request.failures, records[0].partition) if records else []
         for record in records:
             if record.sender_state != SenderState.CLOSED:
-                self._record_possible_successor(record, request.has_sent_all)
+                self._record_possible_successor(record, request)
                 self._seal_for_sender(record.session_id, request)
                 if failures and not self._is_superseded(frame_set, record.session_id, record.partition):
                     self._state.save_frames(frame_set, record.session_id, parse_rows(b""), failures)
@@ -322,11 +322,14 @@ class Sessions:
             self._state.batches.put_record(frame_set.record)
         return frame_set
 
-    def _record_possible_successor(self, record: SessionRecord, has_sent_all: bool) -> None:
+    def _record_possible_successor(
+        self, record: SessionRecord, request: control.CloseSender | control.ReportFrames
+    ) -> None:
         """Call before the close of the sender of `record` is stored."""
         is_finish_pending = self._state.frame_sets[record.frame_set_id].record.pending_finish is not None
-        if is_finish_pending and not is_sender_closed(record):
-            record.may_have_successor = not has_sent_all
+        if not is_sender_closed(record):
+            record.is_failed_partition = request.has_caller_failed and record.partition.count > 1
+            record.may_have_successor = record.is_failed_partition or (is_finish_pending and not request.has_sent_all)
 
     def is_silent(self, record: SessionRecord) -> bool:
         """Whether the sender of `record` has made no request for `SENDER_SILENCE_TIMEOUT`."""
@@ -380,7 +383,7 @@ class Sessions:
         session.contact_time = self._state.clock.service
         session.is_disconnected, session.restart_count = False, 0
         if request.is_final:
-            self._record_possible_successor(record, request.has_sent_all)
+            self._record_possible_successor(record, request)
         self._update_sender(record, SenderState.IDLE if request.is_final else SenderState.ACTIVE, request.frame_extent)
         # A repeated report has the position of the original, and shows nothing about the time since.
         if is_new := request.receipt_position > session.receipt_position and is_whole_report(request):

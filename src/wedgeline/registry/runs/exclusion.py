@@ -14,7 +14,8 @@ Rules:
 - With `on_gap="exclude"`, a gap is excluded when its sender reports it, or once the run is finished and that sender
   has closed. A gap that a crashed sender leaves is excluded only on request, or by a finish with `stopped_early`.
   So is a gap of a sender from before a recovery, which may have forgotten its crash, or that of a later sender,
-  and a gap of a sender that closes without `has_sent_all` while a finish is pending, because a retry may follow.
+  and a gap of a sender that closes without `has_sent_all` while a finish is pending, or of a partition that closes
+  with `has_caller_failed`, because a retry may follow.
 """
 
 from pyroaring import BitMap

@@ -11,8 +11,8 @@ Rules:
 - No timeout ends a wait for frames that may exist. `force` does, and the count then covers those that are known.
 - A finish never interrupts the sender of a partition, because each sender may request it when its own share is done.
   The request is stored, and takes effect when the last of them has closed. If the frame count has to be derived, it
-  also waits for partitions whose sender has not started, or has stopped without closing. A stored frame count grows
-  to cover the frames that senders have accepted since.
+  also waits for partitions whose sender has not started, has failed, or has stopped without closing. A stored frame
+  count grows to cover the frames that senders have accepted since.
 - A recovery that knows no archive forgets a stored request, as it forgets later ones: one may hold higher frames.
 - A derived frame count covers the expected frames, unless the caller states that the acquisition stopped early.
 - A derived frame count is *uncertain* if a sender died while two failure domains may have lost its unreported frames,
@@ -52,7 +52,7 @@ def awaits_partitions(frame_set: FrameSet, finish: PendingFinish) -> bool:
     if any(record.partition.count > 1 for record in live_sessions):
         return True
     is_derived = finish.frame_count is None and not finish.stopped_early
-    return is_derived and partitions.has_unclosed_partition(frame_set)
+    return is_derived and partitions.has_unclosed_partition(frame_set, awaits_retries=True)
 
 
 def get_sender_extent(sessions: Iterable[SessionRecord]) -> int:
@@ -73,6 +73,7 @@ class Finisher:
         frame_set, record = run.frame_set, run.frame_set.record
         if record.frame_count is not None:
             self._validate_same_count(run, request, record.frame_count)
+            self._record_confirmation(frame_set, request)
             if record.expects_partitions or record.is_frame_count_uncertain:
                 record.expects_partitions &= not self._abandons_partitions(call, frame_set, request)
                 record.is_frame_count_uncertain &= request.frame_count is None or request.may_lack_last_frames
@@ -96,6 +97,7 @@ class Finisher:
         if awaits_partitions(frame_set, finish):
             record.pending_finish = finish
             record.finish_reason = reason
+            self._record_confirmation(frame_set, request)
             self._state.batches.put_record(record)
             self._examined_versions[frame_set.frame_set_id] = -1
         elif request_reports(call, frame_set, self._list_blocking_sessions(frame_set, finish)):
@@ -113,6 +115,13 @@ class Finisher:
             late_sessions = request_reports(call, frame_set, frame_set.awaited_sessions.values())
             self._fix_frame_count(frame_set, finish, reason, is_abandoning, late_sessions)
         return self._await_abandonment(frame_set, request)
+
+    def _record_confirmation(self, frame_set: FrameSet, request: control.FinishRun) -> None:
+        """A given frame count overrides the uncertainty in a master file that is adopted later."""
+        record, epoch = frame_set.record, self._state.head.recovery_epoch
+        if request.frame_count is not None and not request.may_lack_last_frames and record.confirmed_epoch < epoch:
+            record.confirmed_epoch = epoch
+            self._state.batches.put_record(record)
 
     def _list_blocking_sessions(self, frame_set: FrameSet, finish: PendingFinish) -> list[SessionRecord]:
         """Return the awaited sessions whose senders must report before `finish` takes effect."""

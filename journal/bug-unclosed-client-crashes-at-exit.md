@@ -1,0 +1,13 @@
+# A program that does not close its client can crash at exit (open)
+
+**Found by** an independent tester (a model). 2 of 542 such programs died of SIGSEGV after all their frames were saved, and 0 of 549
+that closed the client.
+
+**Cause.** The daemon thread of `RegistryClient` runs uvloop, which calls `PyGILState_Ensure` after the interpreter's finalization.
+
+**Failed attempt.** `atexit.register(self.close)` stops the thread. But an exit handler that the program registered earlier runs later,
+and its calls then fail with "the client is closed". `test_exit_handler_can_use_the_client` shows that.
+
+**Not tried.** The event loop of asyncio on that thread. It would change the latency of every report and lease renewal.
+
+**Test.** `test_no_uvloop_thread_runs_during_finalization`, expected to fail. It checks the cause, because the crash is rare.
