@@ -8,13 +8,13 @@ between the repeat and the drop.
 although the sender had reported the frame again.
 
 **Fix.** The 10 s count from the receiver's next sync with the registry. A report of a released frame cancels its pending drop on each
-receiver that is down.
+receiver that is down. Both receivers can be back before that report, so a new inventory stream also cancels a receiver's pending drops if
+another failure domain is absent or lists the frame. Those copies then count as repeats, as after a takeover.
 
-**Cost.** A late report that is no repeat can restore a released frame from such a receiver, and the frame is then archived whole.
+**Cost.** A stale copy can be restored, and its frame archived whole, after a late report or if two failure domains missed its release.
 
-**Still open.** The repeat is erased if both receivers restart between it and the drop, and are back before the sender's report arrives.
-That needs a record of the repeat on disk, which changes the format and was not attempted. Cancelling every pending drop at a restart
-would restore each frame that was released while one receiver was down.
+**Rejected.** A record of the repeat on disk changes the format. Cancelling every pending drop at a restart would restore each frame
+that was released while one receiver was down.
 
-**Tests.** `test_protection_of_a_repeat_counts_from_the_next_sync` in `tests/unit/storage/test_drops.py`, and
-`tests/unit/registry/test_delayed_drops.py`, whose second case is expected to fail.
+**Tests.** `test_protection_of_a_repeat_counts_from_the_next_sync`, `test_restarted_holders_keep_a_repeat_that_preceded_its_drop` and
+`tests/unit/registry/test_delayed_drops.py`.

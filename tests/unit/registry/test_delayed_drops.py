@@ -6,10 +6,8 @@ from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archiving import commit_hits, list_held_frames
 from tests.unit.registry.test_retention import overfill_receivers
 
-UNREPORTED_MARKS = [pytest.mark.timeout(60), pytest.mark.xfail(strict=True, reason="receivers persist no repeat")]
 
-
-@pytest.mark.parametrize("is_reported_before_restart", [True, pytest.param(False, marks=UNREPORTED_MARKS)])
+@pytest.mark.parametrize("is_reported_before_restart", [True, False])
 def test_repeat_before_its_drop_survives_a_restart_of_both_holders(harness, admin, run, is_reported_before_restart):
     session_id = admin.open_session(run)
     harness.store_frames(run, session_id, range(10))

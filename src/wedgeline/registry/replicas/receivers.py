@@ -132,6 +132,7 @@ class Receivers:
             receiver.next_sequence = 0
             receiver.staged_inventory = {}
             self._apply_hung_records(receiver, None)
+            self._keep_possible_repeats(receiver)
         is_in_stream = request.stream_key == receiver.stream_key and request.sequence <= receiver.next_sequence
         is_next = is_in_stream and request.sequence == receiver.next_sequence
         if is_next:
@@ -145,6 +146,20 @@ class Receivers:
                 self._restore_undropped_copies(receiver)
                 self._mark_up(receiver)
         return is_in_stream, is_next
+
+    def _keep_possible_repeats(self, receiver: Receiver) -> None:
+        """Cancel the pending drops of released frames that `receiver` may have acknowledged again since their release.
+
+        Its own protection of a repeat expires, and a restart clears it. An acknowledgment needs a second failure
+        domain, so a copy is known to be stale only if every other domain is present, and lists none.
+        """
+        domain, locations = receiver.info.failure_domain, self._locations
+        if any(other.info.failure_domain != domain for other in locations.list_absent_receivers()):
+            receiver.released_copies = {}
+        for other in locations.receivers.values():
+            if other.is_readable and other.info.failure_domain != domain:
+                for series, frames in list(receiver.released_copies.items()):
+                    bitmaps.remove_numbers(receiver.released_copies, series, other.select_stored(series, frames))
 
     def _refuse_second_process(self, call: PendingCall, request: control.SyncReceiver) -> None:
         """Each would replace the other's inventory and disks. On the same disks, a lock lets only one run."""
