@@ -118,11 +118,11 @@ class StateMachine:
         destinations = Destinations(state)
         discards = DiscardPolicy(state)
         guard = LastCopyGuard(state, self._sealer, discards)
-        retention = Retention(state, guard, discards, run_requests, self.excluder, scheduler)
+        retention = Retention(state, guard, discards, run_requests, self.excluder, scheduler, self._sealer)
         self._archive = archive = ArchiveScheduler(state, destinations, retention)
         self._observer = Observer(state, store_status, scheduler, sessions, self._sealer, archive)
         reporter = RunReporter(state, self._observer, scheduler, sessions)
-        queries = RunQueries(state, sessions, reporter)
+        queries = RunQueries(state, sessions, reporter, self._sealer)
         deleter = Deleter(state, sessions, scheduler, guard, discards)
         self.overview = overview = Overview(state, store_status, reporter, self._observer, self.reconciler)
         self._timer_failures = store_status.timer_failures

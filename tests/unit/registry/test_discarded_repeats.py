@@ -2,11 +2,13 @@
 
 import pytest
 
+from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archiving import commit_hits
-from tests.unit.registry.test_retention import release_frames
+from tests.unit.registry.test_retention import overfill_receivers, release_frames
+from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
-from wedgeline.protocol.records import decode_bitmap
+from wedgeline.protocol.records import Series, decode_bitmap
 
 
 @pytest.mark.parametrize("is_sender_paused", [False, True])
@@ -31,3 +33,86 @@ def test_unreported_repeat_does_not_count_as_discarded(harness, admin, run, oper
     else:
         frames = decode_bitmap(outcome.get_reply().archived.discarded_frames)
     assert list(frames) == [0, 1, 2, 4, 5, 6, 8, 9]
+
+
+def send_request(admin, run, operation):
+    if operation == "read":
+        return admin.send(control.GetFrameTable(run.run_id, 0, 10))
+    run_id = admin.call(control.ReserveRun("second", 0)).run_id
+    return admin.send(control.CreateRun(run_id, "second", "processor", 10, b"{}", {}, None, run.run_id))
+
+
+def wait_for_omitted_frames(harness, admin, outcome):
+    harness.wait_until(lambda: outcome.reply is not None, 30)
+    if isinstance(reply := outcome.get_reply(), control.FrameTable):
+        return list(decode_bitmap(reply.archived.discarded_frames)) if reply.archived else []
+    return list(get_gap_frames(admin.get_status(reply).excluded_frames))
+
+
+@pytest.mark.parametrize("restart_interval", [0, 20])
+@pytest.mark.parametrize("sender_action", ["close", "exit"])
+def test_restarted_holders_keep_a_repeat_that_preceded_its_drop(harness, admin, run, sender_action, restart_interval):
+    sender = harness.create_client()
+    session_id = sender.open_session(run)
+    harness.store_frames(run, session_id, range(10))
+    sender.report_frames(session_id, range(10))
+    commit_hits(admin, [7])
+    overfill_receivers(harness)
+    archiver = ModelArchiver(harness, keeps_only_hits=True)
+    archiver.client.call(archiver.write_files(archiver.claim_wedge()))
+    harness.store_frames(run, session_id, [3])
+    for receiver in harness.receivers[:2]:
+        receiver.stop()
+    harness.receivers[1].accepts_repair = False
+    harness.receivers[0].start()
+    harness.advance_time(1)
+    if sender_action == "close":
+        sender.report_frames(session_id, [3], is_final=True)
+    sender.disconnect()
+    harness.advance_time(restart_interval)
+    harness.receivers[1].start()
+    assert 3 not in wait_for_omitted_frames(harness, admin, send_request(admin, run, "read"))
+    assert harness.list_holders(Series(run.frame_set_id, session_id), 3)[:2] == [0, 1]
+
+
+@pytest.mark.parametrize("operation", ["read", "reprocess"])
+@pytest.mark.parametrize("sender_action", ["close", "exit"])
+@pytest.mark.parametrize("running_count", [0, 1])
+def test_repeat_on_absent_receivers_does_not_count_as_discarded(
+    harness, admin, run, operation, sender_action, running_count
+):
+    admin.save_frames(run, range(10))
+    commit_hits(admin, [7])
+    release_frames(harness, keeps_only_hits=True)
+    sender = harness.create_client()
+    session_id = sender.open_session(run)
+    harness.store_frames(run, session_id, [3])
+    absent_receivers = harness.receivers[running_count:2]
+    harness.receivers[2].accepts_repair = False
+    for receiver in absent_receivers:
+        receiver.stop()
+    if sender_action == "close":
+        sender.report_frames(session_id, [3], is_final=True)
+    sender.disconnect()
+    outcome = send_request(admin, run, operation)
+    harness.advance_time(25)
+    for receiver in absent_receivers:
+        receiver.start()
+    if (sender_action, running_count) == ("exit", 0):
+        with pytest.raises(UnavailableError, match=r"may have sent discarded frames .* receiver-0, receiver-1"):
+            outcome.get_reply()
+        harness.wait_until(lambda: all(receiver.client.node for receiver in absent_receivers))
+        outcome = send_request(admin, run, operation)
+    assert wait_for_omitted_frames(harness, admin, outcome) == [0, 1, 2, 4, 5, 6, 8, 9]
+
+
+def test_reprocess_does_not_inherit_the_exclusion_of_an_unreported_frame(harness, admin, run):
+    admin.save_frames(run, range(7))
+    admin.finish_run(run, 10)
+    admin.wait_for_reply(control.ExcludeFrames(run.run_id, frames=None, reason="detector fault"))
+    sender = harness.create_client()
+    session_id = sender.open_session(run)
+    harness.store_frames(run, session_id, [8])
+    outcome = send_request(admin, run, "reprocess")
+    sender.confirm_reports(session_id, numbers=[8])
+    assert wait_for_omitted_frames(harness, admin, outcome) == [7, 9]

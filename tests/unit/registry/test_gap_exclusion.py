@@ -159,7 +159,10 @@ def test_reprocessed_run_inherits_the_exclusions_of_missing_frames(harness, admi
 def test_reprocessed_run_inherits_the_gap_policy(admin, excluding_run):
     session_id = send_frames(admin, excluding_run, set(range(20)) - {5, 15}, is_final=False)
     report_gaps(admin, session_id, [5])
-    second_run = admin.create_run("second", source=excluding_run)
+    run_id = admin.call(control.ReserveRun("second", 0)).run_id
+    outcome = admin.send(control.CreateRun(run_id, "second", "processor", 10, b"{}", {}, None, excluding_run.run_id))
+    admin.confirm_reports(session_id)
+    second_run = outcome.get_reply()
     report_gaps(admin, session_id, [15])
     assert (second_run.on_gap, list_excluded_frames(admin, second_run)) == ("exclude", [5, 15])
 

@@ -25,21 +25,23 @@ from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
-from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, RecordTable, Series, count_overlaps
+from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, RecordTable, Series, count_overlaps, format_numbers
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.forgotten import ForgottenRuns
+from wedgeline.registry.frame_sets.report_barrier import request_frame_reports
 from wedgeline.registry.frame_sets.sessions import ActiveSession, Sessions
 from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
 from wedgeline.registry.model.inventory import Receiver, find_copies, find_readable_copies
 from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.replica_policy import Inventory
-from wedgeline.registry.parking import TopicKind
+from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
 LAST_DOMAIN_TIMEOUT = 2.0  # How long sealing waits for a last failure domain that seems to be up.
 SECOND_COPY_TIMEOUT = 10.0  # How long it waits for second copies of frames that cannot have been acknowledged.
 REPEAT_COPY_TIMEOUT = 30.0  # How long the restoration of an archived frame waits for its second copy.
+BLOCKED_SEAL_TIMEOUT = 10.0  # After this long, a seal that awaits two failure domains fails calls on discarded frames.
 MAX_DESCRIBED_SERIES_COUNT = 256  # In one directive. The reply is adopted in one step.
 COMPARISON_INTERVAL = 30.0  # A conflicting frame is compared again, because its saved row may have been unreadable.
 
@@ -156,6 +158,40 @@ class Sealer:
             for series in self._sessions.adoption_series | self._restorable_frames
             if series.collection_id == frame_set.frame_set_id
         )
+
+    def find_unrestored_repeats(self, frame_set: FrameSet) -> BitMap:
+        """Return the discarded and released frames that may have been acknowledged again, and that no report saves."""
+        copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
+        frames = copies.discarded.numbers & copies.released.numbers
+        if not frames:
+            return frames
+        repeats = bitmaps.compute_union(
+            receiver.select_repeats(series, frames) - self._conflicting_frames.get(series, BitMap())
+            for session_id in frame_set.sessions
+            if (series := Series(frame_set.frame_set_id, session_id)) not in self._state.locations.reported_series
+            for receiver in self._list_readable_receivers()
+        )
+        if self._sessions.has_two_absent_domains():
+            partitions = (record.partition for record in frame_set.sessions.values() if record.has_unconfirmed_repeats)
+            return repeats | bitmaps.select_partitions(frames, partitions)
+        return repeats
+
+    def await_discarded_repeats(self, call: PendingCall, frame_set: FrameSet, numbers: BitMap) -> None:
+        """Park `call` while a discarded frame among `numbers` may have an acknowledged repeat that is not saved."""
+        copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
+        frames = numbers & copies.discarded.numbers & copies.released.numbers
+        late_sessions = request_frame_reports(call, frame_set, frames)
+        for record in late_sessions if self._sessions.has_two_absent_domains() else ():
+            elapsed = self._state.clock.service - self._sessions.active[record.session_id].contact_time
+            if record.state == SessionState.SEALING and elapsed >= BLOCKED_SEAL_TIMEOUT:
+                names = ", ".join(receiver.info.name for receiver in self._state.locations.list_absent_receivers())
+                raise UnavailableError(
+                    f"a sender that ended without its final report may have sent discarded frames "
+                    f"{format_numbers(frames)} again, and {names} may hold every copy; start those receivers, "
+                    "or retire them with `wedgeline drain NAME --dead`"
+                )
+        if late_sessions or (frames and frames.intersect(self.find_unrestored_repeats(frame_set))):
+            raise NotReadyError(Topic(TopicKind.REPORT, frame_set.frame_set_id))
 
     def is_adoption_blocked(self, frame_set: FrameSet) -> bool:
         """Whether every receiver that is up has listed its frames, and none of those is ready for adoption."""

@@ -26,6 +26,7 @@ from wedgeline.protocol.records import RecordSet
 from wedgeline.protocol.status import DISCARDED_REASON
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets.report_barrier import request_frame_reports
+from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.replica_policy import count_records, index_objects
 from wedgeline.registry.model.run import Run
@@ -86,6 +87,7 @@ class Retention:
         run_requests: RunRequests,
         excluder: Excluder,
         scheduler: Scheduler,
+        sealer: Sealer,
     ) -> None:
         self._state = state
         self._guard = guard
@@ -93,6 +95,7 @@ class Retention:
         self._run_requests = run_requests
         self._excluder = excluder
         self._scheduler = scheduler
+        self._sealer = sealer
         self._preferred_job_time = -math.inf  # When there last was a release to prefer to that of unprocessed wedges.
 
     # Changes that cancel discards
@@ -116,8 +119,9 @@ class Retention:
             return self._run_requests.create_run(call, request)
         if request.run_id not in state.runs:
             copies = state.copies.get_frame_copies(source.info.frame_set_id)
-            # An exclusion is permanent, and a sender may have an unreported acknowledgment for a repeat.
-            if request_frame_reports(call, source.frame_set, copies.discarded.numbers & copies.released.numbers):
+            # An exclusion is permanent, and a sender may have an unreported acknowledgment for a repeat or a gap.
+            self._sealer.await_discarded_repeats(call, source.frame_set, copies.discarded.numbers)
+            if request_frame_reports(call, source.frame_set, source.excluded - source.frame_set.saved):
                 raise NotReadyError(Topic(TopicKind.REPORT, source.info.frame_set_id))
             self._discards.cancel_discards(source.frame_set)  # First, so that it is durable whenever the run is.
         reply = self._run_requests.create_run(call, request)

@@ -14,6 +14,7 @@ from wedgeline.registry.frame_sets.report_barrier import (
     request_frame_reports,
     request_reports,
 )
+from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet, list_gaps, parse_rows, sort_unique_rows
 from wedgeline.registry.model.run import Run
@@ -48,10 +49,11 @@ def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> list[
 
 
 class RunQueries:
-    def __init__(self, state: State, sessions: Sessions, reporter: RunReporter) -> None:
+    def __init__(self, state: State, sessions: Sessions, reporter: RunReporter, sealer: Sealer) -> None:
         self._state = state
         self._sessions = sessions
         self._reporter = reporter
+        self._sealer = sealer
 
     def get_frame_table(self, call: PendingCall, request: control.GetFrameTable) -> control.Reply | Topic:
         limits.validate_range("frame_count", request.frame_count, 0, MAX_PAGE_SIZE)
@@ -65,13 +67,13 @@ class RunQueries:
             return INVENTORY_TOPIC
         is_current = False
         absent_frames = numbers - frame_set.saved
-        if is_reader:  # A sender may have an unreported acknowledgment for the repeat of a discarded frame.
-            copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
-            absent_frames |= numbers & copies.discarded.numbers & copies.released.numbers
+        if is_reader and request.awaits_reports:
+            self._sealer.await_discarded_repeats(call, frame_set, numbers)
         if request.awaits_reports and frame_set.active_sessions and absent_frames:
             if request_frame_reports(call, frame_set, absent_frames):
                 return Topic(TopicKind.REPORT, frame_set.frame_set_id)
             is_current = not request_reports(call, frame_set, frame_set.active_sessions.values())
+            is_current = is_current and not self._sealer.find_unrestored_repeats(frame_set)
         return control.FrameTable(
             (frame_set.get_pinned_rows if request.is_for_repeats else frame_set.get_rows)(numbers).tobytes(),
             frame_set.record.stripe_size,
