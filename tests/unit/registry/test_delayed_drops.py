@@ -26,4 +26,6 @@ def test_repeat_before_its_drop_survives_a_restart_of_both_holders(harness, admi
     harness.advance_time(2)
     admin.report_frames(session_id, [3], is_final=True)
     harness.advance_time(5)
-    assert (list_held_frames(harness), admin.get_status(run).discarded_frame_count) == ([3], 8)
+    # Before the report, each copy may be a repeat.
+    expected = ([3], 8) if is_reported_before_restart else (list(range(10)), 0)
+    assert (list_held_frames(harness), admin.get_status(run).discarded_frame_count) == expected

@@ -22,7 +22,7 @@ from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic
 from wedgeline.registry.replicas.identity import choose_failure_domain, review_disks
 from wedgeline.registry.replicas.reconciler import Reconciler
-from wedgeline.registry.schema import MembershipRecord
+from wedgeline.registry.schema import MembershipRecord, SessionState
 from wedgeline.registry.state import State
 from wedgeline.registry.timer_failures import TimerFailures
 
@@ -152,13 +152,19 @@ class Receivers:
 
         Its own protection of a repeat expires, and a restart clears it. An acknowledgment needs a second failure
         domain, so a copy is known to be stale only if every other domain is present, and lists none.
+        The reports of a session have cancelled the drops of all its repeats once the final one is applied.
         """
         domain, locations = receiver.info.failure_domain, self._locations
-        if any(other.info.failure_domain != domain for other in locations.list_absent_receivers()):
-            receiver.released_copies = {}
-        for other in locations.receivers.values():
-            if other.is_readable and other.info.failure_domain != domain:
-                for series, frames in list(receiver.released_copies.items()):
+        has_absent_domain = any(other.info.failure_domain != domain for other in locations.list_absent_receivers())
+        for series, frames in list(receiver.released_copies.items()):
+            record = self._sessions.records.get(series.origin)
+            if record and (record.state == SessionState.ENDED or record.has_final_report):
+                continue
+            if has_absent_domain:
+                del receiver.released_copies[series]
+                continue
+            for other in locations.receivers.values():
+                if other.is_readable and other.info.failure_domain != domain:
                     bitmaps.remove_numbers(receiver.released_copies, series, other.select_stored(series, frames))
 
     def _refuse_second_process(self, call: PendingCall, request: control.SyncReceiver) -> None:
