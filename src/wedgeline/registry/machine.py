@@ -110,7 +110,7 @@ class StateMachine:
         self._grace_periods: dict[str, GracePeriod] = {}  # Of disconnected clients.
         self._proof_cache = (Position(), b"")
         self._claim_cost = 0  # Of the parked claims that were answered since the last `run_timers` began.
-        self._served_processors: set[str] = set()  # Of those claims.
+        self._served_topics: set[Topic | None] = set()  # Of those claims.
         self._shared_position = Position()
         self._shared_outcomes: dict[control.Request, control.Reply] = {}
         self.held_answer_sizes: dict[int, int] = {}  # By connection id.
@@ -370,7 +370,7 @@ class StateMachine:
 
     def run_timers(self) -> None:
         state, self._claim_cost = self.state, 0
-        self._served_processors.clear()
+        self._served_topics.clear()
         for name, task in self._timer_tasks.items():
             self._timer_failures.run_task(name, task, state.clock.monotonic)
         if not self._quota.is_full:
@@ -445,14 +445,15 @@ class StateMachine:
     def _run_parked_call(self, call: PendingCall) -> None:
         """Leave a claim parked past `CLAIM_COST_LIMIT`, so that a burst of them delays no heartbeat.
 
-        The first claim of each processor is exempt, so that one processor's claims cannot starve another's.
+        The first claim of each topic is exempt, so that no processor or fingerprint starves another.
         """
         if not isinstance(call.request, control.ClaimWedge):
             self._run_handler(call)
-        elif self._claim_cost < CLAIM_COST_LIMIT or call.request.processor not in self._served_processors:
+        elif self._claim_cost < CLAIM_COST_LIMIT or call.topic not in self._served_topics:
+            topic = call.topic
             self._run_handler(call)
             if call.topic is None:
-                self._served_processors.add(call.request.processor)
+                self._served_topics.add(topic)
                 self._claim_cost += CLAIM_BASE_COST + len(self.state.list_undrained_runs(call.request.processor))
 
     def _run_handler(self, call: PendingCall) -> None:

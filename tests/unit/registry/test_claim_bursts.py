@@ -32,3 +32,12 @@ def test_expiring_claims_do_not_starve_another_processor(harness, admin):
     other_outcome = worker.send(msgspec.structs.replace(worker.format_claim(wait_seconds=3), processor="z"))
     harness.wait_until(lambda: other_outcome.reply)
     assert outcomes[-1].reply is None
+
+
+def test_expiring_claims_do_not_starve_another_fingerprint(harness, admin):
+    admin.create_run()
+    worker = harness.create_client()
+    outcomes = [worker.send(worker.format_claim(wait_seconds=3)) for _ in range(2 * CLAIM_COUNT)]
+    other_outcome = worker.send(msgspec.structs.replace(worker.format_claim(wait_seconds=3), fingerprint="z"))
+    harness.wait_until(lambda: other_outcome.reply)
+    assert outcomes[-1].reply is None
