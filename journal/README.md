@@ -99,6 +99,7 @@ historical. The current ones are in [performance](../docs/performance.md) and [s
 One file for each bug: who found it, its cause, its fix and its test. The README lists those that are open.
 
 - [adoption-never-completed](bug-adoption-never-completed.md): An adoption from the archive never completed
+- [adoption-undoes-confirmed-count](bug-adoption-undoes-confirmed-count.md): The adoption of a master file undid the confirmation of a frame count
 - [adoption-wait-reported-as-outage](bug-adoption-wait-reported-as-outage.md): A read that awaited adoption said that the registry did not answer
 - [archive-change-skips-adoption](bug-archive-change-skips-adoption.md): A change of `DIR` after a restore dropped released frames
 - [archive-marker-without-identity](bug-archive-marker-without-identity.md): Frames were released onto the wrong file system
@@ -113,7 +114,10 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [check-passes-for-stuck-run](bug-check-passes-for-stuck-run.md): `status --check` passed for runs that only an operator could end
 - [claims-depose-coordinator](bug-claims-depose-coordinator.md): A burst of claims on one connection deposed the coordinator
 - [close-excludes-frames-of-successor](bug-close-excludes-frames-of-successor.md): A sender's close excluded the frames of its successor
+- [close-in-handler-during-image-copy](bug-close-in-handler-during-image-copy.md): `close` in a signal handler waited for ever during `send_image`
+- [close-in-handler-under-other-locks](bug-close-in-handler-under-other-locks.md): `close` in a signal handler waited for ever during `get_status` or the first `send_image`
 - [close-in-signal-handler](bug-close-in-signal-handler.md): `Sender.close` in a signal handler could wait for ever
+- [close-timeout-blocks-exclusion](bug-close-timeout-blocks-exclusion.md): A `close` that timed out blocked the exclusion of unsent frames
 - [complete-while-sender-is-presumed-dead](bug-complete-while-sender-is-presumed-dead.md): A run read as complete while its sender was only presumed dead
 - [concurrent-close](bug-concurrent-close.md): `close` succeeded with frames unsaved while another thread was closing
 - [confirmed-count-not-rearchived](bug-confirmed-count-not-rearchived.md): A confirmed frame count did not reach the archive until the scrub
@@ -123,13 +127,19 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [corrupt-chunk-in-master](bug-corrupt-chunk-in-master.md): An image with a corrupt compressed block failed reads of the master file
 - [corrupt-database-blocks-restart](bug-corrupt-database-blocks-restart.md): A corrupt database with the longest log kept the registry down
 - [corrupt-dump-replaces-intact](bug-corrupt-dump-replaces-intact.md): A dump of a corrupt registry replaced an intact one
+- [corrupt-frame-rewrites-master](bug-corrupt-frame-rewrites-master.md): A corrupt released frame makes the archiver rewrite the run's files every 10 s (open)
 - [corrupt-leader-spreads](bug-corrupt-leader-spreads.md): Rejoining registry nodes copied a corrupt leader's database
+- [corrupt-result-index-is-accepted](bug-corrupt-result-index-is-accepted.md): The scrub and `run delete` accepted a corrupt index of results
 - [cursor-after-restore](bug-cursor-after-restore.md): A result iterator silently mixed two histories across a restore
 - [dashboard-redirect](bug-dashboard-redirect.md): The dashboard redirected a request without its secret to the secret URL
+- [dead-sender-blocks-archived-reads](bug-dead-sender-blocks-archived-reads.md): A dead sender made reads of archived hits time out without a reason
 - [default-channel-mask](bug-default-channel-mask.md): The default channel got another channel's mask
+- [delayed-drop-erases-repeat](bug-delayed-drop-erases-repeat.md): A delayed drop erased frames that were acknowledged after their release
 - [delayed-endpoint](bug-delayed-endpoint.md): A series was closed while a lagging connection held a part of it
 - [delete-erases-only-copies](bug-delete-erases-only-copies.md): `run delete` erased the only copies without `--force`
 - [deleted-parent-leaves-stage-open](bug-deleted-parent-leaves-stage-open.md): A stage stayed open after its parent was deleted during the series
+- [deleted-part-loses-start](bug-deleted-part-loses-start.md): The deletion of a series' first part left later images without their start message
+- [deletion-accepts-master-from-before-the-finish](bug-deletion-accepts-master-from-before-the-finish.md): `run delete` accepted a master file from before the finish
 - [deletion-drops-last-copies](bug-deletion-drops-last-copies.md): A deletion removed the only copy of results or metadata, or left a stale master file
 - [detector-link-outage](bug-detector-link-outage.md): An outage of the detector's link lost its queued images
 - [digest-covers-unimported-copies](bug-digest-covers-unimported-copies.md): An edit of a module that nothing imported stopped a run
@@ -148,10 +158,12 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [exclude-gaps-of-late-partition](bug-exclude-gaps-of-late-partition.md): `exclude_gaps` excluded a partition that had not opened
 - [exclusion-erases-history](bug-exclusion-erases-history.md): An exclusion erased the history of a wedge
 - [export-refuses-valid-input](bug-export-refuses-valid-input.md): An export needed huge pages, and a valid bitshuffle chunk was refused
-- [failed-partition-excludes-retry](bug-failed-partition-excludes-retry.md): The failed sender of a partition excludes the frames of its retry
+- [failed-partition-excludes-retry](bug-failed-partition-excludes-retry.md): The failed sender of a partition excluded the frames of its retry
+- [failed-partition-truncates-run](bug-failed-partition-truncates-run.md): A finish derived the frame count from a failed partition
 - [failing-run-jobs-starve-wedges](bug-failing-run-jobs-starve-wedges.md): Failing run jobs occupied every slot of the archiver
 - [finish-never-takes-effect](bug-finish-never-takes-effect.md): `finish` never took effect after a paused partition had closed, or on full disks
 - [finish-omits-frames](bug-finish-omits-frames.md): `finish` omitted frames without listing a gap
+- [finish-outdates-the-result-index](bug-finish-outdates-the-result-index.md): `run delete` refused an intact export of results
 - [finish-timeout-cuts-off-frames](bug-finish-timeout-cuts-off-frames.md): A timeout let `finish` cut off acknowledged frames
 - [finished-runs-share-one-weight](bug-finished-runs-share-one-weight.md): Finished runs share one weight against open runs (open)
 - [first-archiver-on-wrong-disk](bug-first-archiver-on-wrong-disk.md): The very first archiver can release frames to an empty mount point (open)
@@ -159,6 +171,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [followers-skip-unreachable-records](bug-followers-skip-unreachable-records.md): A following export listed intact records as lost
 - [foreign-directory-finalized](bug-foreign-directory-finalized.md): A receiver finalizes the segments of another cluster's directory (open)
 - [foreign-dump](bug-foreign-dump.md): A restore accepted another cluster's dump
+- [forked-child-blocks-finish](bug-forked-child-blocks-finish.md): The forked child of a killed sender blocked the finish
 - [gap-reasons-replaced](bug-gap-reasons-replaced.md): Status replaced the reasons of `report_gaps` with a false one
 - [gateway-drops-too-many](bug-gateway-drops-too-many.md): A full gateway dropped more images than necessary
 - [gateway-silent-connect-and-json-text](bug-gateway-silent-connect-and-json-text.md): The gateway hid failed connections, and did not parse an image's JSON text
@@ -177,22 +190,27 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [hung-reads-count-as-copies](bug-hung-reads-count-as-copies.md): A run stayed complete while its last copies were on a disk that answered no read
 - [hung-scratch-disk](bug-hung-scratch-disk.md): A worker with a hung scratch disk renewed its lease for ever
 - [hung-second-disk-stops-sender](bug-hung-second-disk-stops-sender.md): One hung disk of a receiver with two stopped an open sender
+- [idle-claims-starve-other-fingerprint](bug-idle-claims-starve-other-fingerprint.md): Expiring claims of one fingerprint starved the claims of another
 - [idle-claims-starve-other-processor](bug-idle-claims-starve-other-processor.md): Expiring claims of one processor starved the claims of another
 - [idle-endpoint-drops-series](bug-idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
 - [ignored-sigchld](bug-ignored-sigchld.md): With an inherited ignored SIGCHLD, a crashed program's output was accepted
+- [import-accepts-corrupt-description](bug-import-accepts-corrupt-description.md): `run import` accepted a corrupt `RUN_run.json`
 - [import-drops-settings](bug-import-drops-settings.md): `run import` dropped the gap policy and the stages
 - [import-drops-uncertain-count](bug-import-drops-uncertain-count.md): An import was complete although the original may have lost its last frames
 - [import-of-renamed-run](bug-import-of-renamed-run.md): The import of a run that a restore had renamed dropped its attachments and exclusions
 - [import-output-deadlock](bug-import-output-deadlock.md): A worker hung at its start if its processor printed much at import
 - [import-silent-differences](bug-import-silent-differences.md): `run import` gave other frames or another count than the run had, and exited with 0
 - [intact-old-files-called-damaged](bug-intact-old-files-called-damaged.md): Intact files of 0.2.0 counted as damaged
+- [interrupt-at-start-of-close](bug-interrupt-at-start-of-close.md): One interrupt at the start of `close` skipped the flush
 - [interrupted-close](bug-interrupted-close.md): One Ctrl-C discarded the buffer without naming it, or made `close` hang
 - [interrupted-restore](bug-interrupted-restore.md): An interrupted restore left an empty registry in service
 - [iterator-stops-at-loss](bug-iterator-stops-at-loss.md): An iterator stopped at one bad frame and omitted the intact ones
 - [keep-hits-destroys-frames](bug-keep-hits-destroys-frames.md): `--keep hits` destroyed frames that were not known to be blank
 - [killed-gateway-tail](bug-killed-gateway-tail.md): A killed gateway's last images were not a gap
+- [late-run-hides-next-series](bug-late-run-hides-next-series.md): The late run of one series hid the next series
 - [late-start-message](bug-late-start-message.md): A late start message split its series
 - [late-store-only](bug-late-store-only.md): A late start message did not reach continuations, and its `store_only` misses the first run (partly open)
+- [later-finish-ignores-failed-partition](bug-later-finish-ignores-failed-partition.md): A later finish treated a failed partition as complete
 - [lease-names-another-run](bug-lease-names-another-run.md): A lease had the name of another run after a restore
 - [lost-data-called-complete](bug-lost-data-called-complete.md): A run with lost frames was complete, as was one without any copy just after a takeover
 - [lost-description](bug-lost-description.md): The loss of a run's description made its released frames unreadable
@@ -200,8 +218,10 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [malformed-arguments](bug-malformed-arguments.md): Malformed arguments were stored, or raised the wrong errors
 - [master-descriptor-limit](bug-master-descriptor-limit.md): Open: one open dataset cannot read more wedge files than the process has descriptors
 - [merge-counts-import-twice](bug-merge-counts-import-twice.md): `merge` counted a run and its import twice
+- [merge-counts-sparse-import-twice](bug-merge-counts-sparse-import-twice.md): A run and the import of its hits were merged twice
 - [merge-dials-centering](bug-merge-dials-centering.md): `merge` took DIALS crystals in I2 for C-centered
 - [merge-ends-in-outage](bug-merge-ends-in-outage.md): An outage of two receivers ended `merge --follow`, and left the page with a wrong final merge
+- [merge-omits-results-after-drain](bug-merge-omits-results-after-drain.md): `merge --follow` omitted the later results of a drained run
 - [metadata-block-overflow](bug-metadata-block-overflow.md): A long archive path or many retired receivers made every receiver's metadata unreadable
 - [new-archive-omits-stub-files](bug-new-archive-omits-stub-files.md): A reprocessed run in a new archive lacked the wedge files without hits
 - [no-dump-unreachable-frames](bug-no-dump-unreachable-frames.md): Without a dump, the loss of every registry disk made intact frames unreachable
@@ -210,6 +230,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [old-export-blocks-deletion](bug-old-export-blocks-deletion.md): `run delete` refused every run that 0.2.0 had exported
 - [old-master-link-names](bug-old-master-link-names.md): A master file of 0.2.0 with a damaged link name passed verification
 - [old-master-with-optional-fields](bug-old-master-with-optional-fields.md): An intact master file of 0.1.0 counted as damaged
+- [old-results-recent-after-drain](bug-old-results-recent-after-drain.md): The hit rate of the last 10 s covered a whole run
 - [on-gap-excludes-deliverable-frames](bug-on-gap-excludes-deliverable-frames.md): `on_gap="exclude"` excluded frames that another sender delivered, and kept gaps that nobody would fill
 - [outdated-discards](bug-outdated-discards.md): Outdated discards survived a restore and the upgrade
 - [outdated-master-file](bug-outdated-master-file.md): The archive's master file stayed or became outdated
@@ -227,23 +248,28 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [receiver-resource-and-name-checks](bug-receiver-resource-and-name-checks.md): Three smaller faults of a receiver
 - [recovered-run-attachments](bug-recovered-run-attachments.md): A recovered run got another run's geometry
 - [recovered-run-lacks-geometry](bug-recovered-run-lacks-geometry.md): A recovered run exports without its mask and geometry (open)
-- [refused-deletion-reports-false-loss](bug-refused-deletion-reports-false-loss.md): A refused deletion can make intact frames count as lost (open)
+- [refused-deletion-reports-false-loss](bug-refused-deletion-reports-false-loss.md): A refused deletion made intact frames count as lost
 - [refused-frames-of-returned-sender](bug-refused-frames-of-returned-sender.md): A run stayed complete after it had refused the frames of a returning sender
 - [refused-transaction-retried](bug-refused-transaction-retried.md): A transaction that etcd refuses permanently was retried as an outage
 - [release-stops-ingest](bug-release-stops-ingest.md): Receivers filled although `archive --release` ran
 - [removed-scratch-directory](bug-removed-scratch-directory.md): A worker failed every wedge after its scratch directory was removed
+- [reopened-standard-output](bug-reopened-standard-output.md): A program that reopens its standard output has a truncated result accepted
 - [reordered-start-splits-series](bug-reordered-start-splits-series.md): A reordered start message splits a series with unique ids
 - [repair-shortfall-without-second-domain](bug-repair-shortfall-without-second-domain.md): Status said that repair lacked space on nearly empty disks
 - [repair-takes-last-frames-space](bug-repair-takes-last-frames-space.md): Repair on full disks left an open sender too little for its last frames
 - [repair-takes-space-of-senders](bug-repair-takes-space-of-senders.md): Repair took the space that a sender's expected frames needed
 - [repeated-deletion-of-a-partly-archived-run](bug-repeated-deletion-of-a-partly-archived-run.md): Repeating the deletion of a partly archived run removed the frames that the archive lacked
 - [repeated-deletion-removes-shared-frames](bug-repeated-deletion-removes-shared-frames.md): Repeating a deletion after a restore removed the frames of a forgotten run
+- [repeated-deletion-trusts-the-dump](bug-repeated-deletion-trusts-the-dump.md): A repeated deletion trusted the dump's record of a removed archive directory
 - [repeated-finish-excludes-idle-sender](bug-repeated-finish-excludes-idle-sender.md): A repeated finish excluded the later frames of an idle sender
 - [repeated-series-ids](bug-repeated-series-ids.md): Images were stored in the next series' run
 - [repeats-of-released-frames-dropped](bug-repeats-of-released-frames-dropped.md): Acknowledged repeats of released or discarded frames were dropped
 - [replaced-host-and-concurrent-recovery](bug-replaced-host-and-concurrent-recovery.md): Registry hosts evicted each other, and two recoveries deadlocked
+- [replaced-registry-hosts-disconnect-receivers](bug-replaced-registry-hosts-disconnect-receivers.md): Receivers and clients kept the addresses of replaced registry hosts
 - [replaced-sender-returns](bug-replaced-sender-returns.md): A run stayed complete after refusing the frames of a replaced sender
+- [reported-gaps-block-repair](bug-reported-gaps-block-repair.md): Reported gaps stopped repair on nearly empty disks
 - [reprocess-blocked-by-excluded-gaps](bug-reprocess-blocked-by-excluded-gaps.md): A reprocessed run blocked on gaps that the original had excluded
+- [reprocess-excludes-acknowledged-gap](bug-reprocess-excludes-acknowledged-gap.md): A reprocessed run inherited the exclusion of a gap that had been filled
 - [reprocessed-archive-needs-original](bug-reprocessed-archive-needs-original.md): A reprocessed run's archive needed the directory of its deleted original
 - [reprocessed-archive-wrong-images](bug-reprocessed-archive-wrong-images.md): A reprocessed run's files had other pixels or the old geometry
 - [reprocessed-placeholder](bug-reprocessed-placeholder.md): A run that reprocessed a `recovered-*` run was never archived
@@ -254,7 +280,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [restore-fails-open-sender](bug-restore-fails-open-sender.md): A restore that forgot a run failed its open sender
 - [restore-forgets-earlier-archive](bug-restore-forgets-earlier-archive.md): A restore forgot the frames of an earlier archive
 - [restore-forgets-released-frames](bug-restore-forgets-released-frames.md): A restore made released frames unreadable
-- [restore-forgets-uncertain-count](bug-restore-forgets-uncertain-count.md): A run that returns from the archive loses its uncertain frame count
+- [restore-forgets-uncertain-count](bug-restore-forgets-uncertain-count.md): A run that returned from the archive lost its uncertain frame count
 - [restore-omits-accept-disks](bug-restore-omits-accept-disks.md): The restore procedure omitted `receiver accept-disks`
 - [restore-reactivates-receivers](bug-restore-reactivates-receivers.md): A restore returned retired receivers to service
 - [restore-rejects-replaced-archive](bug-restore-rejects-replaced-archive.md): A restore rejected an archive whose file system was replaced after the dump
@@ -266,11 +292,13 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [rewritten-file-refuses-commits](bug-rewritten-file-refuses-commits.md): A file that the program rewrote on some wedges had the other commits refused
 - [rewritten-parameter-file](bug-rewritten-parameter-file.md): A command that wrote a parameter file failed for ever
 - [same-code-has-two-fingerprints](bug-same-code-has-two-fingerprints.md): Workers with the same code had different fingerprints
+- [sealed-repeat-counts-as-discarded](bug-sealed-repeat-counts-as-discarded.md): A repeat counted as discarded after its session had ended
 - [sender-misses-interrupt](bug-sender-misses-interrupt.md): A waiting sender could miss Ctrl-C
 - [sender-queue-starves-repair](bug-sender-queue-starves-repair.md): A queue on a sender's own link starved repair on idle receivers
 - [shadowed-import-mixes-results](bug-shadowed-import-mixes-results.md): An edit of an imported module mixed the results of two programs
 - [short-future-timeout-never-expires](bug-short-future-timeout-never-expires.md): A very short timeout of a frame's future never expired
 - [sigcont-hides-sigterm](bug-sigcont-hides-sigterm.md): SIGCONT before SIGTERM hid the signal from a slot's trace
+- [signal-handler-disables-timeout](bug-signal-handler-disables-timeout.md): A slow signal handler disabled the timeout of a frame's future
 - [sigpipe-kills-sender](bug-sigpipe-kills-sender.md): A receiver's death killed the sender's program
 - [silently-wrong-geometry](bug-silently-wrong-geometry.md): Wrong geometry passed without a message
 - [single-copies-unreported-or-unrepaired](bug-single-copies-unreported-or-unrepaired.md): Status omitted frames with one copy, and nearly full disks repaired nothing
@@ -278,6 +306,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [slow-name-server](bug-slow-name-server.md): A slow name server stopped every connection, and crashed programs at exit
 - [slow-readers-hold-read-pool](bug-slow-readers-hold-read-pool.md): Four slow readers held a receiver's read pool
 - [small-frames-block-repair](bug-small-frames-block-repair.md): An open run of small frames stopped repair on nearly empty disks
+- [stack-dump-crashes-slow-test](bug-stack-dump-crashes-slow-test.md): The stack dump of a slow test crashed its process
 - [stage-indexing-rate](bug-stage-indexing-rate.md): Blanks counted as hits when a parent passed whole wedges to its stage
 - [staged-copy-gets-no-dry-run](bug-staged-copy-gets-no-dry-run.md): A new host gets no wedge if its local copy has the name of the original (open)
 - [staged-file-locks-out-new-host](bug-staged-file-locks-out-new-host.md): A file that the program created once locked out workers on other hosts
@@ -291,6 +320,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [surviving-programs](bug-surviving-programs.md): Programs outlived their attempt or their worker
 - [swapped-start-messages](bug-swapped-start-messages.md): Two short series with the same ids swapped their start messages
 - [swapped-starts-when-ids-begin-to-repeat](bug-swapped-starts-when-ids-begin-to-repeat.md): Two series swapped their start messages when their ids began to repeat
+- [tail-in-next-series](bug-tail-in-next-series.md): A restarted gateway stored the last images of a series in the next series
 - [takeover-keeps-dead-lease](bug-takeover-keeps-dead-lease.md): A takeover kept the lease of a dead worker
 - [takeover-loses-exclusion](bug-takeover-loses-exclusion.md): A takeover lost the exclusion that a sender's close had asked for
 - [timeout-despite-progress](bug-timeout-despite-progress.md): Frames timed out on a slow link while acknowledgments kept arriving
@@ -300,7 +330,9 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [unbounded-store-test](bug-unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion
 - [unchecked-message-headers](bug-unchecked-message-headers.md): One flipped bit in a message lost an acknowledged frame
 - [unchecked-registry-records](bug-unchecked-registry-records.md): One flipped bit in one etcd database gave a wedge a second result
+- [unclosed-client-crashes-at-exit](bug-unclosed-client-crashes-at-exit.md): A program that does not close its client can crash at exit (open)
 - [unobserved-signals](bug-unobserved-signals.md): A signal that the worker did not see truncated an accepted result
+- [unreported-repeat-counts-as-discarded](bug-unreported-repeat-counts-as-discarded.md): An acknowledged repeat of a discarded frame still counted as discarded
 - [unseekable-standard-output](bug-unseekable-standard-output.md): A program could no longer write HDF5 to its standard output
 - [unsent-frames-after-early-finish](bug-unsent-frames-after-early-finish.md): A finish before the sender's close excluded no unsent frames
 - [unsent-frames-of-late-sender](bug-unsent-frames-of-late-sender.md): The close of a sender that opened after the finish excludes nothing
@@ -308,6 +340,9 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [upgrade-into-another-archive](bug-upgrade-into-another-archive.md): An upgrade into another archive kept symbolic links
 - [upgrade-keeps-symbolic-links](bug-upgrade-keeps-symbolic-links.md): The upgrade kept the symbolic links of a run with its deleted original's name
 - [used-shared-memory-removed](bug-used-shared-memory-removed.md): A worker removed a shared memory file that another process had open
+- [verify-does-not-report-lost-results](bug-verify-does-not-report-lost-results.md): Status stayed complete after `verify` missed released results
+- [verify-leaves-the-loss-warning](bug-verify-leaves-the-loss-warning.md): `verify` reported lost results, but never cleared the report
+- [verify-reads-an-export-for-the-archive](bug-verify-reads-an-export-for-the-archive.md): An export hid a corrupt archive file from `verify`
 - [wedges-wait-for-operator](bug-wedges-wait-for-operator.md): Three kinds of wedge with saved frames wait for an operator
 - [withheld-wedges-blamed-on-fingerprint](bug-withheld-wedges-blamed-on-fingerprint.md): Status blamed the workers' fingerprint for wedges that awaited the archive
 - [worker-replaces-results](bug-worker-replaces-results.md): The worker credential could destroy accepted results

@@ -15,3 +15,4 @@ tell them from frames that will be sent.
 
 **Tests.** `test_repair_leaves_no_space_for_gaps_that_no_sender_will_fill` and
 `test_repair_leaves_space_for_a_sender_that_is_filling_reported_gaps`, in `tests/unit/registry/test_repair_progress.py`.
+The case `skipped` of the first is expected to fail.

@@ -229,7 +229,20 @@ def test_drain_of_a_receiver_with_an_absent_disk_waits_for_every_second_copy(har
 
 @pytest.mark.parametrize(
     ("gap_state", "single_copy_count"),
-    [("reported", 0), ("excluded", 0), ("pending", 100), ("retried", 100)],
+    [
+        ("reported", 0),
+        ("excluded", 0),
+        ("pending", 100),
+        ("retried", 100),
+        pytest.param(
+            "skipped",
+            0,
+            marks=[
+                pytest.mark.timeout(60),
+                pytest.mark.xfail(strict=True, raises=AssertionError, reason="a skipped frame may still be sent"),
+            ],
+        ),
+    ],
 )
 def test_repair_leaves_no_space_for_gaps_that_no_sender_will_fill(harness, admin, run, gap_state, single_copy_count):
     admin.save_frames(run, range(100))  # The repair exceeds 1% of the receiver.
