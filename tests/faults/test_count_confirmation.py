@@ -29,3 +29,23 @@ def test_adoption_does_not_undo_a_confirmation_after_the_restore(cluster, client
     wait_until(lambda: not run.get_status().awaits_adoption)
     wait_until_archived(run)
     assert not run.get_status().is_frame_count_uncertain
+
+
+@pytest.mark.timeout(300)
+def test_adoption_does_not_undo_a_first_finish_after_the_restore(cluster, client, archive, start_archiver, tmp_path):
+    run = client.create_run("run", None, WEDGE_SIZE)
+    send_frames(run, range(10))
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    archiver = start_archiver()
+    run.finish(may_lack_last_frames=True)
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    wait_until(lambda: client.get_status().archive)
+    run_cli("archive", archive, "--forget", cluster=cluster)
+    run.finish(10, timeout=120)
+    start_archiver()
+    wait_until(lambda: client.get_status().archive)
+    wait_until(lambda: not run.get_status().awaits_adoption)
+    wait_until_archived(run)
+    assert not run.get_status().is_frame_count_uncertain

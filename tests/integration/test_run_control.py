@@ -9,6 +9,7 @@ import pytest
 import wedgeline
 from tests.support import run_cli, wait_until
 from wedgeline.cli.frame_numbers import parse_frame_numbers
+from wedgeline.sender.driver import SenderDriver
 
 
 @pytest.fixture
@@ -251,3 +252,47 @@ def test_later_finish_derives_no_frame_count_from_a_failed_partition(client, nam
     send_frames(run, range(5, 8), partition=wedgeline.Partition(1, 2, 4))
     wait_until(lambda: run.get_status().is_finished)
     assert run.get_status().frame_count == 8
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize(("expected_frame_count", "is_finished"), [(2, False), (3, True), (4, False)])
+def test_finish_awaits_no_retry_if_exactly_the_expected_frames_are_saved(
+    client, name, expected_frame_count, is_finished
+):
+    run = client.create_run(name, None, wedge_size=4, expected_frame_count=expected_frame_count)
+    send_frames(run, [0, 2], partition=wedgeline.Partition(0, 2))
+    with pytest.raises(SystemExit), run.open_sender(partition=wedgeline.Partition(1, 2)) as sender:
+        sender.send_frame(1, b"frame")
+        raise SystemExit(0)
+    run.finish()
+    assert run.get_status().is_finished == is_finished
+
+
+@pytest.mark.timeout(300)
+def test_finish_awaits_the_retry_of_an_interrupted_open_sender(client, name, monkeypatch):
+    wait_for_streams = SenderDriver._wait_for_streams
+
+    def raise_interrupt(driver, is_added):
+        wait_for_streams(driver, is_added)
+        raise KeyboardInterrupt
+
+    run = client.create_run(name, None, wedge_size=4)
+    send_frames(run, range(4), partition=wedgeline.Partition(0, 2, 4))
+    monkeypatch.setattr(SenderDriver, "_wait_for_streams", raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        run.open_sender(partition=wedgeline.Partition(1, 2, 4))
+    wait_until(lambda: not run.get_status().sender_count)
+    run.finish()
+    assert not run.get_status().is_finished
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any session of the whole run ends the wait for a retry")
+@pytest.mark.timeout(300)
+def test_finish_awaits_a_failed_partition_after_a_failed_retry_of_the_whole_run(client, name):
+    run = client.create_run(name, None, wedge_size=4)
+    send_frames(run, range(4), partition=wedgeline.Partition(0, 2, 4))
+    run.finish()
+    fail_partition(run, wedgeline.Partition(1, 2, 4), 4)
+    fail_partition(run, wedgeline.Partition(), 5)
+    run.finish()
+    assert not run.get_status().is_finished

@@ -13,6 +13,7 @@ Rules:
   The request is stored, and takes effect when the last of them has closed. If the frame count has to be derived, it
   also waits for partitions whose sender has not started, has failed, or has stopped without closing. A stored frame
   count grows to cover the frames that senders have accepted since.
+- A failed partition is not awaited if the saved frames are exactly the expected frames.
 - A recovery that knows no archive forgets a stored request, as it forgets later ones: one may hold higher frames.
 - A derived frame count covers the expected frames, unless the caller states that the acquisition stopped early.
 - A derived frame count is *uncertain* if a sender died while two failure domains may have lost its unreported frames,
@@ -45,14 +46,15 @@ def list_open_sessions(frame_set: FrameSet) -> list[SessionRecord]:
     return [record for record in frame_set.active_sessions.values() if record.state == SessionState.OPEN]
 
 
-def awaits_partitions(frame_set: FrameSet, finish: PendingFinish) -> bool:
+def awaits_partitions(frame_set: FrameSet, finish: PendingFinish, expected_count: int | None) -> bool:
     if finish.frame_count is not None and len(frame_set.saved) == finish.frame_count:
         return False
     live_sessions = [*list_open_sessions(frame_set), *frame_set.awaited_sessions.values()]
     if any(record.partition.count > 1 for record in live_sessions):
         return True
     is_derived = finish.frame_count is None and not finish.stopped_early
-    return is_derived and partitions.has_unclosed_partition(frame_set, awaits_retries=True)
+    has_expected_frames = len(frame_set.saved) == frame_set.extent == expected_count
+    return is_derived and partitions.has_unclosed_partition(frame_set, awaits_retries=not has_expected_frames)
 
 
 def get_sender_extent(sessions: Iterable[SessionRecord]) -> int:
@@ -94,7 +96,7 @@ class Finisher:
         reason = request.reason or record.finish_reason
         if request.force:
             self._abandon_frames(frame_set)
-        if awaits_partitions(frame_set, finish):
+        if awaits_partitions(frame_set, finish, owner.info.expected_frame_count):
             record.pending_finish = finish
             record.finish_reason = reason
             self._record_confirmation(frame_set, request)
@@ -113,6 +115,7 @@ class Finisher:
             is_repeated = record.pending_finish is not None and record.pending_finish.frame_count is None
             is_abandoning = is_repeated or self._abandons_partitions(call, frame_set, request)
             late_sessions = request_reports(call, frame_set, frame_set.awaited_sessions.values())
+            self._record_confirmation(frame_set, request)
             self._fix_frame_count(frame_set, finish, reason, is_abandoning, late_sessions)
         return self._await_abandonment(frame_set, request)
 
@@ -309,6 +312,7 @@ class Finisher:
                 continue
             elif frame_set.version != version:
                 self._examined_versions[frame_set_id] = frame_set.version
-                if not awaits_partitions(frame_set, finish):
+                owner = self._state.runs[min(frame_set.run_ids)]
+                if not awaits_partitions(frame_set, finish, owner.info.expected_frame_count):
                     reason, late_sessions = frame_set.record.finish_reason, frame_set.awaited_sessions.values()
                     self._fix_frame_count(frame_set, finish, reason, finish.stopped_early, late_sessions)
