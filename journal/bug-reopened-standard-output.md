@@ -16,4 +16,5 @@ or rewrite a table, which 0.2.0 ran correctly, and one `cat` of the growing file
 rewrites its table and one that means to append make the same system calls, so the worker cannot choose between them.
 
 **Tests.** `tests/unit/test_command_files.py`: `test_seek_error_that_a_file_does_not_cure_keeps_the_pipe`,
-`test_program_reopens_its_standard_output_to_update_it`, and the expected failure `test_reopening_the_standard_output_truncates_nothing`.
+`test_program_reopens_its_standard_output_to_update_it`, and the expected failures `test_reopening_the_standard_output_truncates_nothing`
+and `test_transient_seek_error_truncates_nothing`.

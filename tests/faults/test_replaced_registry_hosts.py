@@ -9,7 +9,9 @@ import tomli_w
 
 from tests.support import wait_until
 from wedgeline.client.client import Client, connect
+from wedgeline.errors import AuthenticationError
 from wedgeline.protocol import control
+from wedgeline.rpc import framing
 
 UNREACHABLE_HOST = "127.0.0.2"
 
@@ -51,5 +53,26 @@ def test_wrong_host_in_the_file_does_not_disconnect_a_client(cluster):
         cluster.signal_node("coordinator-0", signal.SIGKILL)
         future = client.registry.start_call(control.GetMembership())
         wait_until(lambda: client.registry._driver._selector._configured_endpoints)
+        cluster.start_node("coordinator-0")
+        assert isinstance(future.result(60), control.MembershipReply)
+
+
+@pytest.mark.timeout(300)
+def test_host_of_another_cluster_in_the_file_fails_no_call(cluster, monkeypatch):
+    async def open_stream(endpoint, credential):
+        if endpoint.host == UNREACHABLE_HOST:
+            refused_endpoints.append(endpoint)
+            raise AuthenticationError("another secret")
+        return await framing.open_stream(endpoint, credential)
+
+    refused_endpoints = []
+    monkeypatch.setattr("wedgeline.rpc.control_driver.open_stream", open_stream)
+    document = tomllib.loads(cluster.worker_config_path.read_text())
+    document["registry"][0]["host"] = UNREACHABLE_HOST
+    with connect(cluster.worker_config_path) as client:
+        cluster.worker_config_path.write_text(tomli_w.dumps(document))
+        cluster.signal_node("coordinator-0", signal.SIGKILL)
+        future = client.registry.start_call(control.GetMembership())
+        wait_until(lambda: refused_endpoints)
         cluster.start_node("coordinator-0")
         assert isinstance(future.result(60), control.MembershipReply)

@@ -203,3 +203,16 @@ def test_copy_with_one_frame_in_each_comparison_window_is_refused(client):
             lease.commit(encode_stream(create_random_crystals([lease.wedge_index], seed)))
     with pytest.raises(InvalidRequestError, match="have the same frames"):
         list(follow_runs(client, names, Merger("P43212"), follow=False))
+
+
+def test_drained_runs_do_not_delay_an_outage_warning(client, create_run, monkeypatch):
+    names = []
+    for seed in range(3):
+        run, (lease,) = create_run(1)
+        commit_crystals(lease, seed)
+        names.append(run.name)
+    reports = follow_runs(client, [*names, create_run(1)[0].name], Merger("P43212"))
+    next(reports)
+    monkeypatch.setattr(type(run), "get_status", get_status := Mock(side_effect=UnavailableError("timeout")))
+    next(reports)
+    assert get_status.call_count == 2

@@ -325,3 +325,24 @@ def test_seek_error_that_a_file_does_not_cure_keeps_the_pipe():
 def test_reopening_the_standard_output_truncates_nothing():
     script = "for line in first last; do echo $line | dd status=none of=/dev/stdout; done"
     assert run_script(script)[0] == b"first\nlast\n"
+
+
+@pytest.mark.timeout(30)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second start succeeds, with a file")
+def test_transient_seek_error_truncates_nothing():
+    Path("loop.sh").write_text("for line in first last; do echo $line | dd status=none of=/dev/stdout; done")
+    script = "if mkdir failed; then echo seek >&2; exit 1; fi; sh loop.sh"
+    assert run_script(script)[0] == b"first\nlast\n"
+
+
+def test_program_seeks_in_its_standard_output():
+    Path("write.py").write_text("with open('/dev/stdout', 'wb') as f: f.write(b'?b'); f.seek(0); f.write(b'a')\n")
+    assert run_script(f"{PYTHON} write.py")[0] == b"ab"
+
+
+def test_program_reopens_hdf5_on_its_standard_output():
+    Path("write.py").write_text(
+        "import h5py\nfor mode in 'wa':\n    with h5py.File('/dev/stdout', mode) as file: file[mode] = [7]\n"
+    )
+    with h5py.File(io.BytesIO(run_script(f"{PYTHON} write.py")[0])) as file:
+        assert set(file) == {"w", "a"}

@@ -182,6 +182,8 @@ def follow_runs(
         previous_progress = [cursor.get_progress() for cursor in cursors]
         report_time = time.monotonic() + BACKLOG_REPORT_INTERVAL
         for cursor in cursors:
+            if outage_warnings and cursor.get_progress().is_drained:
+                continue  # Its timeout would delay the warning.
             try:
                 for result in cursor.iter_new_results():
                     merger.add_result(cursor.run, result)

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from wedgeline.config import Credential
-from wedgeline.errors import UnavailableError
+from wedgeline.errors import AuthenticationError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import MessageParser, encode_message
 from wedgeline.protocol.messages import Failure, Position
@@ -118,7 +118,12 @@ class ControlDriver:
         connection, parser = self._connections[connection_id], MessageParser(control.answer_decoder)
         try:
             endpoint = self._selector.select_endpoint(node_name)
-            reader, connection.writer = await open_stream(endpoint, self._credential)
+            try:
+                reader, connection.writer = await open_stream(endpoint, self._credential)
+            except AuthenticationError as error:
+                if endpoint == self._selector.endpoints[node_name]:
+                    raise
+                raise UnavailableError(f"the new host {endpoint.host} in the cluster file: {error}") from None
             self._selector.record_handshake(endpoint)
             write_bytes(connection.writer, b"".join(connection.queued_data))
             while True:
