@@ -155,9 +155,7 @@ class Destinations:
         if (directory := copies.directories.get(request.directory_id)) and directory.archive_id:
             self.record_frames(directory, frames & copies.released.numbers, absent_frames)
             if request.lacks_objects and directory.run_id == run.run_id:
-                # No job restores the version in an earlier archive, and `register_archive` resets it.
-                version = None if self._state.copies.archives[directory.archive_id].is_present else directory.version
-                self._save_record(replace(directory, version=version, lacks_objects=True))
+                self._save_record(replace(directory, version=None, lacks_objects=True))
             elif request.verified_objects is not None and copies.lacks_objects(run.run_id):
                 self._clear_object_loss(run, request.verified_objects, decode_bitmap(request.verified_stubs))
         return control.Done()
