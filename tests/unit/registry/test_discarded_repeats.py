@@ -116,3 +116,53 @@ def test_reprocess_does_not_inherit_the_exclusion_of_an_unreported_frame(harness
     outcome = send_request(admin, run, "reprocess")
     sender.confirm_reports(session_id, numbers=[8])
     assert wait_for_omitted_frames(harness, admin, outcome) == [7, 9]
+
+
+def test_empty_disk_does_not_prove_that_another_copy_is_stale(harness, admin, run):
+    sender = harness.create_client()
+    session_id = sender.open_session(run)
+    harness.store_frames(run, session_id, range(10))
+    sender.report_frames(session_id, range(10))
+    commit_hits(admin, [7])
+    overfill_receivers(harness)
+    archiver = ModelArchiver(harness, keeps_only_hits=True)
+    archiver.client.call(archiver.write_files(archiver.claim_wedge()))
+    harness.store_frames(run, session_id, [3])
+    for receiver in harness.receivers[:2]:
+        receiver.stop()
+    sender.disconnect()
+    harness.receivers[0].start(is_wiped=True)
+    harness.advance_time(20)
+    harness.receivers[1].start()
+    harness.advance_time(5)
+    assert 1 in harness.list_holders(Series(run.frame_set_id, session_id), 3)
+
+
+@pytest.mark.parametrize("sender_action", ["close", "exit"])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_two_absent_domains_block_reads_only_until_a_repeat_is_restored(
+    harness, admin, run, sender_action, is_restored
+):
+    admin.save_frames(run, range(10))
+    commit_hits(admin, [7])
+    release_frames(harness, keeps_only_hits=True)
+    sender = harness.create_client()
+    session_id = sender.open_session(run)
+    harness.store_frames(run, session_id, [3])
+    harness.receivers[2].accepts_repair = False
+    harness.receivers[1].stop()
+    if sender_action == "close":
+        sender.report_frames(session_id, [3], is_final=True)
+    sender.disconnect()
+    harness.advance_time(25)
+    if is_restored:
+        harness.receivers[1].start()
+        harness.advance_time(10)
+        harness.receivers[1].stop()
+    harness.receivers[0].stop()
+    outcome = send_request(admin, run, "read")
+    harness.advance_time(5)
+    assert (outcome.reply is not None) == is_restored
+    for receiver in harness.receivers[:2]:
+        receiver.start()
+    assert wait_for_omitted_frames(harness, admin, outcome) == [0, 1, 2, 4, 5, 6, 8, 9]

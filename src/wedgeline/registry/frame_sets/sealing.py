@@ -261,6 +261,7 @@ class Sealer:
 
     def advance_sealing(self) -> None:
         self._forgotten_runs.create_next_run()
+        self._sessions.clear_resolved_repeats()
         sealing = [session for session in self._sessions.active.values() if session.record.state != SessionState.OPEN]
         examined_series = self._sessions.adoption_series | dict.fromkeys(session.series for session in sealing)
         self.single_copy_frames = {}

@@ -93,6 +93,7 @@ class Sessions:
         self._adoption_series: dict[Series, None] = {}
         self._freed_frame_set_ids: set[int] = set()  # A session has ended, so earlier ones may adopt in its partition.
         self._forgotten_frames_deadline = 0.0
+        self._unconfirmed_end_positions: dict[int, Position] = {}  # Of ended sessions with `has_unconfirmed_repeats`.
         self._connection_times: dict[int, float] = {}  # When each awaited sender was last connected, by session id.
         self._request_times: dict[int, float] = {}  # Of the senders that are active, by session id.
         self._restart_time = 0.0
@@ -239,6 +240,29 @@ class Sessions:
     def _record_final_report(self, record: SessionRecord) -> None:
         if (record.state == SessionState.ENDED or record.has_final_report) and not record.has_unconfirmed_repeats:
             self._state.locations.mark_series_reported(Series(record.frame_set_id, record.session_id))
+        if record.has_unconfirmed_repeats:
+            self._unconfirmed_end_positions[record.session_id] = self._state.head.position
+
+    def clear_resolved_repeats(self) -> None:
+        """Clear `has_unconfirmed_repeats` once every receiver has shown that it has no released frame of a session."""
+        locations = self._state.locations
+        if not self._unconfirmed_end_positions or locations.list_absent_receivers():
+            return
+        receivers = [receiver for receiver in locations.receivers.values() if receiver.is_readable]
+        for session_id, end_position in list(self._unconfirmed_end_positions.items()):
+            if record := self.records.get(session_id):
+                series = Series(record.frame_set_id, session_id)
+                frames = locations.get_released_frames(record.frame_set_id)
+                if locations.has_unresolved_drops(series, frames) or any(
+                    receiver.applied_position <= end_position or receiver.select_stored(series, frames)
+                    for receiver in receivers
+                ):
+                    continue
+                record.has_unconfirmed_repeats = False
+                self._record_final_report(record)
+                self._state.batches.put_record(record)
+                self._state.batches.end_group()
+            del self._unconfirmed_end_positions[session_id]
 
     def open_session(self, call: PendingCall, request: control.OpenSession) -> control.Reply | Topic:
         state = self._state
@@ -493,6 +517,11 @@ class Sessions:
         has_reported_all = final_state == SessionState.ENDED or record.has_final_report or session.is_sender_responsive
         if has_absent_domains or (len(record.disk_loss_domains) >= 2 and not has_reported_all):
             record.uncertain_extent = get_partition_extent(frame_set, record.partition)
+        if final_state == SessionState.SEALED and not record.has_final_report:
+            locations = self._state.locations
+            frames = locations.get_released_frames(record.frame_set_id)
+            if any(receiver.select_repeats(session.series, frames) for receiver in locations.receivers.values()):
+                record.has_unconfirmed_repeats = True
         del self.active[record.session_id], frame_set.active_sessions[record.session_id]
         self._record_final_report(record)
         self._state.batches.put_record(record)

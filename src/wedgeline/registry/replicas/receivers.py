@@ -167,6 +167,11 @@ class Receivers:
                 if other.is_readable and other.info.failure_domain != domain:
                     bitmaps.remove_numbers(receiver.released_copies, series, other.select_stored(series, frames))
 
+    def _keep_repeats_of_absent_receivers(self) -> None:
+        """Call before a lost disk leaves the inventories, which then no longer prove that another copy is stale."""
+        for receiver in self._locations.list_absent_receivers():
+            self._keep_possible_repeats(receiver)
+
     def _refuse_second_process(self, call: PendingCall, request: control.SyncReceiver) -> None:
         """Each would replace the other's inventory and disks. On the same disks, a lock lets only one run."""
         receiver = self._locations.receivers.get(name := request.receiver.name)
@@ -230,6 +235,7 @@ class Receivers:
             if has_lost_disk or info.failure_domain != receiver.info.failure_domain:  # Losses are recorded by domain.
                 self._sessions.record_disk_loss(receiver.info.failure_domain)
                 self._sessions.record_disk_loss(info.failure_domain)
+                self._keep_repeats_of_absent_receivers()
         receiver.info, receiver.disk_ids, receiver.boot_id = info, disk_ids, request.boot_id
         known_disks = receiver.known_disks
         review_disks(receiver, disks, receivers.values())
@@ -389,6 +395,7 @@ class Receivers:
         if not receiver.is_retired:
             if receiver.disk_ids is not None:
                 self._sessions.record_disk_loss(receiver.info.failure_domain)
+                self._keep_repeats_of_absent_receivers()
             self._set_state(receiver, ReceiverState.RETIRED)
 
     def retire_drained_receivers(self) -> None:
