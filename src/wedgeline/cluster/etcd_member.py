@@ -195,7 +195,8 @@ def read_peer_urls(config: ClusterConfig, nodes: Iterable[RegistryNodeConfig]) -
     for node in nodes:
         with contextlib.suppress(OSError, http.client.HTTPException, ValueError):
             body = read_http_resource(config.etcd.tls_directory, node.host, node.etcd_peer_port, "/members")
-            return [member["peerURLs"][0] for member in json.loads(body)]
+            if members := json.loads(body):  # It is null until etcd has replayed its first log entries.
+                return [member["peerURLs"][0] for member in members]
     raise UnavailableError("no running etcd member has listed the members yet")
 
 
