@@ -100,6 +100,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 
 - [adoption-never-completed](bug-adoption-never-completed.md): An adoption from the archive never completed
 - [adoption-undoes-confirmed-count](bug-adoption-undoes-confirmed-count.md): The adoption of a master file undid the confirmation of a frame count
+- [adoption-undoes-first-finish](bug-adoption-undoes-first-finish.md): The adoption of a master file made the given count of a first finish uncertain
 - [adoption-wait-reported-as-outage](bug-adoption-wait-reported-as-outage.md): A read that awaited adoption said that the registry did not answer
 - [archive-change-skips-adoption](bug-archive-change-skips-adoption.md): A change of `DIR` after a restore dropped released frames
 - [archive-marker-without-identity](bug-archive-marker-without-identity.md): Frames were released onto the wrong file system
@@ -148,10 +149,13 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [digest-misses-search-path](bug-digest-misses-search-path.md): The code digest missed modules on `sys.path` and `PYTHONPATH`
 - [documented-signatures](bug-documented-signatures.md): The manual gave `commit` another order of parameters
 - [drain-of-absent-disk](bug-drain-of-absent-disk.md): `drain` retired a receiver whose disk was not mounted
+- [drained-runs-delay-outage-warning](bug-drained-runs-delay-outage-warning.md): Drained runs delayed the outage warning of a merge
 - [dry-run-makes-output-an-input](bug-dry-run-makes-output-an-input.md): After a dry run, a slot takes its program's output for an input (open)
 - [earlier-archive-hangs-during-read](bug-earlier-archive-hangs-during-read.md): An earlier archive that hangs during a read holds a slot (open)
 - [earlier-archive-without-id](bug-earlier-archive-without-id.md): A restore forgot the frames in an earlier archive of 0.2.0
 - [edited-processor](bug-edited-processor.md): An edited processor mixed two programs' results in one run
+- [empty-disk-erases-repeat](bug-empty-disk-erases-repeat.md): An empty disk made the other copy of a repeat count as stale
+- [empty-member-list-ends-guard](bug-empty-member-list-ends-guard.md): An empty member list ended a registry node
 - [empty-mount-points](bug-empty-mount-points.md): Receivers acknowledged frames into empty mount points
 - [empty-voter-omits-learner](bug-empty-voter-omits-learner.md): The registry stayed down after a power loss during a rejoin, plus one lost disk
 - [example-marks-no-hits](bug-example-marks-no-hits.md): `--keep hits` discarded nothing with the tutorial's processor
@@ -203,6 +207,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [intact-old-files-called-damaged](bug-intact-old-files-called-damaged.md): Intact files of 0.2.0 counted as damaged
 - [interrupt-at-start-of-close](bug-interrupt-at-start-of-close.md): One interrupt at the start of `close` skipped the flush
 - [interrupted-close](bug-interrupted-close.md): One Ctrl-C discarded the buffer without naming it, or made `close` hang
+- [interrupted-open-completes-partition](bug-interrupted-open-completes-partition.md): Ctrl-C in `open_sender` completed the partition
 - [interrupted-restore](bug-interrupted-restore.md): An interrupted restore left an empty registry in service
 - [iterator-stops-at-loss](bug-iterator-stops-at-loss.md): An iterator stopped at one bad frame and omitted the intact ones
 - [keep-hits-destroys-frames](bug-keep-hits-destroys-frames.md): `--keep hits` destroyed frames that were not known to be blank
@@ -230,8 +235,10 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [old-export-blocks-deletion](bug-old-export-blocks-deletion.md): `run delete` refused every run that 0.2.0 had exported
 - [old-master-link-names](bug-old-master-link-names.md): A master file of 0.2.0 with a damaged link name passed verification
 - [old-master-with-optional-fields](bug-old-master-with-optional-fields.md): An intact master file of 0.1.0 counted as damaged
+- [old-repeat-blocks-archived-reads](bug-old-repeat-blocks-archived-reads.md): A restored repeat blocked later reads of archived hits
 - [old-results-recent-after-drain](bug-old-results-recent-after-drain.md): The hit rate of the last 10 s covered a whole run
 - [on-gap-excludes-deliverable-frames](bug-on-gap-excludes-deliverable-frames.md): `on_gap="exclude"` excluded frames that another sender delivered, and kept gaps that nobody would fill
+- [other-cluster-file-aborts-clients](bug-other-cluster-file-aborts-clients.md): Another cluster's file ended running clients
 - [outdated-discards](bug-outdated-discards.md): Outdated discards survived a restore and the upgrade
 - [outdated-master-file](bug-outdated-master-file.md): The archive's master file stayed or became outdated
 - [output-read-early](bug-output-read-early.md): A program's output was read before its end, or was truncated by a full disk
@@ -293,6 +300,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [rewritten-parameter-file](bug-rewritten-parameter-file.md): A command that wrote a parameter file failed for ever
 - [same-code-has-two-fingerprints](bug-same-code-has-two-fingerprints.md): Workers with the same code had different fingerprints
 - [sealed-repeat-counts-as-discarded](bug-sealed-repeat-counts-as-discarded.md): A repeat counted as discarded after its session had ended
+- [sealed-repeat-omitted-during-restart](bug-sealed-repeat-omitted-during-restart.md): The repeat of a sealed session was omitted while no holder had an inventory
 - [sender-misses-interrupt](bug-sender-misses-interrupt.md): A waiting sender could miss Ctrl-C
 - [sender-queue-starves-repair](bug-sender-queue-starves-repair.md): A queue on a sender's own link starved repair on idle receivers
 - [shadowed-import-mixes-results](bug-shadowed-import-mixes-results.md): An edit of an imported module mixed the results of two programs
@@ -311,11 +319,13 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [staged-copy-gets-no-dry-run](bug-staged-copy-gets-no-dry-run.md): A new host gets no wedge if its local copy has the name of the original (open)
 - [staged-file-locks-out-new-host](bug-staged-file-locks-out-new-host.md): A file that the program created once locked out workers on other hosts
 - [stale-bytecode-under-new-digest](bug-stale-bytecode-under-new-digest.md): A worker ran old bytecode under the digest of the edited source
+- [stale-copies-block-archived-reads](bug-stale-copies-block-archived-reads.md): Stale copies block reads of archived hits (open)
 - [startup-drops-valid-copy](bug-startup-drops-valid-copy.md): A starting receiver erased the valid copy of a record
 - [starved-reads](bug-starved-reads.md): Reads starved beside ingest
 - [status-deposes-coordinators](bug-status-deposes-coordinators.md): Status and exclusions deposed each coordinator in turn
 - [status-ok-with-corrupt-member](bug-status-ok-with-corrupt-member.md): Status was ok while an etcd member's database was corrupt
 - [stubs-wait-for-dead-receiver](bug-stubs-wait-for-dead-receiver.md): After a restore, one dead receiver blocked a run with discards for ever
+- [successful-exit-blocks-finish](bug-successful-exit-blocks-finish.md): `sys.exit(0)` in a partition's `with` block blocked the finish
 - [summary-omits-accept-disks](bug-summary-omits-accept-disks.md): A stalled run advised adding a receiver while receivers awaited `accept-disks`
 - [surviving-programs](bug-surviving-programs.md): Programs outlived their attempt or their worker
 - [swapped-start-messages](bug-swapped-start-messages.md): Two short series with the same ids swapped their start messages
@@ -344,6 +354,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [verify-leaves-the-loss-warning](bug-verify-leaves-the-loss-warning.md): `verify` reported lost results, but never cleared the report
 - [verify-reads-an-export-for-the-archive](bug-verify-reads-an-export-for-the-archive.md): An export hid a corrupt archive file from `verify`
 - [wedges-wait-for-operator](bug-wedges-wait-for-operator.md): Three kinds of wedge with saved frames wait for an operator
+- [whole-run-retry-truncates-run](bug-whole-run-retry-truncates-run.md): A failed retry without a partition applies a stored finish (open)
 - [withheld-wedges-blamed-on-fingerprint](bug-withheld-wedges-blamed-on-fingerprint.md): Status blamed the workers' fingerprint for wedges that awaited the archive
 - [worker-replaces-results](bug-worker-replaces-results.md): The worker credential could destroy accepted results
 - [wrong-archive-loss-status](bug-wrong-archive-loss-status.md): Status missed a lost archive file, and reported intact ones as lost
