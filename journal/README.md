@@ -212,6 +212,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [iterator-stops-at-loss](bug-iterator-stops-at-loss.md): An iterator stopped at one bad frame and omitted the intact ones
 - [keep-hits-destroys-frames](bug-keep-hits-destroys-frames.md): `--keep hits` destroyed frames that were not known to be blank
 - [killed-gateway-tail](bug-killed-gateway-tail.md): A killed gateway's last images were not a gap
+- [late-mounts-erase-repeat](bug-late-mounts-erase-repeat.md): Late mounts erased frames that were sent again
 - [late-run-hides-next-series](bug-late-run-hides-next-series.md): The late run of one series hid the next series
 - [late-start-message](bug-late-start-message.md): A late start message split its series
 - [late-store-only](bug-late-store-only.md): A late start message did not reach continuations, and its `store_only` misses the first run (partly open)

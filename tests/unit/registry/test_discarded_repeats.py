@@ -189,3 +189,29 @@ def test_stale_copies_of_a_sealed_session_block_no_read(harness, admin, run):
     outcome = send_request(admin, run, "read")
     harness.advance_time(5)
     assert outcome.reply is not None
+
+
+@pytest.mark.parametrize("operation", ["read", "reprocess"])
+@pytest.mark.parametrize("is_before_mount", [False, True])
+def test_repeat_on_unmounted_disks_does_not_count_as_discarded(harness, admin, run, operation, is_before_mount):
+    admin.save_frames(run, range(10))
+    commit_hits(admin, [7])
+    release_frames(harness, keeps_only_hits=True)
+    session_id = admin.open_session(run)
+    harness.store_frames(run, session_id, [3])
+    disks = [(receiver, receiver.rows, receiver.disk_id, receiver.mount_point) for receiver in harness.receivers[:2]]
+    for receiver, *_ in disks:
+        receiver.stop()
+    admin.report_frames(session_id, [3], is_final=True)
+    for receiver, *_ in disks:
+        receiver.mount_point = "/"
+        receiver.start(is_wiped=True)
+    harness.advance_time(10)
+    outcome = send_request(admin, run, operation) if is_before_mount else None
+    harness.advance_time(2)
+    for receiver, *disk in disks:
+        receiver.stop()
+        receiver.rows, receiver.disk_id, receiver.mount_point = disk
+        receiver.start()
+    harness.advance_time(5)
+    assert 3 not in wait_for_omitted_frames(harness, admin, outcome or send_request(admin, run, operation))

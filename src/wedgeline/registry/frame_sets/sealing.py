@@ -171,7 +171,7 @@ class Sealer:
             if (series := Series(frame_set.frame_set_id, session_id)) not in self._state.locations.reported_series
             for receiver in self._list_readable_receivers()
         )
-        if self._sessions.has_two_absent_domains():
+        if self._state.locations.count_unlisted_domains() > 1:
             partitions = (record.partition for record in frame_set.sessions.values() if record.has_unconfirmed_repeats)
             return repeats | bitmaps.select_partitions(frames, partitions)
         return repeats

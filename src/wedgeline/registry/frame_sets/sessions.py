@@ -246,7 +246,7 @@ class Sessions:
     def clear_resolved_repeats(self) -> None:
         """Clear `has_unconfirmed_repeats` once every receiver has shown that it has no released frame of a session."""
         locations = self._state.locations
-        if not self._unconfirmed_end_positions or locations.list_absent_receivers():
+        if not self._unconfirmed_end_positions or locations.count_unlisted_domains():
             return
         receivers = [receiver for receiver in locations.receivers.values() if receiver.is_readable]
         for session_id, end_position in list(self._unconfirmed_end_positions.items()):

@@ -108,6 +108,10 @@ class Receiver:
         return self.is_up and not self.is_retired
 
     @property
+    def has_absent_disk(self) -> bool:
+        return not self.known_disks.keys() <= set(self.disk_ids or ())
+
+    @property
     def is_writable(self) -> bool:
         return self.is_up and self.counts_as_replica and self.disk_refusal is None
 
@@ -400,6 +404,11 @@ class Locations(ReplicaPolicy):
             if series in receiver.quarantined and receiver.is_writable:
                 candidates |= numbers & receiver.quarantined[series]
         return find_copies(series, candidates, holders, copy_count)[-1] if candidates else candidates
+
+    def count_unlisted_domains(self) -> int:
+        """Count the failure domains with an absent receiver or an absent disk."""
+        receivers = [each for each in self.receivers.values() if each.is_readable and each.has_absent_disk]
+        return len({receiver.info.failure_domain for receiver in (*receivers, *self.list_absent_receivers())})
 
     def list_absent_receivers(self) -> list[Receiver]:
         """Return those that may hold copies which no current inventory lists."""

@@ -35,10 +35,6 @@ class Drain:
     repair_copies: dict[Receiver, Inventory] = field(default_factory=dict)
 
 
-def _has_absent_disk(receiver: Receiver) -> bool:
-    return not receiver.known_disks.keys() <= set(receiver.disk_ids or ())
-
-
 class Drainer:
     def __init__(self, state: State, space: SpaceBudget) -> None:
         self._state = state
@@ -151,7 +147,7 @@ class Drainer:
         records_to_verify = self._iter_records_to_verify(receiver, self._drains.get(receiver) or Drain())
         if self._holds_needed_copy(receiver) or any(records_to_verify):
             return False
-        return not _has_absent_disk(receiver) or self._is_everything_replicated(receiver)
+        return not receiver.has_absent_disk or self._is_everything_replicated(receiver)
 
     def _is_everything_replicated(self, receiver: Receiver) -> bool:
         """Count the copies anew, because the assessments may lag. Records since the drain's start are not on it."""
@@ -196,7 +192,7 @@ class Drainer:
     def count_remaining_records(self, receiver: Receiver) -> int:
         locations = self._locations
         frame_count = sum(len(frames) for _, frames in self._iter_quarantined_frames(receiver))
-        if _has_absent_disk(receiver):
+        if receiver.has_absent_disk:
             inventories = (locations.repairable, locations.lost, locations.unreported_single_copies)
             return frame_count + sum(map(count_records, inventories))
         return frame_count + sum(
