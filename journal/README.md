@@ -256,6 +256,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [receiver-resource-and-name-checks](bug-receiver-resource-and-name-checks.md): Three smaller faults of a receiver
 - [recovered-run-attachments](bug-recovered-run-attachments.md): A recovered run got another run's geometry
 - [recovered-run-lacks-geometry](bug-recovered-run-lacks-geometry.md): A recovered run exports without its mask and geometry (open)
+- [recovery-port-taken](bug-recovery-port-taken.md): A recovery lost its port, and blamed the database
 - [refused-deletion-reports-false-loss](bug-refused-deletion-reports-false-loss.md): A refused deletion made intact frames count as lost
 - [refused-frames-of-returned-sender](bug-refused-frames-of-returned-sender.md): A run stayed complete after it had refused the frames of a returning sender
 - [refused-transaction-retried](bug-refused-transaction-retried.md): A transaction that etcd refuses permanently was retried as an outage

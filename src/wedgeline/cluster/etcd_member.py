@@ -62,15 +62,23 @@ def get_etcd_directory(node: RegistryNodeConfig) -> Path:
     return node.data_directory / "etcd"
 
 
+def _reserve_port(host: str) -> int:
+    """Return a port in TIME_WAIT, which the kernel assigns to no other socket. etcd binds it with SO_REUSEADDR."""
+    with listen_on(host, 0) as listener, socket.socket(listener.family) as connection:
+        connection.settimeout(1.0)
+        if connection.connect_ex(listener.getsockname()) == 0:  # If a firewall prevents this, the port is still free.
+            listener.accept()[0].close()
+        return int(listener.getsockname()[1])
+
+
 def create_private_node(node: RegistryNodeConfig, directory_name: str) -> RegistryNodeConfig:
     """Return `node` with ports that no other node knows, and with an empty subdirectory as its data directory."""
-    with listen_on(node.bind_host, 0) as client_socket, listen_on(node.bind_host, 0) as peer_socket:
-        private_node = msgspec.structs.replace(
-            node,
-            data_directory=node.data_directory / directory_name,
-            etcd_client_port=client_socket.getsockname()[1],
-            etcd_peer_port=peer_socket.getsockname()[1],
-        )
+    private_node = msgspec.structs.replace(
+        node,
+        data_directory=node.data_directory / directory_name,
+        etcd_client_port=_reserve_port(node.bind_host),
+        etcd_peer_port=_reserve_port(node.bind_host),
+    )
     shutil.rmtree(private_node.data_directory, ignore_errors=True)
     return private_node
 

@@ -1,6 +1,9 @@
+import socket
+
 import pytest
 
 from wedgeline.cluster import local_files
+from wedgeline.cluster.etcd_member import create_private_node
 from wedgeline.cluster.layout import RECEIVER_PORT_KEYS, REGISTRY_PORT_KEYS
 from wedgeline.cluster.local import LocalCluster
 
@@ -39,3 +42,11 @@ def test_ephemeral_ports_are_used_if_there_are_no_others(create_clusters):
 def test_ranking_wraps_around_and_avoids_the_ports_of_common_services():
     assert local_files.rank_ports(range(32768, 61000), 65534)[:3] == [65535, 16384, 16385]
     assert local_files.rank_ports(range(32768, 61000), 32766)[:3] == [32767, 61000, 61001]
+
+
+def test_ports_of_a_private_node_stay_reserved_for_etcd(tmp_path):
+    node = create_private_node(LocalCluster.create(tmp_path / "cluster").config.registry_nodes[0], "recovery")
+    for port in (node.etcd_client_port, node.etcd_peer_port):
+        with socket.socket() as other_socket, pytest.raises(OSError, match="already in use"):
+            other_socket.bind((node.bind_host, port))
+        socket.create_server((node.bind_host, port)).close()
