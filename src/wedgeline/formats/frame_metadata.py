@@ -97,6 +97,9 @@ def _flatten_map(entries: dict[str, Any], prefix: str = "") -> Iterator[tuple[st
 
 
 def _format_value(value: object) -> str:
+    """Equal numbers get equal text, because a wedge's numeric column does not keep the type of each value."""
+    if isinstance(value, bool) or (isinstance(value, float) and value.is_integer() and abs(value) <= 2**64):
+        value = int(value)
     return replace_nul(value) if isinstance(value, str) else msgspec.json.encode(value).decode()
 
 

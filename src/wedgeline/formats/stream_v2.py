@@ -178,7 +178,8 @@ def parse_json_text(user_data: Any) -> Any:
     if not isinstance(user_data, str):
         return user_data
     try:
-        value = json.loads(user_data, parse_int=lambda text: int(text) if -(2**63) <= int(text) < 2**64 else text)
+        document = user_data.removeprefix("\N{BYTE ORDER MARK}")
+        value = json.loads(document, parse_int=lambda text: int(text) if -(2**63) <= int(text) < 2**64 else text)
         msgspec.json.encode(value)  # It refuses a lone surrogate.
     except (ValueError, RecursionError):
         return user_data

@@ -19,13 +19,16 @@ def encode_mtz(
     total: MergedReflections,
     groups: Mapping[str, MergedReflections],
 ) -> bytes:
-    """The columns IMEAN, SIGIMEAN and N have all crystals. Those of a group end in _VALUE, or else in _#POSITION."""
+    """The columns IMEAN, SIGIMEAN and N have all crystals. Those of a group end in _VALUE, or else in _~POSITION.
+
+    No label has `#` or `!`, which start a comment in libccp4's header parser.
+    """
     mtz = gemmi.Mtz(with_base=True)
     mtz.title = "Unscaled Monte Carlo merge by wedgeline"
     mtz.spacegroup = space_group
     datasets = {"": total}
     for position, (value, reflections) in enumerate(groups.items(), 1):
-        datasets[f"_{value}" if _LABEL_SUFFIX.fullmatch(value) else f"_#{position}"] = reflections
+        datasets[f"_{value}" if _LABEL_SUFFIX.fullmatch(value) else f"_~{position}"] = reflections
     columns = list(miller_indexes.T.astype(np.float64))
     for suffix, reflections in datasets.items():
         mtz.add_dataset(f"merged{suffix}")

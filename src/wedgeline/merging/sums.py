@@ -44,9 +44,9 @@ class MergedReflections:
             return np.asarray(self.sums.sum(1) / self.counts.sum(1) / INTENSITY_SCALE)
 
     def compute_standard_errors(self) -> Floats:
-        """Return the standard error of each mean from the scatter, or NaN with fewer than two observations."""
-        counts = np.where(self.counts.sum(1) > 1, self.counts.sum(1), np.nan)
-        variances = (self.square_sums.sum(1) - self.sums.sum(1) ** 2 / counts) / (counts - 1)
+        """Return the standard error of each mean from the scatter: 0 for one observation, and NaN for none."""
+        counts = np.where(self.counts.sum(1) > 0, self.counts.sum(1), np.nan)
+        variances = (self.square_sums.sum(1) - self.sums.sum(1) ** 2 / counts) / np.maximum(counts - 1, 1)
         return np.asarray(np.sqrt(np.maximum(variances, 0) / counts) / INTENSITY_SCALE)
 
 

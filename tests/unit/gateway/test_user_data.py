@@ -22,6 +22,7 @@ def convert_to_metadata(user_data):
         ("lysozyme {", "lysozyme {"),
         ("123", "123"),
         ('{"a": [1, null]}', {"a": [1, None]}),
+        ('\ufeff{"store_only": true}\r\n', {"store_only": True}),
         ('{"a": "\\ud800"}', '{"a": "\\ud800"}'),
         ({"nan": float("nan"), "bytes": b"abc", 5: 6}, {"nan": None, "bytes": "YWJj"}),
         (CBORTag(99, [-(2**64), 2**64 - 1]), [-(2**64), 2**64 - 1]),
@@ -53,6 +54,7 @@ def test_store_only_survives_truncation():
     [
         ('{"laser": {"on": true}, "energy": Infinity}', {"laser": {"on": True}, "energy": float("inf")}),
         ('{"id": 18446744073709551615, "wide": 18446744073709551616}', {"id": 2**64 - 1, "wide": str(2**64)}),
+        ('\ufeff{"laser_on": true}\r\n', {"laser_on": True}),
         *((text, text) for text in ("dark", "123", '{"a": "\\ud800"}', "[" * 100 + "]" * 100)),
     ],
 )

@@ -76,8 +76,8 @@ def test_figures_and_mtz_equal_a_merge_of_one_reflection_at_a_time(symbol, cell,
     assert rows.keys() == observations.keys()
     for index, (first, second) in observations.items():
         values = first + second
-        error = np.std(values, ddof=1) / np.sqrt(len(values)) if len(values) > 1 else np.nan
-        assert rows[index] == pytest.approx([np.mean(values), len(values), error], abs=1e-3, nan_ok=True)
+        error = np.std(values, ddof=1) / np.sqrt(len(values)) if len(values) > 1 else 0
+        assert rows[index] == pytest.approx([np.mean(values), len(values), error], abs=1e-3)
     assert [path.name for path in tmp_path.iterdir()] == ["out.mtz"]
 
 
@@ -111,7 +111,7 @@ def test_each_crystal_is_merged_into_the_group_of_its_frame(encode, tmp_path):
     statistics = merger.get_statistics()
     assert {value: group.crystal_count for value, group in statistics.groups.items()} == {"True": 2, "laser off": 2}
     assert statistics.warnings == ["1 crystals have no group, and are only in the total"]
-    assert read_mtz_rows(merger, tmp_path / "out.mtz", "IMEAN", "IMEAN_True", "IMEAN_#2") == {(2, 1, 3): [35, 15, 70]}
+    assert read_mtz_rows(merger, tmp_path / "out.mtz", "IMEAN", "IMEAN_True", "IMEAN_~2") == {(2, 1, 3): [35, 15, 70]}
 
 
 def test_groups_past_the_limit_are_summed_in_any_order():
