@@ -32,7 +32,7 @@ def run_receiver(*, name: str | None = None, cluster: ClusterFile = None) -> Non
 
 @app.command(name="accept-disks")
 def accept_disks(name: str, /, *, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
-    """Let a receiver write to the new disks that it has in place of known ones.
+    """Give up the absent or failed disks of a receiver, and let it write to any new ones in their place.
 
     First make sure that they are mounted. A later mount would hide the frames that are written to an empty mount point.
     """

@@ -89,6 +89,13 @@ def has_unreadable_data(run: RunStatus) -> bool:
     )
 
 
+def _describe_disk_remedy(names: Sequence[str]) -> str:
+    return (
+        f"restart {format_list(names)} with every disk mounted, or run "
+        f"`wedgeline receiver accept-disks {names[0] if len(names) == 1 else 'NAME'}` if a disk is gone"
+    )
+
+
 def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     if not storage.is_confirmed or not run.are_copies_counted:
         # Until then, a count of zero lost records is no more reliable than any other.
@@ -97,6 +104,8 @@ def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
             yield _create_blocker(Health.WARNING, "Recovering", detail)
         return
     restart = f"restart {format_list(storage.down_receivers)}, or " if storage.down_receivers else ""
+    if storage.absent_disk_receivers:
+        restart += f"{_describe_disk_remedy(storage.absent_disk_receivers)}, and then "
     if run.lost_frame_count:
         frames = _format_frames(run.lost_frame_count, run.lost_frames)
         is_released = any(gap.reason == ARCHIVE_LOSS_REASON for gap in run.lost_frames)
@@ -157,10 +166,12 @@ def check_sealing(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
         return
     remedy = f"some need a second readable copy; check the disks for read errors, or {describe_storage_remedy(storage)}"
     if names := run.sealing_receivers:
-        remedy = (
-            f"they may be on {format_list(names)}; restart the receiver, "
-            f"or use `wedgeline drain {names[0] if len(names) == 1 else 'NAME'} --dead` if it is gone"
-        )
+        disk_receivers = [name for name in names if name in storage.absent_disk_receivers]
+        remedies = [_describe_disk_remedy(disk_receivers)] if disk_receivers else []
+        if disk_receivers != names:
+            command = f"wedgeline drain {names[0] if len(names) == 1 else 'NAME'} --dead"
+            remedies.insert(0, f"restart the receiver, or use `{command}` if it is gone")
+        remedy = f"they may be on {format_list(names)}; {'; '.join(remedies)}"
     frames = _format_frames(run.unadopted_frame_count, run.unadopted_frames) if run.unadopted_frames else ""
     detail = (
         f"the last frames of a sender that stopped cannot be recovered: {remedy}. To finish without "

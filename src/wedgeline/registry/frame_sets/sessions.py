@@ -45,7 +45,7 @@ from wedgeline.registry.model.frame_set import (
     select_rows,
     sort_unique_rows,
 )
-from wedgeline.registry.model.inventory import find_copies
+from wedgeline.registry.model.inventory import Receiver, find_copies
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
 from wedgeline.registry.schema import SenderState, SessionRecord, SessionState
 from wedgeline.registry.state import State
@@ -148,7 +148,19 @@ class Sessions:
         )
 
     def has_two_absent_domains(self) -> bool:
-        return len({receiver.info.failure_domain for receiver in self._state.locations.list_absent_receivers()}) > 1
+        return self._state.locations.count_unlisted_domains() > 1
+
+    def list_absent_disk_receivers(self, session: ActiveSession) -> list[Receiver]:
+        """Return the receivers that are up without a disk that may hold unreported frames of `session`.
+
+        A disk that leaves is recorded in `disk_loss_domains` of each active session, until its sender has reported
+        every earlier acknowledgment. A disk of any other domain therefore holds no such frame.
+        """
+        return [
+            receiver
+            for receiver in self._state.locations.list_absent_receivers()
+            if receiver.is_up and receiver.info.failure_domain in session.record.disk_loss_domains
+        ]
 
     def awaits_adoption(self, frame_set: FrameSet) -> bool:
         """A frame count or an exclusion is permanent, so this wait has no timeout. That of a new session has one."""

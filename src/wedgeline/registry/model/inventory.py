@@ -109,7 +109,13 @@ class Receiver:
 
     @property
     def has_absent_disk(self) -> bool:
+        """Whether a known disk is unmounted or has failed, and is not known to have been replaced."""
         return not self.known_disks.keys() <= set(self.disk_ids or ())
+
+    @property
+    def has_listed_all_disks(self) -> bool:
+        """Whether the absence of a record from `inventory` and `quarantined` proves that it has no copy."""
+        return self.is_up and not self.has_absent_disk
 
     @property
     def is_writable(self) -> bool:
@@ -407,20 +413,19 @@ class Locations(ReplicaPolicy):
 
     def count_unlisted_domains(self) -> int:
         """Count the failure domains with an absent receiver or an absent disk."""
-        receivers = [each for each in self.receivers.values() if each.is_readable and each.has_absent_disk]
-        return len({receiver.info.failure_domain for receiver in (*receivers, *self.list_absent_receivers())})
+        return len({receiver.info.failure_domain for receiver in self.list_absent_receivers()})
 
     def list_absent_receivers(self) -> list[Receiver]:
-        """Return those that may hold copies which no current inventory lists."""
+        """Return those that may hold copies which no current inventory lists: they are down, or lack a disk."""
         return [
             receiver
             for receiver in self.receivers.values()
-            if not (receiver.is_up or receiver.is_retired or receiver.disk_ids is None)
+            if not (receiver.has_listed_all_disks or receiver.is_retired or receiver.disk_ids is None)
         ]
 
     @property
     def is_loss_final(self) -> bool:
-        """Whether no receiver can return with a copy of a lost record."""
+        """Whether no receiver or disk can return with a copy of a lost record."""
         has_hung_reads = any(receiver.is_readable and receiver.has_hung_reads for receiver in self.receivers.values())
         return not (has_hung_reads or self.list_absent_receivers())
 

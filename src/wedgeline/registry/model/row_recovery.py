@@ -42,7 +42,8 @@ class RowRecovery:
         if not self._locations.is_loss_final:
             raise UnavailableError(
                 f"no reachable receiver holds frames {format_numbers(numbers)} or their packed records; "
-                "restart the receivers that are down, or use `wedgeline drain NAME --dead` for one that is gone"
+                "restart the receivers that are down or lack a disk, or use `wedgeline drain NAME --dead` for one that "
+                "is gone, and `wedgeline receiver accept-disks NAME` for a disk that is gone"
             )
         if not self._locations.may_abandon_parts:
             raise PartMissError  # A receiver retries its reads for a few seconds.

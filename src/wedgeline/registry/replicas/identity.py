@@ -41,7 +41,8 @@ def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collectio
             f"restart {name}, or, if the disk was replaced, run `wedgeline receiver accept-disks {name}`"
         )
     else:
-        receiver.known_disks = disks
+        unreplaced_disks = {key: path for key, path in receiver.known_disks.items() if path not in new_mount_points}
+        receiver.known_disks = unreplaced_disks | disks
 
 
 def _describe_doubt(

@@ -248,7 +248,7 @@ class Receivers:
         receiver = self._get_receiver(request.name)
         if not receiver.is_up:
             raise PreconditionError(f"{request.name} is down; start it on its new disks first")
-        if receiver.disk_refusal:
+        if receiver.has_absent_disk:
             receiver.known_disks = dict.fromkeys(receiver.disk_ids or [], "")  # Its next message has the mount points.
             receiver.disk_refusal = None
             self._locations.mark_receiver_dirty(receiver)

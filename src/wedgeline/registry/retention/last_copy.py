@@ -13,10 +13,11 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
-from wedgeline.protocol.records import format_numbers
+from wedgeline.protocol.records import ID_COUNTER_BITS, format_numbers
 from wedgeline.registry.frame_sets.conflicts import find_possible_conflicts
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.model.frame_set import FrameSet
+from wedgeline.registry.model.inventory import Receiver
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.state import State
 
@@ -70,7 +71,24 @@ class LastCopyGuard:
             return f"the receivers may hold a second version of frames {format_numbers(frames)}; see `wedgeline status`"
         if frame_set.active_sessions or (frame_set.awaited_sessions and not frame_set.is_closed):
             return "it has an open sender, whose frames may be unreported; close it"
-        names = [receiver.info.name for receiver in self._state.locations.list_absent_receivers()]
-        if names and self._sealer.may_have_unreported_frames(frame_set):
-            return f"{', '.join(names)} may hold frames that await adoption; start every receiver"
+        if names := [receiver.info.name for receiver in self._list_possible_holders(frame_set)]:
+            return (
+                f"{', '.join(names)} may hold frames that await adoption; start every receiver with all its disks, "
+                "or run `wedgeline receiver accept-disks NAME` if a disk is gone"
+            )
         return None
+
+    def _list_possible_holders(self, frame_set: FrameSet) -> list[Receiver]:
+        """Return the absent receivers that may hold acknowledged frames of `frame_set` which are not saved.
+
+        The absent disks of a single failure domain are no obstacle if the registry has forgotten no session: a seal
+        waits for such a disk, unless the inventories list a copy of every acknowledged frame.
+        """
+        locations = self._state.locations
+        receivers = locations.list_absent_receivers()
+        is_uncertain = (
+            locations.count_unlisted_domains() > 1
+            or not all(receiver.is_up for receiver in receivers)
+            or frame_set.frame_set_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch
+        )
+        return receivers if is_uncertain and self._sealer.may_have_unreported_frames(frame_set) else []

@@ -279,6 +279,9 @@ class Observer:
                 for name, other in receivers.items()
                 if other.disk_refusal and other.is_up and other.info.state == ReceiverState.ACTIVE
             ],
+            absent_disk_receivers=[
+                name for name, other in receivers.items() if other.is_readable and other.has_absent_disk
+            ],
             hung_disk_receivers=[name for name, other in receivers.items() if other.has_hung_disk and other.is_up],
             is_confirmed=is_confirmed,
             is_registry_full=self._store_status.quota.is_full,
@@ -374,6 +377,7 @@ class Observer:
         ]
         if overdue_sessions:
             receivers = self._sealer.list_unanswered_receivers(overdue_sessions[0])
+            receivers = list(dict.fromkeys(receivers + sessions.list_absent_disk_receivers(overdue_sessions[0])))
             frames = bitmaps.compute_union(map(self._sealer.find_blocking_frames, overdue_sessions))
         elif status.saved_frame_count != status.frame_count and sessions.has_forgotten_frames(frame_set):
             receivers = self._state.locations.list_absent_receivers()

@@ -1,0 +1,97 @@
+"""A receiver that is up without one of its known disks has not shown all that it holds."""
+
+import contextlib
+
+from tests.unit.registry.model_archiver import ModelArchiver
+from tests.unit.registry.test_archive_files import complete_all_jobs, get_counts, list_held_frames, restore_registry
+from wedgeline.protocol import control
+
+
+@contextlib.contextmanager
+def unmount_disks(harness, receiver_count=2):
+    receivers = harness.receivers[:receiver_count]
+    disks = [(receiver.rows, receiver.disk_id, receiver.mount_point) for receiver in receivers]
+    for receiver in receivers:
+        receiver.stop()
+        receiver.mount_point = "/"
+        receiver.start(is_wiped=True)
+    harness.advance_time(1)
+    yield
+    for receiver, disk in zip(receivers, disks, strict=True):
+        receiver.stop()
+        receiver.rows, receiver.disk_id, receiver.mount_point = disk
+        receiver.start()
+    harness.advance_time(5)
+
+
+def store_unreported_frames(harness, run, holders=(0, 1)):
+    sender = harness.create_client()
+    harness.store_frames(run, sender.open_session(run), range(10), holders)
+    return sender
+
+
+def request_finish(harness, run, **fields):
+    finish = harness.create_client().send(control.FinishRun(run.run_id, None, **fields))
+    harness.advance_time(70)
+    return finish
+
+
+def format_findings(admin, run):
+    return " ".join(finding.detail for finding in admin.get_status(run).findings)
+
+
+def is_loss_final(admin, run):
+    return admin.call(control.GetLostRecords(run.run_id)).is_final
+
+
+def test_one_absent_disk_delays_no_finish(harness, admin, run):
+    sender = store_unreported_frames(harness, run)
+    with unmount_disks(harness, 1):
+        sender.disconnect()
+        assert request_finish(harness, run).reply == control.Done()
+        assert admin.get_status(run).saved_frame_count == 10
+
+
+def test_disk_that_left_before_a_session_delays_no_finish_and_no_deletion(harness, admin, run):
+    with unmount_disks(harness, 1):
+        sender = store_unreported_frames(harness, run, holders=())
+        harness.receivers[1].start()
+        harness.advance_time(1)
+        sender.disconnect()
+        assert request_finish(harness, run).reply == control.Done()
+        assert admin.wait_for_reply(control.DeleteRun(run.run_id, False)) == control.Done()
+
+
+def test_result_on_unmounted_disks_is_not_finally_lost(harness, admin, run):
+    admin.save_frames(run, range(10))
+    admin.complete_wedges()
+    with unmount_disks(harness):
+        harness.advance_time(30)
+        assert admin.get_status(run).lost_result_count == 1
+        assert "with every disk mounted" in format_findings(admin, run)
+        assert not is_loss_final(admin, run)
+        for name in ("receiver-0", "receiver-1"):
+            admin.call(control.AcceptDisks(name))
+        assert is_loss_final(admin, run)
+
+
+def test_replacement_of_one_disk_does_not_give_up_another(harness, admin, run):
+    harness.active_node.core.machine.state.locations.receivers["receiver-0"].known_disks["second"] = "/nvme1"
+    harness.receivers[0].start(is_wiped=True)
+    harness.advance_time(1)
+    assert harness.receivers[0].directive.disk_refusal is None
+    assert not is_loss_final(admin, run)
+    admin.call(control.AcceptDisks("receiver-0"))
+    assert is_loss_final(admin, run)
+
+
+def test_frames_on_unmounted_disks_are_not_adopted_as_released(harness, admin, run):
+    archiver = ModelArchiver(harness, may_release=False)
+    dump = dict(harness.store.values)
+    admin.save_frames(run, range(10))
+    archiver.complete_jobs()
+    with unmount_disks(harness):
+        restore_registry(harness, dump)
+        complete_all_jobs(harness, archiver)
+    complete_all_jobs(harness, archiver)
+    assert (get_counts(admin, run), list_held_frames(harness)) == ((10, 0, 0), list(range(10)))
