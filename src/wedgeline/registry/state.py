@@ -229,6 +229,7 @@ class State:
     def save_frames(self, frame_set: FrameSet, session_id: int, rows: Rows, failures: list[FailedFrames]) -> None:
         """Make sorted, unique rows durable, and release the wedges that they fill."""
         frame_set.add_failures(failures)
+        repeats = bitmaps.convert_to_bitmap(rows["number"]) & frame_set.saved
         numbers, new_bytes = self._apply_rows(frame_set, session_id, rows)
         frame_set.log.append_report(self.batches, {session_id: rows.tobytes()}, failures, numbers, new_bytes)
         self.change_times[frame_set.frame_set_id] = self.clock.service
@@ -237,17 +238,29 @@ class State:
             frame_set.frame_rate.add_amount(self.clock.monotonic, len(rows))
             frame_set.byte_rate.add_amount(self.clock.monotonic, int(rows["size"].sum(dtype=int)))
             self.discover_full_wedges(frame_set, int(rows["number"][0]), int(rows["number"][-1]))
-        self.retain_frames(frame_set, numbers)  # Last, so that the stored state requires what is not released.
+        self.retain_frames(frame_set, repeats)  # Last, so that the stored state requires what is not released.
 
     def retain_frames(self, frame_set: FrameSet, numbers: BitMap) -> None:
-        """Cancel the release and the discard of frames that were stored again. Those are never discarded again."""
+        """Cancel the release and the discard of frames that were stored again, and prevent any later discard."""
         copies = self.copies.get_frame_copies(frame_set.frame_set_id)
+        copies.protected.update_numbers(self.batches, numbers)
         if repeats := (numbers & copies.released.numbers) | (numbers & copies.discarded.numbers):
             self.locations.retain_frames(frame_set.frame_set_id, repeats)
-            copies.protected.update_numbers(self.batches, repeats)
             copies.released.update_numbers(self.batches, removed=repeats)
             copies.discarded.update_numbers(self.batches, removed=repeats)
             self.changed_run_ids.update(frame_set.run_ids)
+
+    def retain_unreported_repeats(self, series: Series, numbers: BitMap) -> None:
+        """Retain those of the saved `numbers` that a receiver lists in `series`, but that another session requires.
+
+        Two sessions have stored such a frame, so it was sent again, and the repeat may have been acknowledged. Its
+        report can be late or never come, and both a release and a trim drop the copies that show the repeat. One copy
+        in any state suffices, because the frame is not released, and so stays required at its present address.
+        """
+        receivers, required = self.locations.receivers.values(), self.locations.required.get(series, BitMap())
+        frames = numbers - required - self.locations.get_released_frames(series.collection_id)
+        repeats = bitmaps.compute_union(receiver.select_stored(series, frames) for receiver in receivers if frames)
+        self.retain_frames(self.frame_sets[series.collection_id], repeats)
 
     def release_frames(self, frame_set: FrameSet, numbers: BitMap) -> None:
         self.copies.get_frame_copies(frame_set.frame_set_id).released.update_numbers(self.batches, numbers)

@@ -22,7 +22,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control
-from wedgeline.protocol.records import RecordSet
+from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.protocol.status import DISCARDED_REASON
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets.report_barrier import request_frame_reports
@@ -317,8 +317,11 @@ class Retention:
         described_frames: BitMap,
         ends_in_release: bool,
     ) -> None:
-        """Discard and release what the file permits. May raise `PartMissError`, before it changes anything."""
+        """Discard and release what the file permits. May raise `PartMissError`, before it does either."""
         state, copies = self._state, self._state.copies.get_frame_copies(frame_set.frame_set_id)
+        for session_id in frame_set.sessions if plan.non_hits else ():
+            if (series := Series(frame_set.frame_set_id, session_id)) not in state.locations.reported_series:
+                state.retain_unreported_repeats(series, plan.non_hits)
         frames = (plan.frames | plan.non_hits) - copies.released.numbers
         evidence = Evidence(verified_frames, described_frames & plan.non_hits)
         removable_frames = self._guard.select_removable_records(frame_set, plan.numbers, frames, evidence)
