@@ -1,6 +1,8 @@
 """Finishing, exclusion, hit frames, pausing and store-only runs, through the public interfaces."""
 
 import secrets
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -286,7 +288,6 @@ def test_finish_awaits_the_retry_of_an_interrupted_open_sender(client, name, mon
     assert not run.get_status().is_finished
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any session of the whole run ends the wait for a retry")
 @pytest.mark.timeout(300)
 def test_finish_awaits_a_failed_partition_after_a_failed_retry_of_the_whole_run(client, name):
     run = client.create_run(name, None, wedge_size=4)
@@ -296,3 +297,41 @@ def test_finish_awaits_a_failed_partition_after_a_failed_retry_of_the_whole_run(
     fail_partition(run, wedgeline.Partition(), 5)
     run.finish()
     assert not run.get_status().is_finished
+    fail_partition(run, wedgeline.Partition(), 6)
+    run.finish()
+    status = run.get_status()
+    assert not status.is_finished and status.has_partitions
+    send_frames(run, [7])
+    wait_until(lambda: run.get_status().is_finished)
+    assert run.get_status().frame_count == 8
+
+
+@pytest.mark.timeout(300)
+def test_finish_awaits_a_failed_partition_after_a_crashed_retry_of_the_whole_run(client, shared_cluster, name):
+    run = client.create_run(name, None, wedge_size=4)
+    fail_partition(run, wedgeline.Partition(0, 2), 0)
+    run.finish()
+    script = "import os, sys, wedgeline\n"
+    script += "wedgeline.connect(sys.argv[1]).get_run(sys.argv[2]).open_sender().send_frame(1, b'frame').result()\n"
+    subprocess.run([sys.executable, "-c", script + "os._exit(0)", shared_cluster.config_path, name], check=True)
+    wait_until(lambda: (status := run.get_status()).lost_sender_count or status.is_finished, timeout=120)
+    run.finish()
+    assert not run.get_status().is_finished
+    with run.open_sender() as sender:
+        sender.send_frame(2, b"frame")
+        run.finish()  # A live sender of the whole run is not awaited.
+        assert run.get_status().frame_count == 3
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("is_finished_by_sender", [False, True])
+def test_stored_frame_count_gives_up_an_unstarted_partition(client, shared_cluster, name, is_finished_by_sender):
+    run = client.create_run(name, name, wedge_size=4)
+    with wedgeline.connect(shared_cluster.config_path) as sending_client:
+        sending_run = sending_client.get_run(name)
+        with sending_run.open_sender(partition=wedgeline.Partition(0, 2)) as sender:
+            sender.send_frame(0, b"frame").result()
+            (sending_run if is_finished_by_sender else run).finish(2)
+            sending_run.finish()
+    wait_until(lambda: run.get_status().is_finished)
+    assert run.exclude_gaps("partition 1 never started") == (0 if is_finished_by_sender else 1)

@@ -116,6 +116,7 @@ class PendingFinish(msgspec.Struct, frozen=True, array_like=True):
     client_ids: tuple[str, ...] = ()  # Only version 0.2.0 has set it, and nothing reads it.
     recovery_epoch: int = 0  # That of the registry at the request.
     may_lack_last_frames: bool = False
+    abandons_partitions: bool = False  # A request has stated that no further partition will be sent.
 
 
 class OrphanRecord(Record):
@@ -312,7 +313,7 @@ class SessionRecord(Record):
     is_exclusion_pending: bool = False  # Its sender closed after the finish, and its unsent frames await exclusion.
     may_end_when_idle: bool = False  # It was reopened after the finish, so a final report alone is not a close.
     may_have_successor: bool = False  # Its partition failed, or it closed without `has_sent_all` in a pending finish.
-    is_failed_partition: bool = False  # It has a partition, and its sender closed with `has_caller_failed`.
+    is_failed_partition: bool = False  # Its sender, also one of the whole run, closed with `has_caller_failed`.
 
 
 class RunRecord(Record):

@@ -1,6 +1,7 @@
 """What the latest session of each partition shows about the frames that are not saved."""
 
 import math
+from collections.abc import Iterable
 
 from pyroaring import BitMap
 
@@ -13,16 +14,29 @@ from wedgeline.registry.schema import SenderState, SessionRecord, SessionState
 
 def list_latest_sessions(frame_set: FrameSet) -> list[SessionRecord]:
     """Return the last session if it has the whole run, or else the last session of each partition since such a one."""
+    return _select_latest_sessions(frame_set.sessions.values())
+
+
+def _select_latest_sessions(records: Iterable[SessionRecord]) -> list[SessionRecord]:
     latest_sessions: dict[Partition, SessionRecord] = {}
-    for record in frame_set.sessions.values():
+    for record in records:
         if record.partition.count == 1 or Partition() in latest_sessions:
             latest_sessions.clear()
         latest_sessions[record.partition if record.partition.count > 1 else Partition()] = record
     return list(latest_sessions.values())
 
 
-def is_partitioned(frame_set: FrameSet) -> bool:
-    return any(record.partition.count > 1 for record in list_latest_sessions(frame_set))
+def _list_effective_sessions(frame_set: FrameSet, awaits_retries: bool) -> list[SessionRecord]:
+    """Return the latest sessions. With `awaits_retries`, failed or lost senders of the whole run replace none."""
+    records = list(frame_set.sessions.values())
+    if awaits_retries and records and (records[-1].is_failed_partition or _is_sender_lost(records[-1])):
+        while records and records[-1].partition.count == 1 and not _has_succeeded(records[-1]):
+            records.pop()
+    return _select_latest_sessions(records)
+
+
+def is_partitioned(frame_set: FrameSet, awaits_retries: bool = False) -> bool:
+    return any(record.partition.count > 1 for record in _list_effective_sessions(frame_set, awaits_retries))
 
 
 def is_sender_closed(record: SessionRecord) -> bool:
@@ -30,10 +44,18 @@ def is_sender_closed(record: SessionRecord) -> bool:
     return (has_final_report and not record.may_end_when_idle) or record.sender_state == SenderState.CLOSED
 
 
+def _has_succeeded(record: SessionRecord) -> bool:
+    return is_sender_closed(record) and not record.is_failed_partition
+
+
+def _is_sender_lost(record: SessionRecord) -> bool:
+    is_unknown = record.state == SessionState.SEALED and record.sender_state == SenderState.UNKNOWN
+    return is_unknown and not is_sender_closed(record)
+
+
 def list_lost_sessions(frame_set: FrameSet) -> list[SessionRecord]:
     """Return the latest sessions that were sealed, and whose sender has neither closed nor shown that it is alive."""
-    records = (record for record in list_latest_sessions(frame_set) if not is_sender_closed(record))
-    return [each for each in records if each.state == SessionState.SEALED and each.sender_state == SenderState.UNKNOWN]
+    return list(filter(_is_sender_lost, list_latest_sessions(frame_set)))
 
 
 def list_unconfirmed_session_ids(frame_set: FrameSet) -> list[int]:
@@ -78,12 +100,12 @@ def has_unclosed_partition(frame_set: FrameSet, awaits_retries: bool = False) ->
 
     With `awaits_retries`, a session with `is_failed_partition` does not count as closed.
     """
-    records = list_latest_sessions(frame_set)
+    records = _list_effective_sessions(frame_set, awaits_retries)
     periods = [record.partition.count * record.partition.block_size for record in records]
     numbers = bitmaps.create_range(0, min(math.lcm(*periods), MAX_FRAME_COUNT))
-    records = [record for record in records if not (awaits_retries and record.is_failed_partition)]
-    closed_partitions = (record.partition for record in records if is_sender_closed(record))
-    return is_partitioned(frame_set) and bitmaps.select_partitions(numbers, closed_partitions) != numbers
+    is_closed = _has_succeeded if awaits_retries else is_sender_closed
+    closed_numbers = bitmaps.select_partitions(numbers, (record.partition for record in records if is_closed(record)))
+    return is_partitioned(frame_set, awaits_retries) and closed_numbers != numbers
 
 
 def find_buffered_frames(frame_set: FrameSet, first_frame: int) -> BitMap:

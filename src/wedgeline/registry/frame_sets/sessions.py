@@ -364,8 +364,9 @@ class Sessions:
         """Call before the close of the sender of `record` is stored."""
         is_finish_pending = self._state.frame_sets[record.frame_set_id].record.pending_finish is not None
         if not is_sender_closed(record):
-            record.is_failed_partition = request.has_caller_failed and record.partition.count > 1
-            record.may_have_successor = record.is_failed_partition or (is_finish_pending and not request.has_sent_all)
+            record.is_failed_partition = request.has_caller_failed
+            needs_retry = request.has_caller_failed and record.partition.count > 1
+            record.may_have_successor = needs_retry or (is_finish_pending and not request.has_sent_all)
 
     def is_silent(self, record: SessionRecord) -> bool:
         """Whether the sender of `record` has made no request for `SENDER_SILENCE_TIMEOUT`."""

@@ -13,7 +13,8 @@ Rules:
   The request is stored, and takes effect when the last of them has closed. If the frame count has to be derived, it
   also waits for partitions whose sender has not started, has failed, or has stopped without closing. A stored frame
   count grows to cover the frames that senders have accepted since.
-- A failed partition is not awaited if the saved frames are exactly the expected frames.
+- A failed partition is not awaited if the saved frames are exactly the expected frames. A later sender of the whole
+  run ends the wait, unless it fails or is lost too.
 - A recovery that knows no archive forgets a stored request, as it forgets later ones: one may hold higher frames.
 - A derived frame count covers the expected frames, unless the caller states that the acquisition stopped early.
 - A derived frame count is *uncertain* if a sender died while two failure domains may have lost its unreported frames,
@@ -92,7 +93,7 @@ class Finisher:
                 f"run {run.info.name} reprocesses the frames of run {owner.info.name}, which is still open, and is "
                 f"finished together with it; to end the acquisition, finish run {owner.info.name}"
             )
-        finish = self._merge_requests(run, request)
+        finish = self._merge_requests(call, run, request)
         reason = request.reason or record.finish_reason
         if request.force:
             self._abandon_frames(frame_set)
@@ -113,7 +114,7 @@ class Finisher:
             return topic
         else:
             is_repeated = record.pending_finish is not None and record.pending_finish.frame_count is None
-            is_abandoning = is_repeated or self._abandons_partitions(call, frame_set, request)
+            is_abandoning = is_repeated or finish.abandons_partitions
             late_sessions = request_reports(call, frame_set, frame_set.awaited_sessions.values())
             self._record_confirmation(frame_set, request)
             self._fix_frame_count(frame_set, finish, reason, is_abandoning, late_sessions)
@@ -184,7 +185,7 @@ class Finisher:
                 f"{number} in its buffer; pass at least {number + 1}"
             )
 
-    def _merge_requests(self, run: Run, request: control.FinishRun) -> PendingFinish:
+    def _merge_requests(self, call: PendingCall, run: Run, request: control.FinishRun) -> PendingFinish:
         frame_set = run.frame_set
         earlier = frame_set.record.pending_finish or PendingFinish()
         if request.frame_count is not None:
@@ -201,6 +202,7 @@ class Finisher:
             earlier.stopped_early or request.stopped_early,
             recovery_epoch=self._state.head.recovery_epoch,
             may_lack_last_frames=may_lack_last_frames,
+            abandons_partitions=earlier.abandons_partitions or self._abandons_partitions(call, frame_set, request),
         )
 
     def _seal_sessions(self, call: PendingCall, frame_set: FrameSet) -> Topic:
@@ -315,4 +317,5 @@ class Finisher:
                 owner = self._state.runs[min(frame_set.run_ids)]
                 if not awaits_partitions(frame_set, finish, owner.info.expected_frame_count):
                     reason, late_sessions = frame_set.record.finish_reason, frame_set.awaited_sessions.values()
-                    self._fix_frame_count(frame_set, finish, reason, finish.stopped_early, late_sessions)
+                    is_abandoning = finish.stopped_early or finish.abandons_partitions
+                    self._fix_frame_count(frame_set, finish, reason, is_abandoning, late_sessions)

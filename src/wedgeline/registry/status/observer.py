@@ -350,7 +350,7 @@ class Observer:
             for record in run.frame_set.awaited_sessions.values()
             if not run.frame_set.is_closed
         )
-        status.has_partitions = is_partitioned(run.frame_set)
+        status.has_partitions = is_partitioned(run.frame_set, awaits_retries=True)
         status.is_recovering = self.is_recovering and run.run_id < self._first_new_run_id
         if status.is_recovering:
             status.eta_seconds = None
