@@ -12,7 +12,10 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 
 # A read that finds the last copy corrupt is what tells the registry of the loss, so the first attempts are short.
 READ_TIMEOUTS = (2.0, 4.0, DEFAULT_TIMEOUT - 6.0)
-OUTAGE_MESSAGE = "some records are only on receivers that are down; start those, or export without --follow"
+OUTAGE_MESSAGE = (
+    "some records are only on receivers that are down or lack a disk; see `wedgeline status`, "
+    "or export without --follow"
+)
 
 _Key = TypeVar("_Key")
 _Value = TypeVar("_Value")

@@ -2,8 +2,11 @@
 
 import contextlib
 
+import pytest
+
 from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archive_files import complete_all_jobs, get_counts, list_held_frames, restore_registry
+from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
 
 
@@ -42,6 +45,51 @@ def format_findings(admin, run):
 
 def is_loss_final(admin, run):
     return admin.call(control.GetLostRecords(run.run_id)).is_final
+
+
+@pytest.mark.parametrize("has_restore", [False, True])
+def test_finish_and_deletion_wait_for_two_unmounted_disks(harness, admin, run, has_restore):
+    dump = dict(harness.store.values)
+    sender = store_unreported_frames(harness, run)
+    with unmount_disks(harness):
+        sender.disconnect()
+        if has_restore:
+            restore_registry(harness, dump)
+        else:
+            harness.restart_coordinator()
+        finish = request_finish(harness, run)
+        assert finish.reply is None
+        details = format_findings(admin, run)
+        assert "may be on receiver-0, receiver-1" in details and "accept-disks NAME` if a disk is gone" in details
+        with pytest.raises(PreconditionError):
+            admin.wait_for_reply(control.DeleteRun(run.run_id, False))
+    harness.wait_until(lambda: finish.reply)
+    status = admin.get_status(run)
+    assert (status.frame_count, status.saved_frame_count) == (10, 10)
+
+
+def test_finish_waits_for_one_unmounted_disk_if_the_other_copy_is_lost(harness, admin, run):
+    sender = store_unreported_frames(harness, run)
+    harness.receivers[1].start(is_wiped=True)
+    with unmount_disks(harness, 1):
+        admin.call(control.AcceptDisks("receiver-1"))
+        sender.disconnect()
+        finish = request_finish(harness, run)
+        assert finish.reply is None
+    harness.wait_until(lambda: finish.reply)
+    assert admin.get_status(run).frame_count == 10
+
+
+@pytest.mark.parametrize("remedy", ["accept-disks", "retire", "force"])
+def test_each_remedy_ends_the_wait_for_unmounted_disks(harness, admin, run, remedy):
+    sender = store_unreported_frames(harness, run)
+    with unmount_disks(harness):
+        sender.disconnect()
+        assert request_finish(harness, run).reply is None
+        for name in ("receiver-0", "receiver-1") if remedy != "force" else ():
+            admin.call(control.DrainReceiver(name, True) if remedy == "retire" else control.AcceptDisks(name))
+        assert request_finish(harness, run, force=remedy == "force").reply == control.Done()
+        assert admin.get_status(run).is_frame_count_uncertain
 
 
 def test_one_absent_disk_delays_no_finish(harness, admin, run):

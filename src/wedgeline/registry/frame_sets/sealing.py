@@ -187,8 +187,8 @@ class Sealer:
                 names = ", ".join(receiver.info.name for receiver in self._state.locations.list_absent_receivers())
                 raise UnavailableError(
                     f"a sender that ended without its final report may have sent discarded frames "
-                    f"{format_numbers(frames)} again, and {names} may hold every copy; start those receivers, "
-                    "or retire them with `wedgeline drain NAME --dead`"
+                    f"{format_numbers(frames)} again, and {names} may hold every copy; start those receivers "
+                    "with all their disks, or retire them with `wedgeline drain NAME --dead`"
                 )
         if late_sessions or (frames and frames.intersect(self.find_unrestored_repeats(frame_set))):
             raise NotReadyError(Topic(TopicKind.REPORT, frame_set.frame_set_id))
@@ -297,6 +297,8 @@ class Sealer:
             session.record.state == SessionState.OPEN
             or self.list_unanswered_receivers(session)
             or not self._are_frames_listed(session)
+            # Both copies may be lost. The next `advance_sealing` ends the session, which records that uncertainty.
+            or (len(session.record.disk_loss_domains) > 1 and not self.find_blocking_frames(session))
             for session in map(self._sessions.active.__getitem__, frame_set.active_sessions)
         )
 
@@ -319,8 +321,8 @@ class Sealer:
         session and has sent an inventory after that. A failure domain is *uncertain* if one of its receivers has not
         answered, or may have lost records. With at most one uncertain domain, no write can get two confirmations any
         more, and each acknowledged frame has a copy in some inventory. The session therefore ends once nothing in the
-        inventories is left to adopt. If every receiver has answered, no further copy can appear, so lost disks are no
-        reason to wait.
+        inventories is left to adopt. If every receiver has answered, and no disk that the session could write to is
+        absent, no further copy can appear, so lost disks are no reason to wait.
 
         A listed frame that may have been acknowledged blocks the session without a timeout, until it has two readable
         copies. Any other had no acknowledgment, and `SECOND_COPY_TIMEOUT` or `QUARANTINE_TIMEOUT` ends the wait for it.
@@ -339,7 +341,7 @@ class Sealer:
         if session.series in self.single_copy_frames and elapsed < SECOND_COPY_TIMEOUT:
             return False
         unanswered, uncertain_domains = self.list_unanswered_receivers(session), self._find_uncertain_domains(session)
-        if not unanswered:
+        if not unanswered and not self._sessions.list_absent_disk_receivers(session):
             return True
         may_answer = any(receiver.is_up or receiver.is_awaited for receiver in unanswered)
         return len(uncertain_domains) == 1 and (not may_answer or elapsed >= LAST_DOMAIN_TIMEOUT)

@@ -70,7 +70,7 @@ class LastCopyGuard:
         if frames := find_possible_conflicts(self._state, frame_set):
             return f"the receivers may hold a second version of frames {format_numbers(frames)}; see `wedgeline status`"
         if frame_set.active_sessions or (frame_set.awaited_sessions and not frame_set.is_closed):
-            return "it has an open sender, whose frames may be unreported; close it"
+            return "it has an open sender, whose frames may be unreported; close it, or see `wedgeline status`"
         if names := [receiver.info.name for receiver in self._list_possible_holders(frame_set)]:
             return (
                 f"{', '.join(names)} may hold frames that await adoption; start every receiver with all its disks, "
