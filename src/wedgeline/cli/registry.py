@@ -30,8 +30,8 @@ def serve_registry(*, cluster: ClusterFile = None, name: str | None = None, only
 def recover_quorum(*, cluster: ClusterFile = None, name: str | None = None) -> None:
     """Override the launch guard when a quorum is gone for good, or clear a halt after a rollback.
 
-    Writes that only the lost nodes held are lost. First make sure that those nodes are really down, and run
-    `registry serve` on every surviving node.
+    Writes that only the lost nodes held are lost. First make sure that those nodes are really down, start the
+    receivers, and run `registry serve` on every surviving node.
 
     Parameters
     ----------

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from wedgeline.cluster import probes
 from wedgeline.cluster.files import write_file
-from wedgeline.cluster.recovery import collect_seen_epoch
+from wedgeline.cluster.recovery import collect_conclusive_evidence
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import PreconditionError, StorageError
 from wedgeline.registry.dump import (
@@ -53,12 +53,7 @@ def restore_registry(config: ClusterConfig, path: Path | None, force: bool, omit
     dump = decode_dump(path.read_bytes(), str(path)) if path else None
     if dump and omit_damaged:
         dump = omit_damaged_records(dump)
-    seen_epoch, silent_receivers, registry_ids = evidence = collect_seen_epoch(config)
-    if not evidence.is_conclusive:
-        raise PreconditionError(
-            f"{', '.join(receiver.name for receiver in silent_receivers)} do not answer, so the ids that were issued "
-            "after the dump are unknown; start them, or remove those that are gone for good from the cluster file"
-        )
+    seen_epoch, _, registry_ids = collect_conclusive_evidence(config)
     if dump is None:
         if len(distinct_ids := set(registry_ids.values())) != 1:
             raise PreconditionError(

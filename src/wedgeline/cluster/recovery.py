@@ -23,7 +23,7 @@ def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
     members = [EtcdMember(config, node) for node in config.registry_nodes]
     candidates = config.registry_nodes if node_name is None else [config.get_registry_node(node_name)]
     has_quorum = asyncio.run(_wait_for_quorum(members))
-    seen_epoch, silent_receivers, _ = collect_seen_epoch(config)
+    seen_epoch, silent_receivers, _ = collect_conclusive_evidence(config)
     evidence = f"{len(config.receivers) - len(silent_receivers)} of {len(config.receivers)} receivers answered"
     get_report = functools.partial(probes.get_guard_report, include_log=True, timeout=probes.COMMAND_TIMEOUT)
     reports = probes.probe_nodes(get_report, config.registry_nodes, credential)
@@ -63,7 +63,7 @@ def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
 
 class Evidence(NamedTuple):
     seen_epoch: int  # The highest that a receiver or a coordinator has seen.
-    silent_receivers: list[ReceiverConfig]
+    silent_receivers: list[ReceiverConfig]  # Also those without a registry id, whose disks may be unmounted.
     registry_ids: dict[str, str]  # By receiver name.
 
     @property
@@ -83,9 +83,24 @@ def collect_seen_epoch(config: ClusterConfig) -> Evidence:
     reports = probes.probe_nodes(get_report, config.receivers, credential)
     pongs = probes.probe_nodes(ping_coordinator, config.registry_nodes, credential)
     epochs = [*(report.seen_position.epoch for report in reports.values()), *(pong.epoch for pong in pongs.values())]
-    silent_receivers = [receiver for receiver in config.receivers if receiver.name not in reports]
     registry_ids = {name: report.registry_id for name, report in reports.items() if report.registry_id}
+    silent_receivers = [receiver for receiver in config.receivers if receiver.name not in registry_ids]
     return Evidence(max(epochs, default=0), silent_receivers, registry_ids)
+
+
+def collect_conclusive_evidence(config: ClusterConfig) -> Evidence:
+    """Raise `PreconditionError` unless `seen_epoch` covers every id under which a record was saved.
+
+    `EPOCH_MARGIN` covers unseen takeovers, but not an unseen recovery or restore, which has added the same margin.
+    """
+    evidence = collect_seen_epoch(config)
+    if not evidence.is_conclusive:
+        raise PreconditionError(
+            f"{', '.join(receiver.name for receiver in evidence.silent_receivers)} do not answer or have only empty "
+            "data directories, so the ids that were issued last are unknown; start them with their disks mounted, or "
+            "pass --cluster with a copy of the cluster file that omits those that are retired, new or lost for good"
+        )
+    return evidence
 
 
 async def _wait_for_quorum(members: list[EtcdMember]) -> bool:
