@@ -125,7 +125,7 @@ def test_restore_ends_the_damage_of_a_run_record(cluster, tmp_path):
             assert [run.name for run in client.list_runs(timeout=60)] == ["intact"]
             new_path.unlink(missing_ok=True)
             run_cli("registry", "dump", new_path, cluster=cluster, expected_status=1)
-            run_cli("registry", "restore", *arguments, "--force", cluster=cluster)
+            assert run_cli("registry", "restore", *arguments, "--force", cluster=cluster).stderr == ""
             runs = wait_until(lambda: len(runs := client.list_runs(timeout=60)) == 2 and runs)
             wait_until(lambda runs=runs: runs[1].get_status().saved_frame_count == 1)
             assert {run.name: run.read_frame(0) for run in runs} == {"intact": b"intact", name: b"damaged"}

@@ -129,6 +129,17 @@ def test_add_receiver_keeps_comments_and_picks_unused_ports(directory):
     assert path.read_text() == text
 
 
+def test_add_receiver_never_edits_only_the_copy_of_a_role(directory):
+    path = directory / "roles/sender/cluster.toml"
+    run_cli("cluster", "add-receiver", "daq3:/c", cluster=path)
+    for name in ("cluster.toml", "roles/receiver/cluster.toml", "roles/sender/cluster.toml"):
+        assert load_config(directory / name).get_receiver("receiver-2").host == "daq3"
+    (directory / "cluster.toml").unlink()  # As on a host that has only the role.
+    result = run_cli("cluster", "add-receiver", "daq4:/c", cluster=path, expected_status=1)
+    assert "is the copy of the sender role" in result.stderr
+    assert len(load_config(path).receivers) == 3
+
+
 def test_add_receiver_never_reuses_the_name_of_a_removed_one(directory):
     path = directory / "cluster.toml"
     run_cli("cluster", "add-receiver", "daq3:/c", cluster=path)

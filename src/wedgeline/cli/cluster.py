@@ -90,7 +90,7 @@ def add_receiver(
     listen_host
         The address that the receiver binds to. Default: every interface.
     """
-    config_path = resolve_config_path(cluster)
+    config_path = roles.resolve_original_config(resolve_config_path(cluster))
     name = deployment.add_receiver(config_path, receiver, name, listen_host)
     node = load_config(config_path).get_receiver(name)
     if roles.is_cluster_directory(config_path.parent):

@@ -5,6 +5,7 @@ from pathlib import Path
 from wedgeline.cluster import layout
 from wedgeline.cluster.files import write_file
 from wedgeline.cluster.service_files import write_service_files
+from wedgeline.errors import ConfigurationError
 
 ROLES_DIRECTORY = "roles"
 
@@ -26,6 +27,20 @@ def get_role_directory(directory: Path, role: str) -> Path:
 def is_cluster_directory(directory: Path) -> bool:
     """Return whether `directory` has the files of every role, as the one that `cluster init` wrote does."""
     return all((directory / name).exists() for name in (*_ADMIN_FILES, *_TLS_FILES, *_ROLE_FILES["worker"]))
+
+
+def resolve_original_config(config_path: Path) -> Path:
+    """Return the cluster file of which `config_path` is a role's copy, or `config_path` if it is no such copy."""
+    role_directory = config_path.resolve().parent
+    directory, role = role_directory.parent.parent, role_directory.name
+    if config_path.name not in _ROLE_FILES.get(role, ()) or role_directory != get_role_directory(directory, role):
+        return config_path
+    if not is_cluster_directory(directory):
+        raise ConfigurationError(
+            f"{config_path} is the copy of the {role} role; run this on the host of the directory that "
+            "`wedgeline cluster init` wrote"
+        )
+    return directory / config_path.name
 
 
 def write_role_directories(directory: Path) -> None:

@@ -154,7 +154,7 @@ def check_receivers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
 
 def _format_finish_command(run: RunStatus) -> str:
     """Without one of the two options, a finish would wait for the partitions that have not closed."""
-    command, expected_count = f"wedgeline run finish {run.parent or run.name}", run.expected_frame_count or 0
+    command, expected_count = f"wedgeline run finish {run.owner or run.name}", run.expected_frame_count or 0
     if run.is_finished or not run.has_partitions:
         return command
     is_short = run.saved_frame_count + run.missing_frame_count < expected_count

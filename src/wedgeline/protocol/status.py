@@ -186,6 +186,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     group_by: str | None = None
     groups: dict[str, GroupStatus] = {}  # By name, over the accepted results. See groups.py.
     parent: str | None = None  # The name of the run of which this is a stage, while that run exists.
+    owner: str | None = None  # The name of the oldest run over the same frames, if that is another. It finishes both.
     stages: list[str] = []  # The run names of its stages that exist.
     awaiting_parent_wedge_count: int = 0  # All frames are saved, but the parent has no result. Not in the backlog.
 

@@ -34,7 +34,8 @@ def _parse_collection_id(key: bytes) -> int:
 class DamagedRecords:
     """Outlives failed loads, and then belongs to the state that was loaded."""
 
-    def __init__(self) -> None:
+    def __init__(self, logs_tracebacks: bool = True) -> None:
+        self._logs_tracebacks = logs_tracebacks
         self.errors: dict[bytes, str] = {}  # By key.
         self.collection_ids: set[int] = set()  # Of the frame sets and runs that are skipped.
         self.run_names: set[str] = set()  # Of those runs, as far as they are known.
@@ -61,7 +62,8 @@ class DamagedRecords:
                 self.undecoded_run_ids.add(collection_id)
         self._has_new_error = True
         self.errors[key] = f"{error!r:.200}"
-        logger.error("cannot load a record", extra={"key": key.decode(errors="replace")}, exc_info=error)
+        if self._logs_tracebacks:
+            logger.error("cannot load a record", extra={"key": key.decode(errors="replace")}, exc_info=error)
 
     @contextmanager
     def record_errors(self, record: schema.RunRecord | schema.FrameSetRecord) -> Iterator[None]:

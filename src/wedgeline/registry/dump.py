@@ -79,7 +79,7 @@ def update_digest(dump: Dump) -> Dump:
 
 def omit_damaged_records(dump: Dump) -> Dump:
     """Return `dump` without the records that cannot be decoded, and without those that a load skips with them."""
-    damaged_records, records = DamagedRecords(), {}
+    damaged_records, records = DamagedRecords(logs_tracebacks=False), {}
     record_types = {
         key: record_type
         for record_type in migration.LOAD_ORDER

@@ -602,3 +602,10 @@ def test_crashed_sender_needs_a_person(harness, admin, run):
     start_sender(harness, run, range(5), 5)[0].disconnect()
     harness.advance_time(10)
     assert "`wedgeline run finish run`" in admin.get_cluster_status().problems[0]
+
+
+def test_remedy_of_a_reprocessed_run_finishes_its_original(harness, admin, run):
+    start_sender(harness, run, range(5), 5)[0].disconnect()
+    second = admin.create_run("second", source=run)
+    harness.advance_time(10)
+    assert "`wedgeline run finish run`" in " ".join(list_problems(admin.get_status(second)))

@@ -103,6 +103,7 @@ class RunReporter:
         lost_frames = locations.find_lost_frames(info.frame_set_id) | copies.find_lost_frames()
         exclusions = run.classify_exclusions()
         frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
+        owner = self._state.runs[min(frame_set.run_ids)]
         status = RunStatus(
             name=info.name,
             processor=info.processor,
@@ -156,6 +157,7 @@ class RunReporter:
             lost_result_count=lost_result_count,
             lost_result_wedges=list(itertools.islice(lost_result_wedges, gap_limit)),
             parent=run.parent.info.name if run.parent else None,
+            owner=None if owner is run else owner.info.name,
             stages=[stage.info.name for stage in run.stages],
             awaiting_parent_wedge_count=len(run.awaiting_parent),
             is_paused=run.record.is_paused,

@@ -1,0 +1,8 @@
+# `add-receiver` edited only a role's copy of the cluster file
+
+Suspected by an independent tester (a model). The deployment guide sets `WEDGELINE_CLUSTER` to the sender role's file. The command
+then changed only that file: `roles/receiver` lacked the receiver, `update-roles` erased it, and its name could be issued again.
+
+Given a role's file, the command now edits the cluster directory's and writes the roles. On a host without that directory it refuses.
+
+Test: `test_add_receiver_never_edits_only_the_copy_of_a_role`.
