@@ -3,13 +3,21 @@
 import shutil
 import time
 
+import h5py
 import pytest
 
 import wedgeline
 from tests.faults import test_archive
-from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run, send_frames, wait_for_release
-from tests.faults.test_archive_files import commit_wedges, create_image_run, stop_archiver, wait_until_archived
+from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run, send_frames, try_deletion, wait_for_release
+from tests.faults.test_archive_files import (
+    commit_wedges,
+    create_image_run,
+    read_values,
+    stop_archiver,
+    wait_until_archived,
+)
 from tests.support import run_cli, wait_until
+from tests.unit.formats.test_damaged_files import flip_bit
 from wedgeline.client.verification import verify_run
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.result_file import read_index
@@ -255,7 +263,6 @@ def test_verify_reports_a_lost_object_to_the_registry(client, archive, start_arc
     assert not run.get_status().lacks_archived_objects
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a corrupt frame keeps the master file outdated")
 @pytest.mark.timeout(400)
 def test_master_file_is_not_rewritten_while_a_released_frame_is_corrupt(client, archive, start_archiver):
     start_archiver("--release")
@@ -269,3 +276,60 @@ def test_master_file_is_not_rewritten_while_a_released_frame_is_corrupt(client, 
         generations.add(read_frame_lists(archive / "run/run_master.h5").generation)
         assert len(generations) <= 4
         time.sleep(0.5)
+
+
+@pytest.mark.timeout(400)
+def test_master_file_masks_a_corrupt_released_frame_until_it_is_restored(client, archive, start_archiver):
+    start_archiver("--release")
+    release_run(client, run := commit_wedges(client, create_image_run(client, "run")))
+    path, master_path = archive / "run/run_data_000000.h5", archive / "run/run_master.h5"
+    with h5py.File(path, locking=False) as file:
+        offset = file["/entry/data/data"].id.get_chunk_info(2).byte_offset
+    flip_bit(path, offset)
+    verify_run(client, run)
+    wait_until(lambda: 2 not in read_frame_lists(master_path).exported_frames)
+    assert read_values(master_path) == [0, 1, 65535, *range(3, 12)]
+    flip_bit(path, offset)
+    wait_until_archived(run)
+    assert read_values(master_path) == list(range(12))
+
+
+@pytest.mark.parametrize("keep", ["all", "hits"])
+@pytest.mark.timeout(400)
+def test_run_is_not_deleted_while_it_has_the_only_file_of_another_run(client, archive, start_archiver, keep):
+    archiver = start_archiver("--release", "--keep", keep)
+    release_run(client, original := commit_wedges(client, create_image_run(client, "original"), hit_frames=[1]))
+    wait_until_archived(run := commit_wedges(client, original.reprocess("again"), hit_frames=[1]))
+    stop_archiver(client, archiver)
+    (archive / "again/original_data_000001.h5").unlink()
+    with pytest.raises(wedgeline.PreconditionError, match="only its archive directory holds frames 5"):
+        original.delete()
+    start_archiver("--release", "--keep", keep)
+    wait_until(lambda: try_deletion(original), 180)
+    shutil.rmtree(archive / "original")
+    assert verify_run(client, run).is_valid
+
+
+@pytest.mark.parametrize("damage", ["absent", "truncated", "changed"])
+@pytest.mark.timeout(400)
+def test_forgotten_run_with_a_damaged_description_is_reported(
+    cluster, client, archive, start_archiver, tmp_path, damage
+):
+    archiver = start_archiver("--release")
+    wait_until_archived(create_run(client, "known", 1))
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    release_run(client, create_run(client, "run", 10))
+    stop_archiver(client, archiver)
+    content = (path := archive / "run/run_run.json").read_bytes()
+    path.write_bytes(content.replace(b'"wedge_size":5', b'"wedge_size":4') if damage == "changed" else content[:20])
+    if damage == "absent":
+        path.unlink()
+    (archive / "known/known_run.json").unlink()
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    start_archiver("--release")
+    wait_until(lambda: client.get_status().archive.unadopted_runs == ["run"])
+    path.write_bytes(content)
+    start_archiver("--release")
+    wait_until(lambda: not client.get_status().archive.unadopted_runs)
+    wait_until(lambda: not client.get_run("run").get_status().awaits_adoption, 180)
+    assert [frame.payload for frame in client.get_run("run").iter_frames(range(10))] == [*map(create_frame, range(10))]

@@ -5,7 +5,7 @@ import shutil
 import msgspec
 import pytest
 
-from tests.integration.test_deletion import create_run
+from tests.integration.test_deletion import create_run, export_run
 from tests.support import run_cli
 from wedgeline.archive.directory import ExportDirectory, RunDescription
 from wedgeline.archive.losses import LostRecords
@@ -13,8 +13,9 @@ from wedgeline.archive.results import ResultExporter
 from wedgeline.archive.run_files import RunFiles
 from wedgeline.client.archive_reader import ArchiveReadError, iter_archived_frames
 from wedgeline.client.export_audit import create_host_path
+from wedgeline.errors import PreconditionError
 from wedgeline.formats.export_layout import MARKER_NAME
-from wedgeline.formats.result_file import get_index_path
+from wedgeline.formats.result_file import get_index_path, read_index
 from wedgeline.protocol import control
 
 
@@ -94,14 +95,8 @@ def test_import_finds_the_files_of_a_run_that_a_restore_renamed(client, shared_c
         ("wedge_size", 3),
         ("metadata", {"a": 1}),
         ("metadata_json", b"z}"),
-        pytest.param(
-            "group_by",
-            "other",
-            marks=[
-                pytest.mark.timeout(120),
-                pytest.mark.xfail(strict=True, reason="group_by has one copy and no checksum"),
-            ],
-        ),
+        ("group_by", "other"),
+        ("frame_set_id", 7),
     ],
 )
 def test_import_reports_a_corrupt_description(client, shared_cluster, tmp_path, field, value):
@@ -114,3 +109,49 @@ def test_import_reports_a_corrupt_description(client, shared_cluster, tmp_path, 
     result = run_cli("run", "import", path.parent, "--name", name, cluster=shared_cluster, expected_status=1)
     assert path.name in result.stderr
     assert client.get_run(name).get_status().saved_frame_count == 4
+
+
+@pytest.mark.parametrize(("wedge_size", "expected_status"), [(2, 0), (3, 1)])
+def test_import_compares_the_copies_in_a_description_without_a_checksum(
+    client, shared_cluster, tmp_path, wedge_size, expected_status
+):
+    run = create_run(client)
+    path = write_directory(client, run, tmp_path / "run").directory.description_path
+    path.write_bytes(
+        msgspec.json.encode(msgspec.structs.replace(RunDescription.fetch(client, run), wedge_size=wedge_size))
+    )
+    name = f"{run.name}-imported"
+    run_cli("run", "import", path.parent, "--name", name, cluster=shared_cluster, expected_status=expected_status)
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_import_takes_the_frames_of_a_run_whose_description_is_truncated(client, shared_cluster, tmp_path, is_shared):
+    run = create_run(client)
+    write_directory(client, run, tmp_path / "run").directory.description_path.write_bytes(b"{")
+    if is_shared:
+        write_directory(client, create_run(client, prefix=b"other"), tmp_path / "run")
+    run.delete(force=True)
+    result = run_cli("run", "import", tmp_path / "run", "--name", run.name, cluster=shared_cluster, expected_status=1)
+    assert f"{run.name}_run.json is absent or damaged" in result.stderr
+    imported_run = client.get_run(run.name)
+    assert [imported_run.read_frame(number) for number in range(4)] == [b"first frame %d" % n for n in range(4)]
+    assert (imported_run.wedge_size, dict(imported_run.attachments)) == (2, {"geometry": b"first geometry"})
+
+
+def test_corrupt_list_in_the_result_index_blocks_the_deletion_and_is_rewritten(client, tmp_path):
+    def corrupt_index(path):
+        payload = get_index_path(path).read_bytes()
+        get_index_path(path).write_bytes(payload.replace(b'"missing_wedges":[]', b'"missing_wedges":[[1,1]]'))
+        assert read_index(path).missing_wedges
+
+    run = create_run(client)
+    export_run(client, run, tmp_path)
+    corrupt_index(tmp_path / "results")
+    with pytest.raises(PreconditionError, match="no valid index"):
+        run.delete()
+    ResultExporter(client, run, path := tmp_path / "archived").update_archive(1, lambda: None)
+    corrupt_index(path)
+    ResultExporter(client, run, path).update_archive(1, lambda: None)
+    assert read_index(path).missing_wedges == []
+    export_run(client, run, tmp_path)
+    run.delete()

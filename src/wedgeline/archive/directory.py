@@ -1,6 +1,7 @@
 """The directory of one run in an export or in the archive: its claim for that run, and the run's attachments."""
 
 import os
+from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -13,6 +14,8 @@ from wedgeline.client.export_audit import read_attachment
 from wedgeline.client.run import Run
 from wedgeline.errors import PreconditionError, StorageError
 from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.file_checksum import ChecksumState
+from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import FileOrigin, read_contents
 from wedgeline.protocol import control
@@ -49,11 +52,20 @@ class RunDescription(msgspec.Struct, frozen=True):
         )
 
 
-def read_description(path: Path) -> RunDescription | None:
+def read_description(path: Path, verifies_checksum: bool = False) -> RunDescription | None:
+    """Pass `verifies_checksum` unless the values are compared with those of the registry."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=RunDescription)
+        payload = path.read_bytes()
+        if verifies_checksum and verify_json_checksum(payload) is ChecksumState.INVALID:
+            return None
+        return msgspec.json.decode(payload, type=RunDescription)
     except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         return None
+
+
+def read_origin(wedge_paths: Iterable[Path]) -> FileOrigin | None:
+    """Return the origin of the first readable file. Version 0.2.0 wrote none."""
+    return next((contents.origin for contents in map(read_contents, wedge_paths) if contents), None)
 
 
 class ExportDirectory(ExportLayout):
@@ -62,11 +74,18 @@ class ExportDirectory(ExportLayout):
     ) -> list[str]:
         """Claim the run's file names, and write its metadata and attachments. Return the names of lost attachments."""
         with name_path_in_errors("write to", self.path):
-            if read_description(self.description_path) != description:
+            if not self.has_description(description):
                 update_file(self.description_path, partial(self._claim_names, description))
             lost_names = self._write_attachments(client, run.info, awaits_receivers)
             _sync_ancestors(self.path)
         return lost_names
+
+    def has_description(self, description: RunDescription) -> bool:
+        """Whether the file has exactly `description`, with its checksum."""
+        try:
+            return self.description_path.read_bytes() == encode_with_checksum(description)
+        except FileNotFoundError:
+            return False
 
     def is_claimed_by(self, description: RunDescription) -> bool:
         stored = read_description(self.description_path)
@@ -91,8 +110,7 @@ class ExportDirectory(ExportLayout):
             stored = read_description(self.description_path)
             if stored and stored.run_id != description.run_id and stored.creation_time != description.creation_time:
                 return False
-            paths = map(self.get_wedge_path, self.list_wedge_indexes())
-            origin = next((contents.origin for contents in map(read_contents, paths) if contents), None)
+            origin = read_origin(map(self.get_wedge_path, self.list_wedge_indexes()))
             if origin is None:  # Version 0.2.0 wrote none. Another cluster can have the same run id.
                 return is_recorded and (stored is None or stored.registry_id == description.registry_id)
             is_original = description.info is not None and description.info.original_run is None
@@ -145,7 +163,7 @@ class ExportDirectory(ExportLayout):
         self._write_description(description, staging)
 
     def _write_description(self, description: RunDescription, staging: Staging) -> None:
-        write_verified_file(self.description_path, msgspec.json.encode(description) + b"\n", staging)
+        write_verified_file(self.description_path, encode_with_checksum(description), staging)
 
     def _write_attachments(self, client: Client, run: control.RunInfo, awaits_receivers: bool) -> list[str]:
         reader = Run(client.registry, client.records, run).objects

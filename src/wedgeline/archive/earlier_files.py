@@ -19,6 +19,8 @@ from wedgeline.client.archive_reader import get_layout, is_mounted
 from wedgeline.client.run import Run
 from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.file_checksum import ChecksumState
+from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap, format_numbers
 from wedgeline.storage.fenced_file import update_file
@@ -90,10 +92,10 @@ class EarlierFrames:
         stored_frames = decode_bitmap(stored.frames)
         if frames and not (frames <= stored_frames and set(locations) <= set(stored.locations)):
             (frames := frames | stored_frames).run_optimize()
-            payload = msgspec.json.encode(
+            payload = encode_with_checksum(
                 _FrameList(list(dict.fromkeys(locations + stored.locations)), frames.serialize())
             )
-            update_file(self._path, lambda staging: write_verified_file(self._path, payload + b"\n", staging))
+            update_file(self._path, lambda staging: write_verified_file(self._path, payload, staging))
         return stored_frames - present_frames - decode_bitmap(exports.released_frames)
 
     def locate_forgotten_frames(self, wedge_index: int, frame_numbers: range) -> tuple[BitMap, list[Path]]:
@@ -119,7 +121,9 @@ class EarlierFrames:
 
     def _read_list(self) -> _FrameList:
         try:
-            return msgspec.json.decode(self._path.read_bytes(), type=_FrameList)
+            if verify_json_checksum(payload := self._path.read_bytes()) is ChecksumState.INVALID:
+                raise msgspec.DecodeError("its checksum does not match")
+            return msgspec.json.decode(payload, type=_FrameList)
         except FileNotFoundError:
             return _FrameList()
         except (msgspec.DecodeError, UnicodeDecodeError) as error:

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.archive.directory import ExportDirectory, RunDescription, read_description
+from wedgeline.archive.directory import ExportDirectory, RunDescription, read_description, read_origin
 from wedgeline.archive.master import get_frame_extent
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
@@ -41,6 +41,8 @@ def import_run(client: Client, directory: Path, name: str | None) -> Run:
         if any(directory.glob(f"{data_name}_data_*.h5")):
             layout = ExportLayout(directory, file_name, data_name)
         paths = _list_wedge_paths(layout)
+        is_intact = read_description(layout.description_path, verifies_checksum=True) is not None
+        origin = description.origin if is_intact else read_origin(paths)
         stages = list(_iter_stages(layout, description, omissions))
     run = client.create_run(
         name or description.name,
@@ -54,7 +56,7 @@ def import_run(client: Client, directory: Path, name: str | None) -> Run:
         stages=[stage for stage, _ in stages],
     )
     run.pause()  # A wedge that has a result can no longer get an exclusion. Those of a stage await their parent's.
-    omissions += _send_frames(run, layout, paths, lists, description.origin)
+    omissions += _send_frames(run, layout, paths, lists, origin)
     for reason, frames in lists.excluded_frames.items():
         run.exclude_frames(frames, reason)
     for stage, stage_lists in stages:
@@ -84,13 +86,15 @@ def _read_run_files(
         f"a verified value of {field} (its two copies in {layout.description_path.name} differ)"
         for field in _list_inconsistent_fields(description)
     ]
+    if read_description(layout.description_path, verifies_checksum=True) is None:
+        omissions.append(f"verified settings ({layout.description_path.name} is absent or damaged)")
     if (lists := read_frame_lists(layout.master_path)) is None:
         omissions.append(f"the frame count and the exclusions of {layout.master_path.name}")
     return attachments, lists or FrameLists()
 
 
 def _list_inconsistent_fields(description: RunDescription) -> list[str]:
-    """Return the fields that differ from their copies in `description.info`. The file has no checksum."""
+    """Return the fields that differ from their copies in `description.info`. A file of 0.3.0 has no checksum."""
     if (info := description.info) is None:
         return []
     try:
@@ -165,6 +169,10 @@ def _find_description(directory: Path, name: str | None) -> tuple[str, RunDescri
         for path in directory.glob("*_run.json")
         if (description := read_description(path))
     ]
+    for path in directory.glob("*_master.h5"):
+        file_name = path.name.removesuffix("_master.h5")
+        if file_name not in dict(descriptions) and (lists := read_frame_lists(path)):  # Its description is lost.
+            descriptions.append((file_name, RunDescription(file_name, 0, 0.0, None, lists.wedge_size, {})))
     matches = [entry for entry in descriptions if len(descriptions) == 1 or entry[0] == name]
     if not matches:
         raise InvalidRequestError(

@@ -213,6 +213,7 @@ class Slot:
             frames=frames.serialize(),
             stub_frames=stub_frames.serialize(),
             outdated_frames=files.list_outdated_frames().serialize(),
+            corrupt_frames=files.master_writer.corrupt_frames.serialize(),
             objects=objects,
             is_complete=is_complete,
         )
@@ -224,7 +225,12 @@ class Slot:
                 registry.call(control.AdoptRun(job.token, description.info, description.creation_time), control.Done)
             elif description.info is None:
                 names[description.run_id] = description.name
-        return replace(self._create_commit(job.token, []), directory_names=names)
+        undescribed = {
+            _format_reason(name): origin.frame_set_id
+            for name, origin in self._destination.iter_undescribed_directories()
+            if origin.registry_id == registry.registry_id
+        }
+        return replace(self._create_commit(job.token, []), directory_names=names, undescribed_directories=undescribed)
 
     @contextlib.contextmanager
     def _renew_lease(self, token: int) -> Iterator[None]:

@@ -14,6 +14,7 @@ from pyroaring import BitMap
 
 from wedgeline.archive.summary import WedgeSummary, get_file_version, read_summary
 from wedgeline.archive.virtual_dataset import WEDGES_PATH, get_link_path, write_virtual_dataset
+from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_checksum import append_checksum
 from wedgeline.formats.frame_metadata import METADATA_PATH, write_metadata
@@ -55,6 +56,7 @@ class MasterWriter:
         self._directory = directory
         self._start = start
         self._summaries: dict[int, WedgeSummary] = {}
+        self.corrupt_frames = BitMap()  # In `list_frames`, but masked in the master file.
 
     def add_summary(self, wedge_index: int, summary: WedgeSummary) -> None:
         """Save `write_master` from reading this wedge file, unless it is replaced before then."""
@@ -74,6 +76,23 @@ class MasterWriter:
 
     def list_stub_frames(self) -> BitMap:
         return BitMap.union(BitMap(), *(summary.stub_frames for summary in self._summaries.values()))
+
+    def update_corrupt_frames(self, lost_frames: BitMap) -> None:
+        """Read the wedge files that list `lost_frames`, because HDF5 would return the pixels of a corrupt one.
+
+        A file that has all of them intact ends the search: a whole run may have been put back. Wedge jobs verify it in
+        parallel, and their commits make the master file due again.
+        """
+        self.corrupt_frames = BitMap()
+        if not lost_frames:
+            return
+        self.scan_wedge_files()
+        for wedge_index, summary in self._summaries.items():
+            if frames := summary.frames & lost_frames:
+                frames -= BitMap(row[0] for row in read_intact_rows(self._directory.get_wedge_path(wedge_index)))
+                if not frames:
+                    return
+                self.corrupt_frames |= frames
 
     def read_generation(self) -> int | None:
         """Return None unless the directory has an intact master file with a generation."""
@@ -123,7 +142,7 @@ class MasterWriter:
         wedge_frames, master_name = self._list_image_wedges(contents), self._directory.master_path.name
         masked_frames = get_gap_frames(contents.gaps) | contents.unexported_frames | contents.other_format_frames
         masked_frames |= contents.discarded_frames
-        corrupt_frames = BitMap().union(*(summary.corrupt_frames for summary in self._summaries.values()))
+        corrupt_frames = self.corrupt_frames.union(*(summary.corrupt_frames for summary in self._summaries.values()))
         unmapped_frames = masked_frames[:1] | corrupt_frames  # dxtbx's count of available images ends at the first.
         for index, channel in enumerate(contents.channels):
             write_virtual_dataset(
@@ -162,6 +181,7 @@ class MasterWriter:
             if get_array_types(summary.channels) == get_array_types(channels):
                 image_frames |= summary.image_frames
         frame_count = max(get_frame_extent(status), frames.max() + 1 if frames else 0)
+        frames -= self.corrupt_frames
         absent_frames = frames.flip(0, frame_count) - discarded_frames
         gaps = [
             Gap(numbers[0], numbers[-1], gap.reason, gap.is_pending)

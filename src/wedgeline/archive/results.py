@@ -48,6 +48,7 @@ from wedgeline.errors import (
 )
 from wedgeline.formats.crystfel import BEGIN_CHUNK, InvalidStreamError, StreamJoiner
 from wedgeline.formats.dials import InvalidDialsOutputError, validate_archive
+from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.result_file import (
     ExportedResult,
     ResultFile,
@@ -186,7 +187,7 @@ class ResultExporter:
             is_current = file.index.generation == generation and len(file.index.results) == len(self._entries)
             if is_current or self._unlisted_wedges.intersect(file.wedge_indexes):
                 evict_file(self._path)
-                if all(map(file.has_intact_result, self._entries)):
+                if file.has_intact_index() and all(map(file.has_intact_result, self._entries)):
                     return self._omit_unlisted_results(file.index)
         self._generation = generation
         update_file(self._path, replace_file)
@@ -452,7 +453,7 @@ class ResultExporter:
         written_wedges = BitMap(part.wedge_index for part in self._index.results)
         self._describe_run(status, written_wedges, allow_incomplete)
         self._index.chunk_count = self._joiner.chunk_count if self._format == "crystfel" else None
-        staging.get_temporary_path(get_index_path(self._path)).write_bytes(msgspec.json.encode(self._index) + b"\n")
+        staging.get_temporary_path(get_index_path(self._path)).write_bytes(encode_with_checksum(self._index))
         return written_wedges
 
     def _describe_last_copies(self, old_index: ResultIndex | None) -> tuple[str | None, control.RunInfo | None]:

@@ -15,7 +15,7 @@ from pathlib import Path
 from pyroaring import BitMap
 
 from wedgeline.archive import links
-from wedgeline.archive.directory import ExportDirectory, RunDescription, read_description
+from wedgeline.archive.directory import ExportDirectory, RunDescription
 from wedgeline.archive.earlier_files import EarlierFrames, require_responsive_objects
 from wedgeline.archive.master import MasterContents, MasterWriter
 from wedgeline.archive.results import ResultExporter
@@ -81,7 +81,7 @@ class RunFiles:
 
     def update_attachments(self) -> None:
         """Also write the description again if it has changed, because it has the run's metadata."""
-        is_intact = read_description(self.directory.description_path) == self._description and not self.lost_attachments
+        is_intact = self.directory.has_description(self._description) and not self.lost_attachments
         if not is_intact or len(self.directory.read_attachments(self.run.info)) < len(self.run.attachments):
             self.prepare_directory()
 
@@ -115,6 +115,9 @@ class RunFiles:
         written = None
         if self._is_archive and self.run.info.original_run:
             links.replace_symbolic_links(self.directory)
+        if self._is_archive:
+            lost_frames = self.run.get_status().lost_frames if self.run.get_status(0).lost_frame_count else []
+            self.master_writer.update_corrupt_frames(get_gap_frames(lost_frames))
         if self.master_writer.read_generation() == generation:
             self.master_writer.scan_wedge_files()
         else:

@@ -21,9 +21,11 @@ from wedgeline.client.archive_reader import (
     send_reports,
 )
 from wedgeline.client.run_reader import RunReader
-from wedgeline.errors import ProtocolError, StorageError, UnavailableError
+from wedgeline.errors import PreconditionError, ProtocolError, RunNotFoundError, StorageError, UnavailableError
 from wedgeline.formats.continuation import get_first_image_id
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
+from wedgeline.formats.file_checksum import ChecksumState
+from wedgeline.formats.json_checksum import verify_json_checksum
 from wedgeline.formats.legacy_files import is_complete_file, is_complete_master
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.nxmx import load_start_message
@@ -32,7 +34,15 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage
 from wedgeline.formats.wedge_file import iter_intact_views, read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
-from wedgeline.protocol.records import ObjectPointer, Row, Series, decode_bitmap, find_wedges, unpack_rows
+from wedgeline.protocol.records import (
+    ObjectPointer,
+    Row,
+    Series,
+    decode_bitmap,
+    find_wedges,
+    format_numbers,
+    unpack_rows,
+)
 from wedgeline.storage.disk_reader import DiskReader, evict_file, limit_page_cache
 
 MAX_LISTED_PROBLEM_COUNT = 3
@@ -78,6 +88,25 @@ def _read_rows_or_error(attachments: dict[str, bytes], path: Path) -> set[Row] |
         return str(error)
 
 
+def _is_hard_link(path: Path, other_path: Path) -> bool:
+    try:
+        return os.path.samestat(path.lstat(), other_path.lstat())
+    except OSError:
+        return False
+
+
+def _find_unlinked_frames(
+    frames: BitMap, location: control.FrameLocation, others: list[control.FrameLocation]
+) -> BitMap:
+    """Return those of `frames` whose wedge file is at `location`, and has no hard link at any of `others`."""
+    unlinked_frames, size = BitMap(), location.wedge_size
+    for index in find_wedges(frames, size):
+        path, *other_paths = (get_layout(each).get_wedge_path(index) for each in (location, *others))
+        if os.path.exists(path) and not any(_is_hard_link(path, other_path) for other_path in other_paths):
+            unlinked_frames.add_range(index * size, (index + 1) * size)
+    return frames & unlinked_frames
+
+
 def _is_stream_part(part: bytes | None, result: bytes) -> bool:
     try:
         stream = parse_stream(result)
@@ -102,6 +131,7 @@ class ExportAudit:
         contents = self._registry.call(request, control.RunContents, self._timeout)
         exports = self._registry.call(control.GetExports(self._run.run_id), control.ExportList, self._timeout)
         frames = self._verify_directories(decode_bitmap(contents.frames), exports.frame_locations)
+        self._require_shared_files(exports)
         # Again, because reading the frames can take hours, and a takeover invalidates the `verification_id`.
         contents = self._registry.call(request, control.RunContents, self._timeout)
         return control.RunContents(
@@ -112,6 +142,37 @@ class ExportAudit:
             contents.has_metadata and any(map(self._verify_metadata, exports.frame_locations)),
             contents.verification_id,
         )
+
+    def _require_shared_files(self, exports: control.ExportList) -> None:
+        """Raise if only this run's archive directories hold a released frame or stub that another run needs.
+
+        The user may remove those after the deletion. The registry knows which files were linked, but not whether a link
+        has been removed or replaced since. A link to the same inode needs no read.
+        """
+        locations = [location for location in exports.frame_locations if location.marker_id]
+        other_ids = set(filter(self._has_run, {location.run_id for location in locations} - {self._run.run_id}))
+        others = [location for location in locations if location.run_id in other_ids]
+        released_frames, stub_frames = decode_bitmap(exports.released_frames), decode_bitmap(exports.stub_frames)
+        for location in locations if others and released_frames else ():
+            if location.run_id != self._run.run_id:
+                continue
+            unlinked = _find_unlinked_frames(released_frames, location, others)
+            frames = self.verify_frames(unlinked - decode_bitmap(exports.discarded_frames), [location])
+            stubs = self.verify_stubs(unlinked & stub_frames, [location])
+            frames |= stubs - self.verify_stubs(stubs, others)
+            if frames := frames - self.verify_frames(frames, others):
+                raise PreconditionError(
+                    f"run {self._run.name} is not deleted without --force: only its archive directory holds frames "
+                    f"{format_numbers(frames)}, which run {others[0].run_name} needs too; "
+                    "`wedgeline archive` links them"
+                )
+
+    def _has_run(self, run_id: int) -> bool:
+        try:
+            self._registry.call(control.GetRun(run_id), control.RunInfo, self._timeout)
+        except RunNotFoundError:
+            return False
+        return True
 
     def _verify_directories(self, frames: BitMap, locations: list[control.FrameLocation]) -> BitMap:
         """Return those of `frames` that are in the files which results name, and in a current master file."""
@@ -190,8 +251,9 @@ class ExportAudit:
         with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
             if path.is_file():
                 evict_file(path)
-                metadata = msgspec.json.decode(path.read_bytes(), type=_StoredDescription).metadata
-                if metadata == msgspec.json.decode(self._run.metadata_json):
+                metadata = msgspec.json.decode(payload := path.read_bytes(), type=_StoredDescription).metadata
+                is_intact = verify_json_checksum(payload) is not ChecksumState.INVALID
+                if is_intact and metadata == msgspec.json.decode(self._run.metadata_json):
                     return True
         if location.run_id == self._run.run_id:
             self._add_problem(path, location.directory.host, None)
@@ -302,6 +364,9 @@ class ExportAudit:
                 result_file = ResultFile(path, status.creation_time)
                 if result_file.index:
                     evict_file(path)
+                    if compares_index and not result_file.has_intact_index():
+                        self._add_problem(path, file.host, "no valid index")
+                        continue
                 entries = [
                     entry
                     for entry in self._reader.list_accepted_results(self._timeout)

@@ -29,6 +29,7 @@ class FrameLists:
     is_finished: bool = False
     expected_frame_count: int = 0  # 0 if the run has none.
     is_frame_count_uncertain: bool = False  # Frames past `frame_count` may be lost.
+    wedge_size: int = 0
 
 
 def read_frame_lists(path: Path) -> FrameLists | None:
@@ -44,7 +45,7 @@ def read_frame_lists(path: Path) -> FrameLists | None:
 
 def _read_group(group: h5py.Group) -> FrameLists:
     frame_count = int(group["frame_count"][()])
-    lists = FrameLists(frame_count, BitMap(range(frame_count)))
+    lists = FrameLists(frame_count, BitMap(range(frame_count)), wedge_size=int(group["wedge_size"][()]))
     for first_frame, last_frame, reason in group["gaps"][()].tolist():
         if reason.decode() != OTHER_FORMAT_REASON:
             lists.exported_frames.remove_range(first_frame, last_frame + 1)

@@ -6,6 +6,8 @@ from typing import Literal
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.formats.file_checksum import ChecksumState
+from wedgeline.formats.json_checksum import verify_json_checksum
 from wedgeline.protocol.control import AcceptedResult
 from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum, decode_bitmap
 from wedgeline.protocol.status import Gap
@@ -89,6 +91,13 @@ class ResultFile:
         self._parts = {(part.wedge_index, part.token): part for part in parts}
         self.wedge_indexes = BitMap(part.wedge_index for part in parts)
 
+    def has_intact_index(self) -> bool:
+        """Verify the checksum that covers the lists of the whole run. `read_part` does not depend on it."""
+        try:
+            return verify_json_checksum(get_index_path(self.path).read_bytes()) is not ChecksumState.INVALID
+        except FileNotFoundError:
+            return False
+
     def read_part(self, result: AcceptedResult) -> bytes | None:
         """Return the bytes that came from `result`, or None if they are absent or damaged."""
         pointer = result.pointer
@@ -103,7 +112,7 @@ class ResultFile:
         return data if format_checksum(data) == part.checksum else None
 
     def has_intact_result(self, result: AcceptedResult, frame_count: int | None = None) -> bool:
-        """Also compare the index entry of `result` with the registry's values, because the index has no checksum.
+        """Also compare the index entry of `result` with the registry's values, because 0.3.0 wrote no checksum.
 
         An entry from before the finish can list excluded frames from `frame_count` on, which the registry omits.
         """

@@ -26,9 +26,10 @@ def check_archive(_: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]
     yield from iter_archive_findings(storage)
     if storage.archive and (names := storage.archive.unadopted_runs):
         detail = (
-            f"the restored registry has forgotten runs that version 0.2.0 archived ({format_list(names)}), and cannot "
-            f"adopt them; their directories in {storage.archive.directory} may hold the only copies. Move them "
-            "elsewhere, run `wedgeline run import` on each, and restart an archiver"
+            "the restored registry cannot adopt forgotten runs whose RUN_run.json is absent or damaged, or runs that "
+            f"version 0.2.0 archived ({format_list(names)}); their directories in {storage.archive.directory} may hold "
+            "the only copies. Restore that file, or move them elsewhere and run `wedgeline run import` on each; "
+            "then restart an archiver"
         )
         yield Finding(Health.WARNING, "Runs not restored", detail, needs_action=True)
 

@@ -534,6 +534,8 @@ class CommitArchiveJob(Message, frozen=True):
     is_complete: bool = True  # False if lost records were skipped.
     has_written_wedge: bool = False
     outdated_frames: bytes = EMPTY_BITMAP  # Those of a run job whose files are readable, but need a wedge job.
+    corrupt_frames: bytes = EMPTY_BITMAP  # Those `frames` of a run job that its master file masks.
+    undescribed_directories: dict[Text, int] = {}  # Of a scan: the frame set id of each without an intact description.
 
 
 class ArchivedFrames(msgspec.Struct, frozen=True):

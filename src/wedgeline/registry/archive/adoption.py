@@ -51,11 +51,24 @@ class Adopter:
         is_damaged = run_id in self._state.damaged_records.collection_ids
         return self.predates_recovery(run_id) and not is_deleted and not is_damaged
 
-    def list_forgotten_runs(self, names: dict[int, str]) -> list[str]:
-        """Return the first `names`, which are by run id, of the runs that the registry has forgotten."""
+    def list_forgotten_runs(self, names: dict[int, str], undescribed_directories: dict[str, int]) -> list[str]:
+        """Return the first `names`, which are by run id, and directory names of runs that the registry forgot."""
         known_ids = {run_id for run_id, run in self._state.runs.items() if not is_placeholder(run.info)}
         run_ids = sorted(filter(self._may_be_forgotten, names.keys() - known_ids))
-        return [names[run_id] for run_id in run_ids[:MAX_UNADOPTED_RUN_COUNT]]
+        directory_names = sorted(
+            name
+            for name, frame_set_id in undescribed_directories.items()
+            if self._may_be_forgotten(frame_set_id) and not self._is_known_directory(name, frame_set_id)
+        )
+        return [*(names[run_id] for run_id in run_ids), *directory_names][:MAX_UNADOPTED_RUN_COUNT]
+
+    def _is_known_directory(self, name: str, frame_set_id: int) -> bool:
+        """Whether it belongs to a run that the registry has, or to a deleted one whose frames remain."""
+        if (frame_set := self._state.frame_sets.get(frame_set_id)) is None:
+            return False
+        records = self._state.copies.get_frame_copies(frame_set_id).list_archive_directories()
+        run_names = {run.info.archive_name for run in self._state.list_runs(frame_set)}
+        return name.partition("@")[0] in run_names or any(record.name == name for record in records)
 
     def adopt_run(self, info: control.RunInfo, creation_time: float) -> None:
         state = self._state

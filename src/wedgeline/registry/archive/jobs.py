@@ -136,7 +136,9 @@ class Jobs:
         state = self._state
         if job.key == SCAN_KEY:
             self._archive.scanned_epoch = state.head.recovery_epoch
-            self._archive.unadopted_runs = self._adopter.list_forgotten_runs(request.directory_names)
+            self._archive.unadopted_runs = self._adopter.list_forgotten_runs(
+                request.directory_names, request.undescribed_directories
+            )
             state.batches.put_record(self._archive)
             return True
         run = state.get_run(job.key.run_id)
@@ -149,7 +151,10 @@ class Jobs:
             is_resolved = self._commit_wedge_job(job, job.plan, run, directories, request, ends_in_release)
         else:
             is_complete = request.is_complete and not outdated_frames
-            is_resolved = self._commit_run_job(job, run, directories[0], frames, stub_frames, is_complete)
+            corrupt_frames = decode_bitmap(request.corrupt_frames) & run.frame_set.saved
+            is_resolved = self._commit_run_job(
+                job, run, directories[0], frames, stub_frames, corrupt_frames, is_complete
+            )
             if not job.key.export_id:
                 self._planner.add_suspects(run.frame_set, outdated_frames)
                 is_resolved &= not outdated_frames
@@ -208,6 +213,7 @@ class Jobs:
         directory: schema.DirectoryRecord,
         frames: BitMap,
         stub_frames: BitMap,
+        corrupt_frames: BitMap,
         is_complete: bool,
     ) -> bool:
         """`frames` and `stub_frames` are in the indexes of the wedge files, which a run job does not verify."""
@@ -225,7 +231,7 @@ class Jobs:
         self._destinations.record_frames(directory, linked_frames, job.recorded_frames - frames)
         version = replace(
             job.version,
-            frames_checksum=compute_bitmap_checksum(frames),
+            frames_checksum=compute_bitmap_checksum(frames - corrupt_frames),
             result_count=job.version.result_count if is_complete else INCOMPLETE_RESULT_COUNT,
         )
         is_verification = job.message.generation != job.message.token
@@ -243,7 +249,7 @@ class Jobs:
         if job.key.export_id:
             return True
         unrecorded_frames = frames - copies.get_frames(directory)
-        self._planner.add_suspects(frame_set, unrecorded_frames)
+        self._planner.add_suspects(frame_set, unrecorded_frames | corrupt_frames)
         return not unrecorded_frames - frame_set.saved
 
     def _record_objects(

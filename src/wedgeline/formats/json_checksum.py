@@ -1,0 +1,33 @@
+"""A checksum in a JSON object, under a key that readers of earlier versions ignore.
+
+It is the XXH3-64 of the object without that key and without whitespace. The other values keep their stored encoding,
+so the checksum depends neither on the fields that a version knows nor on how it formats numbers.
+"""
+
+import msgspec
+import xxhash
+
+from wedgeline.formats.file_checksum import ChecksumState
+
+CHECKSUM_KEY = "file_checksum"
+
+
+def encode_with_checksum(value: msgspec.Struct) -> bytes:
+    payload = msgspec.json.encode(value)
+    return b'%b,"%b":%b}\n' % (payload[:-1], CHECKSUM_KEY.encode(), _encode_checksum(payload))
+
+
+def verify_json_checksum(payload: bytes) -> ChecksumState:
+    """The files of version 0.3.0 and earlier give `ABSENT`."""
+    try:
+        fields = msgspec.json.decode(payload, type=dict[str, msgspec.Raw])
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return ChecksumState.INVALID
+    if (checksum := fields.pop(CHECKSUM_KEY, None)) is None:
+        return ChecksumState.ABSENT
+    is_valid = bytes(checksum) == _encode_checksum(msgspec.json.encode(fields))
+    return ChecksumState.VALID if is_valid else ChecksumState.INVALID
+
+
+def _encode_checksum(payload: bytes) -> bytes:
+    return msgspec.json.encode(xxhash.xxh3_64_hexdigest(msgspec.json.format(payload, indent=-1)))
