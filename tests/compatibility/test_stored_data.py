@@ -9,6 +9,7 @@ import wedgeline
 from tests.compatibility import archived_run, stored_data
 from tests.compatibility.stored_data import OPEN_FRAMES, PACKED_FRAMES, commit_wedges, create_frame, create_result
 from tests.support import run_cli, wait_until
+from wedgeline.formats.wedge_file import iter_intact_frames
 
 ARCHIVE_PATHS = sorted(stored_data.ARCHIVE_DIRECTORY.iterdir())
 
@@ -106,3 +107,13 @@ def test_archived_images_are_whole_and_can_be_continued(restored_cluster, reques
             wait_until(lambda: run_cli(*arguments, cluster=restored_cluster, expected_status=None).returncode == 0, 180)
     results_path = restored_cluster.directory / archived_run.ARCHIVE_NAME / "images/images_results.bin"
     assert results_path.read_bytes() == b"result 0result 1result 2"
+
+
+@pytest.mark.parametrize("restored_cluster", [stored_data.ARCHIVE_DIRECTORY / "0.1.0-0490d7a.tar.xz"], indirect=True)
+def test_run_that_0_1_reprocessed_gets_the_wedge_files_that_its_results_name(restored_cluster):
+    with wedgeline.connect(restored_cluster.config_path) as client, archived_run.run_archiver(restored_cluster):
+        commit_wedges(client, run := client.get_run("reprocessed"), 2)
+        wait_until(lambda: run.get_status().is_archived)
+        run.delete()
+    path = restored_cluster.directory / archived_run.ARCHIVE_NAME / "reprocessed/reprocessed_data_000001.h5"
+    assert dict(iter_intact_frames(path)) == {number: create_frame("packed", number) for number in range(5, 10)}

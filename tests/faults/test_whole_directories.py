@@ -333,3 +333,20 @@ def test_forgotten_run_with_a_damaged_description_is_reported(
     wait_until(lambda: not client.get_status().archive.unadopted_runs)
     wait_until(lambda: not client.get_run("run").get_status().awaits_adoption, 180)
     assert [frame.payload for frame in client.get_run("run").iter_frames(range(10))] == [*map(create_frame, range(10))]
+
+
+@pytest.mark.timeout(400)
+def test_restored_run_keeps_the_gap_at_its_end(cluster, client, start_archiver, tmp_path):
+    start_archiver()
+    wait_until(lambda: client.get_status().archive)
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    with (run := client.create_run("run", None, WEDGE_SIZE)).open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 7)
+        sender.report_gaps(range(7, 10), "detector link failed")
+    run.finish()
+    wait_until_archived(run)
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    (run,) = wait_until(lambda: [run for run in client.list_runs() if run.name == "run"], 180)
+    wait_until(lambda: not run.get_status().awaits_adoption, 180)
+    run.finish()
+    assert [(gap.first_frame, gap.last_frame) for gap in run.get_status().gaps] == [(7, 9)]

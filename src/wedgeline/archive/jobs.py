@@ -187,10 +187,14 @@ class Slot:
         self._client.registry.call(control.RenewArchiveJob(token, replaces_file=True), control.Done)
 
     def _report_uncertainty(self, token: int, directory: ExportDirectory) -> None:
-        """Call before the master file is replaced. After a recovery, only it may have `is_frame_count_uncertain`."""
+        """Call before the master file is replaced. After a recovery, only it may have the count and its uncertainty."""
         lists = read_frame_lists(directory.master_path)
-        if lists and lists.is_frame_count_uncertain and lists.generation:
-            request = control.RenewArchiveJob(token, uncertain_generation=lists.generation)
+        if lists and lists.generation:
+            request = control.RenewArchiveJob(
+                token,
+                uncertain_generation=lists.generation if lists.is_frame_count_uncertain else 0,
+                master_extent=(lists.generation, lists.frame_count),
+            )
             self._client.registry.call(request, control.Done)
 
     def _write_run_files(self, job: control.RunJob) -> control.CommitArchiveJob:

@@ -514,6 +514,7 @@ class RenewArchiveJob(Message, frozen=True):
     token: Identifier
     replaces_file: bool = False  # The job is about to replace a file. Those of a run job are outdated until its commit.
     uncertain_generation: int = 0  # Of the master file that a run job replaces, if it has `is_frame_count_uncertain`.
+    master_extent: tuple[int, int] | None = None  # The generation and the frame count of the one that it replaces.
 
 
 class FailArchiveJob(Message, frozen=True):

@@ -489,7 +489,6 @@ def test_placeholder_is_not_reprocessed_until_the_archive_is_scanned(harness, ad
     assert admin.create_run("again", source=run).file_run_name == run.name
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reprocessed run has the placeholder's file names")
 @pytest.mark.timeout(300)
 def test_placeholder_that_is_reprocessed_while_the_archive_is_forgotten_is_archived(harness, admin):
     _, run, placeholder = restore_without_the_run(harness, admin)
@@ -497,4 +496,9 @@ def test_placeholder_that_is_reprocessed_while_the_archive_is_forgotten_is_archi
     reprocessed_run = admin.create_run("again", source=placeholder, processor=None)
     complete_adoption(harness, archiver := ModelArchiver(harness))
     admin.save_frames(run, range(10, 20))
-    assert reprocessed_run.run_id in archiver.claim_wedge().run_ids
+    written_frames = set()
+    while job := archiver.claim_wedge():
+        archiver.commit_job(job)
+        if job.run_ids == [reprocessed_run.run_id]:  # Its files have another wedge size, so it cannot share a job.
+            written_frames.update(decode_bitmap(job.frames))
+    assert written_frames == set(range(20))

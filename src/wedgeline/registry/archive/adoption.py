@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.protocol import control
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets.forgotten import has_recovered_files, is_placeholder
@@ -160,15 +161,26 @@ class Adopter:
             record.is_frame_count_uncertain = True
             self._state.batches.put_record(record)
 
+    def _is_forgotten_generation(self, run: Run, generation: int) -> bool:
+        archive, copies = self._state.copies.archive, self._state.copies.get_frame_copies(run.info.frame_set_id)
+        directory = copies.find_directory(run.info, archive.archive_id) if archive else None
+        return self.predates_recovery(generation) and not (directory and generation <= directory.generation)
+
+    def adopt_extent(self, run: Run, generation: int, frame_count: int) -> None:
+        """Make a derived count cover that of a forgotten master file, the only record of gaps after the last frame."""
+        record = run.frame_set.record
+        is_higher = record.frame_count is None and frame_count > record.sender_extent
+        if is_higher and self._is_forgotten_generation(run, generation):
+            record.sender_extent = min(frame_count, MAX_FRAME_COUNT)
+            self._state.batches.put_record(record)
+
     def adopt_uncertainty(self, run: Run, generation: int) -> None:
         """Take `is_frame_count_uncertain` from the master file with `generation`, if a recovery has forgotten that.
 
         Any other master file shows a state that the registry knows, and a caller may have confirmed the count since.
         """
-        state, record, archive = self._state, run.frame_set.record, self._state.copies.archive
-        copies = state.copies.get_frame_copies(record.frame_set_id)
-        directory = copies.find_directory(run.info, archive.archive_id) if archive else None
-        if not self.predates_recovery(generation) or (directory and generation <= directory.generation):
+        state, record = self._state, run.frame_set.record
+        if not self._is_forgotten_generation(run, generation):
             return
         if generation >> ID_COUNTER_BITS < record.confirmed_epoch:
             return

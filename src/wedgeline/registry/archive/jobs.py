@@ -29,7 +29,8 @@ class Job:
     start_time: float
     ends_in_release: bool = False
     is_last_attempt: bool = False  # Its export does not try the wedge again, whatever the file then lacks.
-    plan: FilePlan | None = None  # This and the next are for a wedge job.
+    plan: FilePlan | None = None  # This and the next two are for a wedge job.
+    is_copy: bool = False  # Its run is not the oldest over the frames.
     has_new_frames: bool = False
     version: schema.FileVersion | None = None  # This and the next two are for a run job, as they were at its grant.
     recorded_frames: BitMap = field(default_factory=BitMap)
@@ -89,10 +90,14 @@ class Jobs:
             non_hits = numbers & copies.discarded.numbers & copies.released.numbers
             job.plan = FilePlan(numbers, (numbers & frame_set.saved) - non_hits, non_hits)
             runs, frames = [run], job.plan.frames
+        elif run is not self._planner.get_owner(frame_set):
+            frames = numbers & self._planner.find_stored_frames(frame_set, self._archive)
+            job.plan, job.is_copy = FilePlan(numbers, frames, BitMap()), True
+            runs = self._planner.list_sharing_runs(run)
         else:
             job.plan = self._retention.plan_file(frame_set, numbers)
             job.has_new_frames = bool(job.plan.frames - copies.find_archived_frames(self._archive.archive_id))
-            runs = self._planner.list_sharing_runs(frame_set)
+            runs = self._planner.list_sharing_runs(run)
             frames = job.plan.frames | ((numbers & copies.released.numbers) - copies.discarded.numbers)
         return control.WedgeJob(
             job.message.token,
@@ -156,7 +161,7 @@ class Jobs:
                 job, run, directories[0], frames, stub_frames, corrupt_frames, is_complete
             )
             if not job.key.export_id:
-                self._planner.add_suspects(run.frame_set, outdated_frames)
+                self._planner.add_suspects(run, outdated_frames)
                 is_resolved &= not outdated_frames
                 lost_stubs = self._retention.restore_discards(run.frame_set, job.recorded_stubs - frames - stub_frames)
                 is_resolved &= self._record_objects(run, request, ends_in_release, bool(lost_stubs))
@@ -201,6 +206,8 @@ class Jobs:
             if job.is_last_attempt and job.key.wedge_index is not None:
                 bitmaps.add_numbers(self._planner.ended_wedges, job.key.export_id, BitMap([job.key.wedge_index]))
             return True
+        if job.is_copy:
+            return not numbers.intersect(self._planner.find_absent_frames(run, self._archive))
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         copies.uncompared.update_numbers(self._state.batches, removed=numbers - unchecked_frames)
         self._retention.finish_wedge_job(frame_set, plan, frames & frame_set.saved, stub_frames, ends_in_release)
@@ -249,7 +256,7 @@ class Jobs:
         if job.key.export_id:
             return True
         unrecorded_frames = frames - copies.get_frames(directory)
-        self._planner.add_suspects(frame_set, unrecorded_frames | corrupt_frames)
+        self._planner.add_suspects(run, unrecorded_frames | corrupt_frames)
         return not unrecorded_frames - frame_set.saved
 
     def _record_objects(

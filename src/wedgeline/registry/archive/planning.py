@@ -53,6 +53,11 @@ class Scrub:
     job_seconds: float = 0.0  # The duration of its last job.
 
 
+def _has_same_files(first: Run, second: Run) -> bool:
+    names = first.info.file_run_name, first.info.file_wedge_size
+    return names == (second.info.file_run_name, second.info.file_wedge_size)
+
+
 class Planner:
     def __init__(self, state: State, retention: Retention, adopter: Adopter) -> None:
         self._state = state
@@ -60,6 +65,7 @@ class Planner:
         self._adopter = adopter
         self.plans: dict[int, WedgePlan] = {}  # This and the next are by frame set id.
         self._repairs: dict[int, BitMap] = {}
+        self._copy_wedges: dict[int, BitMap] = {}  # Those that need a copy job, by run id.
         self._outdated_run_ids: set[int] = set()
         self.unarchived_run_ids: set[int] = set()
         self._run_job_times: dict[tuple[int, int], float] = {}  # The earliest start of the next, by run and export id.
@@ -90,6 +96,7 @@ class Planner:
             if frame_set := state.frame_sets.get(frame_set_id):
                 self._plan_frame_set(frame_set, archive)
         self._add_repeat_suspects()
+        self._copy_wedges = {key: wedges for key, wedges in self._copy_wedges.items() if key in state.runs}
         self._outdated_run_ids &= state.runs.keys()
         self.unarchived_run_ids &= state.runs.keys()
         self._suspects = {key: None for key in self._suspects if key.run_id in state.runs}
@@ -105,6 +112,12 @@ class Planner:
         )
         bitmaps.add_numbers(self._repairs, frame_set.frame_set_id, repairs)
         for run in state.list_runs(frame_set):
+            self._copy_wedges.pop(run.run_id, None)
+            if not _has_same_files(run, self.get_owner(frame_set)) and self.list_sharing_runs(run)[0] is run:
+                wedges = bitmaps.find_overlapping_blocks(
+                    self.find_absent_frames(run, archive), run.info.file_wedge_size
+                )
+                bitmaps.add_numbers(self._copy_wedges, run.run_id, wedges)
             directory = state.copies.get_frame_copies(frame_set.frame_set_id).find_directory(
                 run.info, archive.archive_id
             )
@@ -119,24 +132,35 @@ class Planner:
     def get_owner(self, frame_set: FrameSet) -> Run:
         return self._state.runs[min(frame_set.run_ids)]
 
-    def list_sharing_runs(self, frame_set: FrameSet) -> list[Run]:
-        """Return the runs whose directories get the files of the oldest run, which comes first."""
-        owner = self.get_owner(frame_set).info
-        return [
-            run
-            for run in sorted(self._state.list_runs(frame_set), key=lambda run: run.run_id)
-            if (run.info.file_run_name, run.info.file_wedge_size) == (owner.file_run_name, owner.file_wedge_size)
-        ]
+    def list_sharing_runs(self, run: Run) -> list[Run]:
+        """Return the runs whose directories get the same wedge files as that of `run`, oldest first.
+
+        Those are all runs over the frames, unless one was reprocessed by version 0.1.0, or from a placeholder.
+        """
+        runs = (other for other in self._state.list_runs(run.frame_set) if _has_same_files(run, other))
+        return sorted(runs, key=lambda other: other.run_id)
+
+    def find_stored_frames(self, frame_set: FrameSet, archive: schema.ArchiveRecord) -> BitMap:
+        """Return the frames that each directory of `archive` needs, because they are archived or released."""
+        copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
+        return (copies.released.numbers | copies.find_archived_frames(archive.archive_id)) - copies.discarded.numbers
 
     def _find_repair_frames(self, frame_set: FrameSet, archive: schema.ArchiveRecord) -> BitMap:
-        """A run that is archived in an earlier archive stays there. A first run job links files in bulk."""
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
-        stored_frames = copies.released.numbers | copies.find_archived_frames(archive.archive_id)
         frames = self._adopter.find_lost_frames(frame_set) | copies.uncompared.numbers
-        for run in self.list_sharing_runs(frame_set):
+        return frames | self.find_absent_frames(self.get_owner(frame_set), archive)
+
+    def find_absent_frames(self, owner: Run, archive: schema.ArchiveRecord) -> BitMap:
+        """Return the frames and stubs that a directory with the wedge files of `owner` lacks.
+
+        A run that is archived in an earlier archive stays there. A first run job links files in bulk.
+        """
+        copies = self._state.copies.get_frame_copies(owner.info.frame_set_id)
+        frames, stored_frames = BitMap(), self.find_stored_frames(owner.frame_set, archive)
+        for run in self.list_sharing_runs(owner):
             directory = copies.find_directory(run.info, archive.archive_id)
             if directory and directory.generation and not has_whole_directory(self._state, run):
-                frames |= stored_frames - copies.discarded.numbers - copies.get_frames(directory)
+                frames |= stored_frames - copies.get_frames(directory)
                 frames |= copies.find_absent_stubs(directory)
         return frames
 
@@ -145,8 +169,8 @@ class Planner:
             self._find_repair_frames(frame_set, archive)
         )
 
-    def add_suspects(self, frame_set: FrameSet, frames: BitMap) -> None:
-        owner = self.get_owner(frame_set)
+    def add_suspects(self, run: Run, frames: BitMap) -> None:
+        owner = self.list_sharing_runs(run)[0]
         for wedge_index in bitmaps.find_overlapping_blocks(frames, owner.info.file_wedge_size):
             self._suspects[JobKey(owner.run_id, wedge_index)] = None
 
@@ -156,7 +180,7 @@ class Planner:
             for series, frames in state.locations.iter_unreadable_repeats(receiver):
                 archived_frames = state.copies.get_frame_copies(series.collection_id).find_archived_frames()
                 if (frame_set := state.frame_sets[series.collection_id]).run_ids:
-                    self.add_suspects(frame_set, frames & archived_frames)
+                    self.add_suspects(self.get_owner(frame_set), frames & archived_frames)
 
     def iter_archive_jobs(
         self, archive: schema.ArchiveRecord, needs_release: bool, plans: dict[int, WedgePlan], run_jobs_fail: bool
@@ -183,6 +207,8 @@ class Planner:
                 due_wedges = wedge_indexes - owner.drafting - owner.ready[: len(owner.drafting)]
                 yield from (JobKey(owner.run_id, index) for index in due_wedges)
         yield from run_keys
+        for run_id in sorted(self._copy_wedges.keys() & state.runs.keys()):
+            yield from (JobKey(run_id, index) for index in self._copy_wedges[run_id])
         yield from (key for key in self._suspects if key.run_id in state.runs and key not in failed_keys)
         yield from retry_keys
         for scrub in self._scrubs:
@@ -204,9 +230,11 @@ class Planner:
         return (run_id, 0) not in self._run_job_times or (run.is_drained and not self._has_wedge_jobs(run))
 
     def _has_wedge_jobs(self, run: Run) -> bool:
-        plan, owner_id = self.plans.get(run.info.frame_set_id), self.get_owner(run.frame_set).run_id
-        has_suspects = any(key.run_id == owner_id and key.wedge_index is not None for key in self._suspects)
-        return bool(plan and plan.unarchived_wedges) or run.info.frame_set_id in self._repairs or has_suspects
+        plan, run_ids = self.plans.get(run.info.frame_set_id), run.frame_set.run_ids
+        has_suspects = any(key.run_id in run_ids and key.wedge_index is not None for key in self._suspects)
+        has_copy_jobs = any(run_id in self._copy_wedges for run_id in run.frame_set.run_ids)
+        has_repairs = run.info.frame_set_id in self._repairs
+        return bool(plan and plan.unarchived_wedges) or has_repairs or has_suspects or has_copy_jobs
 
     def _advance_run_cursor(self, archive: schema.ArchiveRecord) -> JobKey | None:
         run_id = min(self._state.runs, key=lambda run_id: (run_id <= archive.scrubbed_run_id, run_id), default=0)
@@ -277,11 +305,14 @@ class Planner:
             if key == scrub.key:
                 pause = SCRUB_PAUSE_FACTOR * min(duration, scrub.job_seconds)  # One stalled job must not stop it.
                 scrub.key, scrub.job_seconds, scrub.due_time = None, duration, max(scrub.due_time, now + pause)
-        if plan := self.plans.get(frame_set_id):
+        is_copy = key.wedge_index is not None and run is not self.get_owner(run.frame_set)
+        if not is_copy and (plan := self.plans.get(frame_set_id)):
             plan.remove_job(run.run_id, key.wedge_index)
         if key.wedge_index is None:
             self._outdated_run_ids.discard(run.run_id)
         else:
-            bitmaps.remove_numbers(self._repairs, frame_set_id, BitMap([key.wedge_index]))
+            bitmaps.remove_numbers(self._copy_wedges, run.run_id, BitMap([key.wedge_index]))
+            if not is_copy:
+                bitmaps.remove_numbers(self._repairs, frame_set_id, BitMap([key.wedge_index]))
         if not self._has_wedge_jobs(run):
             self._next_planning_time = 0.0

@@ -7,6 +7,8 @@ Rules:
   verification from before a pause. So is a commit from an archive with another marker.
 - A wedge of the archive has at most one valid lease. It is keyed by the oldest run over the frames, and is revoked
   when that run is deleted or an older one is adopted.
+- A run whose results name other wedge files than those of the oldest run gets *copy jobs*, keyed by the oldest run
+  with those names. They copy only what is already archived or discarded, and so decide no release and no discard.
 - Leases are not persisted. After a takeover the job is granted again, and finds its file up to date.
 - A job that is granted to an archiver with `may_release` while space is short ends in a release, so a file that was
   archived earlier is verified again first.
@@ -301,23 +303,27 @@ class ArchiveScheduler:
         slot = self._slots.get(call.client_id)
         if slot is None or slot.job is None or slot.job.message.token != token:
             raise StaleTokenError(f"token {token} of an archive job is stale: it has no open lease")
-        if self._has_other_owner(key := slot.job.key):
+        if self._has_other_owner(key := slot.job.key, slot.job.is_copy):
             self._end_job(slot, key)
             raise StaleTokenError(f"token {token} of an archive job is stale: its run no longer owns the wedge")
         slot.deadline, slot.restart_count = self._state.clock.service + ARCHIVE_LEASE_DURATION, 0
         return slot, slot.job
 
-    def _has_other_owner(self, key: JobKey) -> bool:
+    def _has_other_owner(self, key: JobKey, is_copy: bool) -> bool:
         """Return whether `key` is a wedge of the archive whose jobs are now granted under another run id, or none."""
         if key.export_id or key.wedge_index is None:
             return False
         run = self._state.runs.get(key.run_id)
+        if run and is_copy:
+            return self._planner.list_sharing_runs(run)[0] is not run
         return run is None or self._planner.get_owner(run.frame_set) is not run
 
     def renew_job(self, call: PendingCall, request: control.RenewArchiveJob) -> control.Reply:
         _, job = self._renew_lease(call, request.token)
         if request.uncertain_generation and isinstance(job.message, control.RunJob) and not job.key.export_id:
             self._adopter.adopt_uncertainty(self._state.get_run(job.key.run_id), request.uncertain_generation)
+        if request.master_extent and isinstance(job.message, control.RunJob) and not job.key.export_id:
+            self._adopter.adopt_extent(self._state.get_run(job.key.run_id), *request.master_extent)
         if request.replaces_file and isinstance(job.message, control.RunJob) and not job.key.export_id:
             self._jobs.invalidate_run_files(self._state.get_run(job.key.run_id))
         return control.Done()
