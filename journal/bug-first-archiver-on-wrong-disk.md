@@ -10,4 +10,8 @@ archiver writes the marker to the local disk and releases frames to it. They sta
 **Not fixed.** Only the operator knows the difference. Requiring a mount point of its own, or a marker made in advance, would refuse
 `wedgeline archive DIR` on a local disk, which 0.2.0 documents, and the marker could be made on the wrong disk too.
 
+Take two hosts with equal mount tables, mount configurations, directories and registries. On one the operator means the local directory, and on the
+other will mount a file system over it tomorrow. The archiver has the same inputs on both, so it acts alike, and on the first it must release, or acquisition
+stops. A delay does not help, since the mount can come after any delay. The test shows this: up to the rename, it does what the tests of a plain release do.
+
 **Test.** `test_first_archiver_on_an_empty_mount_point_releases_nothing_to_it` in tests/faults/test_archive.py, which is expected to fail.

@@ -7,8 +7,14 @@
 **Fix.** If the two copies of the name, processor, wedge size or metadata of a run or stage differ, the command imports the frames,
 names the field and exits with 1. Nothing shows which copy is right, so the run gets the first. It costs nothing.
 
-**Still open.** A valid but wrong value passes in a field with one copy, such as `group_by`, and in a file of 0.2.0. Existing files
-hold nothing to compare it with. A checksum for new files would change the format, and was not attempted.
+That left the fields with one copy, such as `group_by`. The file now has the key `file_checksum`, which earlier versions ignore. It covers
+the stored encoding of the other values, so it survives new fields and indentation. An archiver or a repeated export adds it to an older file.
+A separate checksum file was rejected, because two files cannot be replaced in one step.
 
-**Tests.** `test_import_reports_a_corrupt_description` in `tests/integration/test_archive_directories.py`. Its case `group_by` is
-expected to fail.
+With an unreadable description the command imported nothing, or, in an export of two runs, the other run. It now takes the run's names and
+wedge size from the master file, imports the frames and attachments, and exits with 1.
+
+**Still open.** A wrong value passes in a file of 0.3.0 or earlier that was never written again. It holds nothing to compare the value with.
+
+**Tests.** `test_import_reports_a_corrupt_description` in `tests/integration/test_archive_directories.py`. The two tests after it cover older
+and unreadable files. `test_import_reports_a_corrupt_description_of_0_3` is expected to fail.

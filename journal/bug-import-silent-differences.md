@@ -12,5 +12,9 @@
 **Open.** A foreign file of 0.2.0 has no origin, and is recognized only if it has frames past the end of a finished run. No other file of the
 directory has the checksums of the frames. A comparison with the start message would miss runs without one, and omit intact frames of a file with damaged metadata.
 
+No check can cover existing directories. Take two runs of 0.2.0 with one name and equal settings, whose frames are not images and differ only in their bytes.
+Nothing outside a wedge file depends on those bytes, and nothing in it names its run's id. So the first directory with a file of the second is exactly the
+valid export of a third run. Checksums in new master files would help only directories that a newer version has written again, while the registry still had the run.
+
 **Tests.** `test_import_of_an_open_run_keeps_its_expected_frame_count` and the three after it in tests/compatibility/test_import.py.
 `test_import_omits_a_foreign_wedge_file_of_0_2_within_the_run` is expected to fail.

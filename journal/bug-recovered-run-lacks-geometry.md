@@ -7,4 +7,8 @@ Recognizing the message in the client was considered, and not built: the registr
 also decide by that name, and would disagree with it. A fix must store the name with the object, or let the coordinator read the attachments.
 Until then, a reprocessed run that attaches the same bytes as `start.cbor` has the format.
 
+Reading the attachments would be a guess too. A run with a start message as `start.cbor`, and one with the same bytes as `reference.cbor`, leave the same
+records on the receivers, and the second would get a geometry that it never had. So no exact fix exists for stored runs. For new runs it needs the names on
+the receivers, which changes the stored format and was not built.
+
 Test, expected to fail: `test_recovered_run_keeps_its_image_format`.

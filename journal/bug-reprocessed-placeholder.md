@@ -12,7 +12,7 @@
 
 **Cost.** That reprocessing needs an archiver first.
 
-**Open.** An archive that is forgotten before the reprocessing and opened after it still has the effect. A refusal for a forgotten archive
-would last for ever if it is gone. `test_placeholder_that_is_reprocessed_while_the_archive_is_forgotten_is_archived` is expected to fail.
+**Later.** An archive that was forgotten before the reprocessing and opened after it still had the effect. Such a run now gets
+[copy jobs](bug-reprocessed-run-of-0-1-not-archived.md): `test_placeholder_that_is_reprocessed_while_the_archive_is_forgotten_is_archived`.
 
 **Test.** `test_placeholder_is_not_reprocessed_until_the_archive_is_scanned` in tests/unit/registry/test_restored_runs.py.

@@ -80,9 +80,11 @@ sys.addaudithook(block_read)
 
 
 @pytest.mark.timeout(420)
-@pytest.mark.xfail(strict=True, reason="a read of an earlier archive that has passed its probe has no timeout")
+@pytest.mark.parametrize(
+    "timeout", [pytest.param(20, marks=pytest.mark.xfail(strict=True, reason="a slot is replaced after 60 s")), 180]
+)
 def test_earlier_archive_that_hangs_during_a_read_frees_the_slot(
-    client, archive, start_archiver, release_run, tmp_path, monkeypatch
+    client, archive, start_archiver, release_run, tmp_path, monkeypatch, timeout
 ):
     run = client.create_run("run", None, WEDGE_SIZE)
     send_frames(run, range(10))
@@ -94,4 +96,4 @@ def test_earlier_archive_that_hangs_during_a_read_frees_the_slot(
     start_archiver("--release", directory=tmp_path / "second")
     wait_until(lambda: len(list(hook_directory.glob("blocked-*"))) == 2, 120)  # Both slots.
     later_run = create_run(client, "later", 10)
-    wait_until(lambda: later_run.get_status().is_archived, 20)
+    wait_until(lambda: later_run.get_status().is_archived, timeout)

@@ -155,3 +155,12 @@ def test_corrupt_list_in_the_result_index_blocks_the_deletion_and_is_rewritten(c
     assert read_index(path).missing_wedges == []
     export_run(client, run, tmp_path)
     run.delete()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a description of 0.3.0 has no checksum")
+@pytest.mark.timeout(120)
+def test_import_reports_a_corrupt_description_of_0_3(client, shared_cluster, tmp_path):
+    run = create_run(client)
+    path = write_directory(client, run, tmp_path / "run").directory.description_path
+    path.write_bytes(msgspec.json.encode(RunDescription.fetch(client, run)).replace(b'"wait"', b'"exclude"'))
+    run_cli("run", "import", path.parent, "--name", f"{run.name}-imported", cluster=shared_cluster, expected_status=1)

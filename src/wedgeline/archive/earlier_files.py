@@ -41,6 +41,12 @@ def is_hung(location: control.FrameLocation, directory: ExportLayout) -> bool:
     return not probe.outcome.done()
 
 
+def has_probed_since(start_time: float) -> bool:
+    """Whether `is_hung` may have permitted a read of another mount since `start_time`."""
+    probes = list(_probes.values())  # The job's thread can add one.
+    return any(probe.outcome.done() and probe.start_time >= start_time - PROBE_INTERVAL for probe in probes)
+
+
 def require_responsive_objects(run: Run, directory: ExportLayout, needs_results: bool) -> None:
     """Raise if reading the released attachments of `run`, or its results, could hang."""
     archived = run.registry.call(control.GetArchivedObjects(run.info.run_id), control.ArchivedObjects)

@@ -3,9 +3,11 @@
 import contextlib
 import functools
 import logging
+import os
 import threading
 import time
 from collections.abc import Iterator, Sequence
+from typing import NoReturn
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -13,6 +15,7 @@ from pyroaring import BitMap
 from wedgeline.archive.destination import Destination
 from wedgeline.archive.directory import ExportDirectory, RunDescription
 from wedgeline.archive.drafts import remove_unneeded_drafts
+from wedgeline.archive.earlier_files import has_probed_since
 from wedgeline.archive.links import replace_with_link
 from wedgeline.archive.master import MasterContents
 from wedgeline.archive.run_files import RunFiles
@@ -236,9 +239,18 @@ class Slot:
         }
         return replace(self._create_commit(job.token, []), directory_names=names, undescribed_directories=undescribed)
 
+    def _exit_stalled_slot(self, token: int) -> NoReturn:
+        """The archiver replaces the process. Nothing else ends a blocked read, which also holds the lock of h5py."""
+        reason = f"a job that reads an earlier archive or an export has made no progress for {JOB_STALL_TIMEOUT:g} s"
+        logger.warning("will retry: %s", reason, extra={"event": "failed"})
+        with contextlib.suppress(WedgelineError):
+            self._client.registry.call(control.FailArchiveJob(token, reason), control.Done)
+        os._exit(1)
+
     @contextlib.contextmanager
     def _renew_lease(self, token: int) -> Iterator[None]:
         has_ended, cpu_clock = threading.Event(), time.pthread_getcpuclockid(threading.get_ident())
+        start_time = time.monotonic()
 
         def send_renewals() -> None:
             cpu_seconds, progress_time = 0.0, time.monotonic()
@@ -248,6 +260,8 @@ class Slot:
                 if time.monotonic() - progress_time < JOB_STALL_TIMEOUT:
                     with contextlib.suppress(WedgelineError):  # The commit reports a stale token.
                         self._client.registry.call(control.RenewArchiveJob(token), control.Done)
+                elif has_probed_since(start_time):
+                    self._exit_stalled_slot(token)
 
         threading.Thread(target=send_renewals, name="archive-renewal", daemon=True).start()
         try:

@@ -1,0 +1,26 @@
+"""What HDF5 returns for a frame whose corruption no verification has found yet."""
+
+import contextlib
+
+import h5py
+import numpy as np
+import pytest
+
+import wedgeline
+from tests.support import run_cli
+from tests.unit.formats.test_damaged_files import flip_bit
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HDF5 does not verify the checksums of frames")
+@pytest.mark.timeout(120)
+def test_master_file_returns_no_wrong_pixels_before_a_verification(client, shared_cluster, tmp_path):
+    run = client.create_run("corrupt-pixels", None, image_format=wedgeline.ImageFormat((4, 4), "uint16"))
+    with run.open_sender() as sender:
+        sender.send_image(0, np.full((4, 4), 7, "uint16"))
+    run.finish()
+    run_cli("export", "frames", run.name, tmp_path, cluster=shared_cluster)
+    with h5py.File(path := tmp_path / f"{run.name}_data_000000.h5") as file:
+        offset = file["/entry/data/data"].id.get_chunk_info(0).byte_offset
+    flip_bit(path, offset)
+    with h5py.File(tmp_path / f"{run.name}_master.h5") as file, contextlib.suppress(OSError):
+        assert file["/entry/data/data"][0, 0, 0] in (7, 65535)
