@@ -1,7 +1,7 @@
 # A run was deleted while its directory had another run's only wedge file
 
-**Suspected by** a developer (a model), and reproduced. A reprocessed run had lost a hard link, and no scrub had seen that yet. `run delete` of the
-original succeeded, so removing its directory, which the manual permits, would have removed the last copy of released frames.
+**Suspected by** a developer (a model), and reproduced. An original run had lost a hard link, and no scrub had seen that yet. `run delete` of its
+reprocessed run succeeded, so removing its directory, which the manual permits, would have removed the last copy of released frames.
 
 **Cause.** The check used the registry's record of the links, and read no file.
 

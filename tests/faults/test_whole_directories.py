@@ -301,13 +301,13 @@ def test_run_is_not_deleted_while_it_has_the_only_file_of_another_run(client, ar
     release_run(client, original := commit_wedges(client, create_image_run(client, "original"), hit_frames=[1]))
     wait_until_archived(run := commit_wedges(client, original.reprocess("again"), hit_frames=[1]))
     stop_archiver(client, archiver)
-    (archive / "again/original_data_000001.h5").unlink()
+    (archive / "original/original_data_000001.h5").unlink()
     with pytest.raises(wedgeline.PreconditionError, match="only its archive directory holds frames 5"):
-        original.delete()
+        run.delete()
     start_archiver("--release", "--keep", keep)
-    wait_until(lambda: try_deletion(original), 180)
-    shutil.rmtree(archive / "original")
-    assert verify_run(client, run).is_valid
+    wait_until(lambda: try_deletion(run), 180)
+    shutil.rmtree(archive / "again")
+    assert verify_run(client, original).is_valid
 
 
 @pytest.mark.parametrize("damage", ["absent", "truncated", "changed"])

@@ -164,3 +164,34 @@ def test_import_reports_a_corrupt_description_of_0_3(client, shared_cluster, tmp
     path = write_directory(client, run, tmp_path / "run").directory.description_path
     path.write_bytes(msgspec.json.encode(RunDescription.fetch(client, run)).replace(b'"wait"', b'"exclude"'))
     run_cli("run", "import", path.parent, "--name", f"{run.name}-imported", cluster=shared_cluster, expected_status=1)
+
+
+@pytest.mark.parametrize("suffix", ["", ".index.json"])
+def test_results_return_with_the_one_file_that_was_lost(client, tmp_path, monkeypatch, suffix):
+    run, path = create_run(client), tmp_path / "results"
+    ResultExporter(client, run, path).update_archive(1, lambda: None)
+    monkeypatch.setattr(LostRecords, "has_object", lambda *_: True)
+    moved_path = (tmp_path / f"results{suffix}").rename(tmp_path / "moved")
+    for generation in (2, 3):
+        assert ResultExporter(client, run, path).update_archive(generation, lambda: None).lost_wedges
+    moved_path.rename(tmp_path / f"results{suffix}")
+    assert not ResultExporter(client, run, path).update_archive(4, lambda: None).lost_wedges
+    assert path.read_bytes() == b"first result 0first result 1"
+
+
+def test_replacement_keeps_the_results_of_a_lost_packed_table(client, tmp_path, monkeypatch):
+    run, path = create_run(client), tmp_path / "results"
+    entries, status = run.list_accepted_results(), run.get_status()
+    monkeypatch.setattr(run, "list_accepted_results", lambda after: [] if after else entries[:1])
+    ResultExporter(client, run, path).update_archive(1, lambda: None)
+    monkeypatch.setattr(run, "list_accepted_results", lambda after: [] if after else entries[1:])
+    monkeypatch.setattr(run, "get_status", lambda: msgspec.structs.replace(status, lost_result_wedges=[0]))
+    index = ResultExporter(client, run, path).update_archive(2, lambda: None)
+    assert path.read_bytes() == b"first result 0first result 1"
+    assert ([part.wedge_index for part in index.results], index.lost_wedges) == ([1], [(0, 0)])
+
+
+def test_export_prints_json_for_a_directory_whose_name_is_not_utf_8(client, shared_cluster, tmp_path):
+    run = create_run(client)
+    result = run_cli("export", "frames", run.name, tmp_path / "caf\udce9", "--json", cluster=shared_cluster)
+    assert msgspec.json.decode(result.stdout)["master_file"].endswith(f"{run.name}_master.h5")

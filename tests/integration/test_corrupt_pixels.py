@@ -20,7 +20,7 @@ def test_master_file_returns_no_wrong_pixels_before_a_verification(client, share
     run.finish()
     run_cli("export", "frames", run.name, tmp_path, cluster=shared_cluster)
     with h5py.File(path := tmp_path / f"{run.name}_data_000000.h5") as file:
-        offset = file["/entry/data/data"].id.get_chunk_info(0).byte_offset
-    flip_bit(path, offset)
+        chunk = file["/entry/data/data"].id.get_chunk_info(0)
+    flip_bit(path, chunk.byte_offset + chunk.size - 1)
     with h5py.File(tmp_path / f"{run.name}_master.h5") as file, contextlib.suppress(OSError):
-        assert file["/entry/data/data"][0, 0, 0] in (7, 65535)
+        assert np.unique(file["/entry/data/data"][0]).tolist() in ([7], [65535])

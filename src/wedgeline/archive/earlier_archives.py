@@ -76,4 +76,4 @@ def _verify_sample(run: Run, location: control.FrameLocation, frames: BitMap) ->
     size, indexes = location.wedge_size, list(find_wedges(frames, location.wedge_size))
     indexes = [random.choice(indexes), *(i for i in indexes if not get_layout(location).get_wedge_path(i).exists())]
     sample = frames & BitMap.union(*(BitMap(range(index * size, (index + 1) * size)) for index in indexes))
-    return ExportAudit(run, DEFAULT_TIMEOUT, map).verify_frames(sample, [location]) == sample
+    return ExportAudit(run, DEFAULT_TIMEOUT, map).verify_frames(sample, [location]) >= sample

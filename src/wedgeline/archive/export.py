@@ -161,7 +161,7 @@ def _export_once(
     wedge_size = run.wedge_size if destination.data_name == run.name else run.info.file_wedge_size
     omitted_frames = BitMap(number for number in master.unexported_frames if number // wedge_size in partition)
     export = FrameExport(
-        master_file=str(files.directory.master_path),
+        master_file=bytes(files.directory.master_path).decode(errors="replace"),
         is_finished=status.is_finished,
         frame_count=master.frame_count,
         wedge_file_count=master.wedge_file_count,

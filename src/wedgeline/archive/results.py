@@ -9,8 +9,10 @@ Rules:
   a concurrent deletion may have verified it. registry/retention/deletion.py has the argument.
 - The results of a lost packed table are *unlisted*: they are accepted, but the registry cannot describe them. They
   count as lost, and the archive does not replace a file that holds them unless it has a listed result to add.
+  It then copies them to the new file.
 - While the archive's file lacks a result, it has a copy under another name, because further results are released and
-  the user may put an older file in its place. The next replacement merges the two.
+  the user may put an older file in its place. The next replacement merges the two. If only the file or only its index
+  is lost, the other is kept, and is paired with the one that is put back.
 - The export of one group holds no whole result. It is not recorded as a copy, and no result is taken from it.
 - The index never describes bytes that the file lacks: it is removed before a replacement, and written after an append.
   During a replacement the old pair has a backup name, at which readers and the next writer find it.
@@ -19,12 +21,13 @@ Rules:
 import contextlib
 import glob
 import heapq
+import itertools
 import logging
 import os
 import secrets
 import shutil
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import BinaryIO
@@ -50,6 +53,7 @@ from wedgeline.formats.crystfel import BEGIN_CHUNK, InvalidStreamError, StreamJo
 from wedgeline.formats.dials import InvalidDialsOutputError, validate_archive
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.result_file import (
+    INDEX_SUFFIX,
     ExportedResult,
     ResultFile,
     ResultFormat,
@@ -139,6 +143,13 @@ def _is_prefix(path: Path, other_path: Path) -> bool:
         return all(block == other_file.read(len(block)) for block in iter(partial(file.read, COMPARISON_SIZE), b""))
 
 
+def _iter_rejoined_files(paths: list[Path], creation_time: float) -> Iterator[ResultFile]:
+    """Pair each file of `paths` that lacks its own index with each index of `paths` that lacks its own file."""
+    unpaired_paths = [path for path in paths if not ((index := read_index(path)) and index.size == path.stat().st_size)]
+    for path, other_path in itertools.permutations(unpaired_paths, 2):
+        yield ResultFile(path, creation_time, index_path=get_index_path(other_path))
+
+
 class ResultExporter:
     def __init__(
         self,
@@ -191,7 +202,7 @@ class ResultExporter:
                     return self._omit_unlisted_results(file.index)
         self._generation = generation
         update_file(self._path, replace_file)
-        return self._index
+        return self._omit_unlisted_results(self._index) if self._unlisted_wedges else self._index
 
     def _omit_unlisted_results(self, index: ResultIndex) -> ResultIndex:
         """Return `index` with only the results that were verified, and with the unlisted wedges as lost."""
@@ -274,7 +285,9 @@ class ResultExporter:
         )
         readable_wedges = BitMap(entry.wedge_index for entry in entries if not lost_records.has_object(entry.pointer))
         self._describe_run(status, kept_wedges | readable_wedges, allow_incomplete)
-        results = heapq.merge(
+        has_unlisted_parts = self._generation is not None and old_file.index and old_file.index.format == "raw"
+        results: Iterable[tuple[AcceptedResult | ExportedResult, bytes]] = heapq.merge(
+            old_file.iter_parts(self._unlisted_wedges) if has_unlisted_parts and self._unlisted_wedges else (),
             (
                 (entry, payload)
                 for entry in entries
@@ -331,6 +344,8 @@ class ResultExporter:
         is_unknown = is_unknown and not _is_prefix(old_path, staging.get_temporary_path(path))
         if problem or supplying_run or is_unknown:
             _link_files(old_path, kept_path, staging)
+        elif self._index.lost_wedges and get_index_path(path).exists() and not path.exists():
+            staging.link_file(get_index_path(path), get_index_path(kept_path))
         if is_unknown:
             logger.warning("%s has no valid index, and is kept as %s", path, kept_path)
         if old_file.index and old_path == path:
@@ -373,8 +388,10 @@ class ResultExporter:
         self, old_file: ResultFile, creation_time: float
     ) -> Callable[[AcceptedResult], bytes | None]:
         """After the restore of an older dump and then of a newer one, a superseded file has the released results."""
-        paths = self._path.parent.glob(f"{glob.escape(self._path.name)}{SUPERSEDED_INFIX}*")
+        matches = self._path.parent.glob(f"{glob.escape(self._path.name)}{SUPERSEDED_INFIX}*")
+        paths = sorted({path.with_name(path.name.removesuffix(INDEX_SUFFIX)) for path in matches})
         files = [old_file, *(ResultFile(path, creation_time) for path in paths)]
+        files += _iter_rejoined_files([self._path, *paths], creation_time) if paths else ()
         raw_files = [file for file in files if file.index and file.index.format == "raw"]
         return lambda entry: next((part for file in raw_files if (part := file.read_part(entry)) is not None), None)
 
@@ -399,9 +416,15 @@ class ResultExporter:
             self._awaits_receivers,
         )
 
-    def _write_results(self, output_file: BinaryIO, results: Iterator[tuple[AcceptedResult, bytes]]) -> None:
+    def _write_results(
+        self, output_file: BinaryIO, results: Iterable[tuple[AcceptedResult | ExportedResult, bytes]]
+    ) -> None:
         index = self._index
         for entry, payload in results:
+            if isinstance(entry, ExportedResult):
+                index.results.append(msgspec.structs.replace(entry, offset=index.size))
+                index.size += output_file.write(payload)
+                continue
             try:
                 if self._group is not None:
                     if self._format == "raw":

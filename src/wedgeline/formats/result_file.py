@@ -1,5 +1,6 @@
 """The results of a run as one file, and the index that separates and identifies them."""
 
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
@@ -68,12 +69,13 @@ def get_backup_path(path: Path) -> Path:
     return path.with_name(f".{path.name}.backup")
 
 
-def read_index(path: Path) -> ResultIndex | None:
+def read_index(path: Path, index_path: Path | None = None) -> ResultIndex | None:
     """Return the index of the result file `path`, or None if either file is absent or the index is invalid."""
-    if not (path.is_file() and get_index_path(path).is_file()):
+    index_path = index_path or get_index_path(path)
+    if not (path.is_file() and index_path.is_file()):
         return None
     try:
-        return msgspec.json.decode(get_index_path(path).read_bytes(), type=ResultIndex)
+        return msgspec.json.decode(index_path.read_bytes(), type=ResultIndex)
     except (msgspec.DecodeError, UnicodeDecodeError):
         return None
 
@@ -84,9 +86,12 @@ class ResultFile:
     Nor does a file of another `group`, so the export of one group never counts as a copy of a result.
     """
 
-    def __init__(self, path: Path, creation_time: float, group: str | None = None) -> None:
-        self.path = path if get_index_path(path).exists() else get_backup_path(path)
-        self.index = index = read_index(self.path)
+    def __init__(
+        self, path: Path, creation_time: float, group: str | None = None, index_path: Path | None = None
+    ) -> None:
+        self.path = path if index_path or get_index_path(path).exists() else get_backup_path(path)
+        self._index_path = index_path or get_index_path(self.path)
+        self.index = index = read_index(self.path, self._index_path)
         parts = index.results if index and index.creation_time in (None, creation_time) and index.group == group else []
         self._parts = {(part.wedge_index, part.token): part for part in parts}
         self.wedge_indexes = BitMap(part.wedge_index for part in parts)
@@ -94,7 +99,7 @@ class ResultFile:
     def has_intact_index(self) -> bool:
         """Verify the checksum that covers the lists of the whole run. `read_part` does not depend on it."""
         try:
-            return verify_json_checksum(get_index_path(self.path).read_bytes()) is not ChecksumState.INVALID
+            return verify_json_checksum(self._index_path.read_bytes()) is not ChecksumState.INVALID
         except FileNotFoundError:
             return False
 
@@ -102,14 +107,25 @@ class ResultFile:
         """Return the bytes that came from `result`, or None if they are absent or damaged."""
         pointer = result.pointer
         part = self._parts.get((result.wedge_index, pointer.object_id))
-        if not (self.index and part and 0 <= part.offset <= part.offset + part.size <= self.path.stat().st_size):
+        if not (self.index and part) or (data := self._read_bytes(part)) is None:
             return None
-        with self.path.open("rb") as file:
-            file.seek(part.offset)
-            data = file.read(part.size)
         if self.index.format == "raw" and self.index.group is None:
             return data if ObjectPointer.create(pointer.collection_id, pointer.object_id, data) == pointer else None
         return data if format_checksum(data) == part.checksum else None
+
+    def iter_parts(self, wedge_indexes: BitMap) -> Iterator[tuple[ExportedResult, bytes]]:
+        """Yield the parts of `wedge_indexes` that match the checksums of the index, in wedge order."""
+        for _, part in sorted(self._parts.items()):
+            data = self._read_bytes(part) if part.wedge_index in wedge_indexes else None
+            if data is not None and format_checksum(data) == part.checksum:
+                yield part, data
+
+    def _read_bytes(self, part: ExportedResult) -> bytes | None:
+        if not 0 <= part.offset <= part.offset + part.size <= self.path.stat().st_size:
+            return None
+        with self.path.open("rb") as file:
+            file.seek(part.offset)
+            return file.read(part.size)
 
     def has_intact_result(self, result: AcceptedResult, frame_count: int | None = None) -> bool:
         """Also compare the index entry of `result` with the registry's values, because 0.3.0 wrote no checksum.

@@ -61,7 +61,7 @@ class Adopter:
             for name, frame_set_id in undescribed_directories.items()
             if self._may_be_forgotten(frame_set_id) and not self._is_known_directory(name, frame_set_id)
         )
-        return [*(names[run_id] for run_id in run_ids), *directory_names][:MAX_UNADOPTED_RUN_COUNT]
+        return list(dict.fromkeys([*(names[run_id] for run_id in run_ids), *directory_names]))[:MAX_UNADOPTED_RUN_COUNT]
 
     def _is_known_directory(self, name: str, frame_set_id: int) -> bool:
         """Whether it belongs to a run that the registry has, or to a deleted one whose frames remain."""

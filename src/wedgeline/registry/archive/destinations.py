@@ -43,11 +43,11 @@ class Destinations:
         return next(iter(matches), None)
 
     def register_archive(self, archive: schema.ArchiveRecord, path: control.HostPath, position: Position) -> None:
-        """Make `archive` the present one. A forgotten archive that had no other path than `path` is gone."""
+        """Make `archive` the present one. A forgotten archive whose newest path is `path` is gone."""
         state = self._state
         for other in list(state.copies.archives.values()):
             if other.archive_id != archive.archive_id and (other.is_present or other.has_path(path)):
-                if [known.path for known in other.paths] == [path.path]:
+                if other.paths[0].path == path.path:
                     for directory in state.copies.list_directories(other.archive_id):
                         self.record_frames(directory, absent_frames=state.frame_sets[directory.frame_set_id].saved)
                 self._save_record(replace(other, is_present=False))

@@ -164,6 +164,7 @@ class Jobs:
                 self._planner.add_suspects(run, outdated_frames)
                 is_resolved &= not outdated_frames
                 lost_stubs = self._retention.restore_discards(run.frame_set, job.recorded_stubs - frames - stub_frames)
+                self._planner.add_suspects(run, lost_stubs)  # Another directory or an export may have them.
                 is_resolved &= self._record_objects(run, request, ends_in_release, bool(lost_stubs))
         for directory in () if job.key.export_id else directories:
             copies = state.copies.get_frame_copies(directory.frame_set_id)
@@ -210,8 +211,11 @@ class Jobs:
             return not numbers.intersect(self._planner.find_absent_frames(run, self._archive))
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         copies.uncompared.update_numbers(self._state.batches, removed=numbers - unchecked_frames)
+        # A file that lacks released stubs is replaced when the user puts the lost one back.
+        is_blocked = ends_in_release and bool((copies.find_released_stubs() & numbers) - stub_frames - frames)
+        ends_in_release &= not is_blocked
         self._retention.finish_wedge_job(frame_set, plan, frames & frame_set.saved, stub_frames, ends_in_release)
-        return not self._planner.needs_repair(frame_set, self._archive, numbers)
+        return not (is_blocked or self._planner.needs_repair(frame_set, self._archive, numbers))
 
     def _commit_run_job(
         self,

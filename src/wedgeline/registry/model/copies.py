@@ -163,7 +163,7 @@ class FrameCopies:
         records = self.list_archive_directories()
         for record in filter(lambda record: record.is_unreadable, records):
             readable = bitmaps.compute_union(self.get_frames(other) for other in records if not other.is_unreadable)
-            if (self.get_frames(record) & self.released.numbers) - readable:
+            if (self.get_frames(record) & self.released.numbers) - self.discarded.numbers - readable:
                 return self.locate_directory(record)[0].directory.format_path()
         return None
 

@@ -1,0 +1,33 @@
+"""Archive files that are lost, or in an earlier archive."""
+
+import pytest
+from pyroaring import BitMap
+
+from tests.faults import test_archive
+from tests.faults.test_archive import WEDGE_SIZE, create_run
+from tests.faults.test_archive_files import commit_wedges, create_image_run, wait_until_archived
+from tests.faults.test_whole_directories import release_run
+from tests.support import run_cli, wait_until
+from wedgeline.archive import earlier_archives
+from wedgeline.client.verification import verify_run
+from wedgeline.protocol import control
+
+archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
+start_archiver = test_archive.start_archiver
+
+
+@pytest.mark.timeout(400)
+def test_lost_file_without_hits_is_written_again_from_an_export(cluster, client, archive, start_archiver, tmp_path):
+    start_archiver("--release", "--keep", "hits")
+    release_run(client, run := commit_wedges(client, create_image_run(client, "run"), hit_frames=[1]))
+    run_cli("export", "frames", "run", tmp_path / "export", cluster=cluster)
+    (path := archive / "run/run_data_000001.h5").unlink()
+    wait_until(path.exists, 90)
+    assert verify_run(client, run).is_valid
+
+
+def test_earlier_archive_with_more_frames_than_the_sample_is_readable(client, start_archiver):
+    start_archiver()
+    wait_until_archived(run := create_run(client, "run", WEDGE_SIZE))
+    (location,) = client.registry.call(control.GetExports(run.info.run_id), control.ExportList).frame_locations
+    assert earlier_archives._verify_sample(run, location, BitMap([1]))

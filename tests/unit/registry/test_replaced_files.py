@@ -1,0 +1,35 @@
+"""Files and whole archives that are lost after a release. Wedges have 10 frames."""
+
+from tests.unit.registry.model_archiver import ModelArchiver, ModelFiles
+from tests.unit.registry.test_archive_files import create_finished_run
+from tests.unit.registry.test_archiving import commit_hits, list_held_frames
+from tests.unit.registry.test_retention import release_frames
+from wedgeline.protocol import control
+
+
+def test_nothing_is_released_into_a_file_that_lacks_released_stubs(harness, admin):
+    run = admin.create_run(on_gap="exclude")
+    admin.save_frames(run, range(15))
+    admin.finish_run(run, frame_count=20, stopped_early=True)
+    commit_hits(admin, [1])
+    commit_hits(admin, [])
+    archiver = release_frames(harness, keeps_only_hits=True)
+    assert list_held_frames(harness) == []
+    stub_rows = archiver.files.stub_rows[run.frame_set_id]
+    lost_rows = {number: stub_rows.pop(number) for number in range(10, 15)}
+    admin.save_frames(run, range(15, 20))
+    for expected_frames in (list(range(15, 20)), []):
+        for _ in range(3):
+            harness.advance_time(10)
+            release_frames(harness, keeps_only_hits=True)
+        assert list_held_frames(harness) == expected_frames
+        stub_rows |= lost_rows
+
+
+def test_released_frames_are_lost_with_the_replacement_of_a_moved_archive(harness, admin):
+    run = create_finished_run(admin)
+    (archiver := release_frames(harness)).client.disconnect()
+    ModelArchiver(harness, path=b"/moved", files=archiver.files).client.disconnect()
+    admin.call(control.ForgetArchive(control.HostPath("host", b"/moved")))
+    ModelArchiver(harness, path=b"/moved", files=ModelFiles("empty disk"))
+    assert admin.get_status(run).lost_frame_count == 20
