@@ -286,7 +286,11 @@ MUTATIONS = {
         "tests/unit/registry/test_retention.py::"
         "test_deletion_revokes_the_archive_lease_of_a_wedge_that_another_run_shares",
         "DID NOT RAISE",
-        [Replacement("registry/archive/scheduler.py", "self._has_other_owner(key := slot.job.key)", "False")],
+        [
+            Replacement(
+                "registry/archive/scheduler.py", "self._has_other_owner(key := slot.job.key, slot.job.is_copy)", "False"
+            )
+        ],
     ),
     "discard-without-metadata": Mutation(
         "tests/unit/registry/test_retention.py::test_frame_whose_metadata_the_file_lacks_is_not_discarded",

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import msgspec
 from cyclopts import App
 
 import wedgeline
@@ -12,6 +13,7 @@ from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, Connec
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
 from wedgeline.cli.terminal import escape_text
+from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.result_file import ResultFormat, get_index_path
 from wedgeline.protocol.gaps import format_gaps, format_intervals, list_unexcluded_gaps
 from wedgeline.units import format_size
@@ -56,7 +58,7 @@ def write_results(
         exporter = ResultExporter(client, client.get_run(run), file, format, report_progress, group)
         export = exporter.follow_run(allow_incomplete) if follow else exporter.replace_file(allow_incomplete)
     if json:
-        print_json(export)
+        print_json(msgspec.Raw(encode_with_checksum(export).rstrip()))
     else:
         chunks = "" if export.chunk_count is None else f", {export.chunk_count} chunks"
         print(f"wrote {len(export.results)} results ({format_size(export.size)}{chunks}) to {file}")

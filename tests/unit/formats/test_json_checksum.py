@@ -27,3 +27,8 @@ def test_indentation_keeps_the_checksum_valid():
 
 def test_file_of_an_earlier_version_has_no_checksum():
     assert verify_json_checksum(msgspec.json.encode(INDEX)) is ChecksumState.ABSENT
+
+
+def test_stored_checksum_stays_valid():
+    payload = b'{"name":"run","size":1.25,"file_checksum":"ec3d2420ca741111"}\n'
+    assert verify_json_checksum(payload) is ChecksumState.VALID
