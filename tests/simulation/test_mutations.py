@@ -13,6 +13,7 @@ from tests.simulation import (
     stage_mutations,
 )
 from tests.simulation.finishing import FINISH_SEEDS
+from tests.simulation.sealing_races import SEALING_SEEDS
 from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.world import SimulationError, World
 
@@ -84,6 +85,8 @@ def test_mutation_is_caught(monkeypatch, apply_mutation, expected_message):
     apply_mutation(monkeypatch)
     other_errors = []  # One bug can show in several ways.
     first_seed = FIRST_SEEDS.get(apply_mutation.__module__, 0)
+    if apply_mutation is mutations.accept_sealed_sessions:
+        first_seed = SEALING_SEEDS.start
     for seed in range(first_seed, first_seed + SEED_LIMIT):
         try:
             world = World(seed)

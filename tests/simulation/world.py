@@ -10,6 +10,7 @@ from tests.simulation.network import Network
 from tests.simulation.races import RaceInjector
 from tests.simulation.receiver import Receiver, ReceiverHost
 from tests.simulation.scheduler import Scheduler
+from tests.simulation.sealing_races import SEALING_SEEDS, SealingRaceInjector
 from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.store import Store
 from tests.simulation.worker import Reader, Worker
@@ -69,7 +70,10 @@ class World:
         reader.start_task(reader.poll_runs())
         self.users = [User(self, f"user-{index}") for index in range(choose([1, 1, 1, 2]))]
         self.archive.start_archivers()
-        (FinishRaceInjector if seed in FINISH_SEEDS else RaceInjector)(self)
+        if seed in SEALING_SEEDS:
+            SealingRaceInjector(self)
+        else:
+            (FinishRaceInjector if seed in FINISH_SEEDS else RaceInjector)(self)
         Auditor(self, "auditor")
 
     def run(self):

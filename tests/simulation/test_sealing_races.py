@@ -1,0 +1,8 @@
+"""The seeds that catch `accept_sealed_sessions` pass without that mutation."""
+
+from tests.simulation.sealing_races import SEALING_SEEDS
+from tests.simulation.world import World
+
+
+def test_write_after_a_seal_breaks_no_promise():
+    assert sum(World(seed).run()["sender: session found sealed"] for seed in SEALING_SEEDS[:30])
