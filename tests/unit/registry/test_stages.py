@@ -316,6 +316,25 @@ def test_keep_hits_discards_only_the_non_hits_of_the_parent(harness, admin, pare
     assert admin.get_status(stage).is_complete
 
 
+@pytest.mark.parametrize("is_discarded", [False, True])
+def test_archived_stage_is_deleted_without_force_after_its_parent(harness, admin, parent, stage, is_discarded):
+    admin.save_frames(parent, range(10))
+    admin.finish_run(parent)
+    commit_hits(admin, [3])
+    complete_stage(admin)
+    archiver = ModelArchiver(harness, keeps_only_hits=True)
+    if is_discarded:
+        complete_all_jobs(harness, archiver)
+    delete_run(admin, parent)
+    harness.restart_coordinator()
+    harness.advance_time(15)
+    complete_all_jobs(harness, archiver)
+    assert admin.get_status(stage).is_archived
+    assert get_counts(admin, stage) == ((1, 0, 9) if is_discarded else (10, 0, 0))
+    delete_run(admin, stage)
+    assert list_held_frames(harness) == []
+
+
 def test_released_wedge_that_awaits_its_parent_is_not_counted_as_unreadable(harness, admin, parent, stage):
     admin.save_frames(parent, range(10))
     harness.advance_time(1)

@@ -27,9 +27,12 @@ class DiscardPolicy:
     def find_non_hits(self, frame_set: FrameSet, frames: BitMap) -> BitMap:
         """May raise `PartMissError`."""
         archive, runs = self._state.copies.archive, self._state.list_runs(frame_set)
-        if archive is None or not archive.keeps_only_hits or not any(map(self.has_hits, runs)):
+        if archive is None or not archive.keeps_only_hits:
             return BitMap()
-        frames = frames - self._state.copies.get_frame_copies(frame_set.frame_set_id).protected.numbers
+        copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
+        frames = frames - copies.protected.numbers
+        if not any(map(self.has_hits, runs)):  # A discard stays valid after the deletion of the run that justified it.
+            frames &= copies.discarded.numbers
         for run in runs:
             frames &= self._find_run_non_hits(run, frames)
         return frames
