@@ -67,3 +67,18 @@ def test_repeat_of_a_crashed_sender_is_archived_whole_after_its_trim(harness, ad
         commit_hits(admin, [7])
     assert 3 in decode_bitmap(admin.wait_for_reply(control.PlanDeletion(run.run_id)).frames)
     assert_repeat_is_archived(harness, admin, run)
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeat has the address of the original")
+def test_unreported_repeat_in_the_session_of_the_original_is_archived_whole(harness, admin, run):
+    sender = harness.create_client()
+    session_id = sender.open_session(run)
+    harness.store_frames(run, session_id, range(10))
+    sender.report_frames(session_id, range(10))
+    harness.advance_time(1)
+    harness.store_frames(run, session_id, [3])
+    sender.disconnect()
+    harness.advance_time(15)
+    commit_hits(admin, [7])
+    assert_repeat_is_archived(harness, admin, run)
