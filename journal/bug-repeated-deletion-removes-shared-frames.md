@@ -10,16 +10,18 @@ again with `--force`, which now removed the frames too. With an archive, the rep
 **Fix.** After a recovery, a forced deletion of the last run over earlier frames is refused until an archiver has listed the archive's runs.
 A `recovered-*` run is exempt, because it stands for the forgotten ones.
 
-If the present archive lacks any of the frames, the receivers show the earlier deletion: they lack a result or attachment of the run, but hold its frames.
-The forced deletion then leaves those to a `recovered-*` run.
+If the present archive lacks any of the frames, the forced deletion leaves them to a `recovered-*` run, unless the receivers rule out an earlier
+deletion: the run has a result or attachment from before the recovery, and none is lost. A lost frame counts as held until its loss is final.
+A first version required a lost object and a listed frame, so it missed a run without objects, and one whose receivers were down.
 
-**Open.** If the dump has no result or attachment of the run, or a receiver that was down still has them all, nothing shows the earlier deletion.
-Nor can a frame count as held while its receivers are down. `--force` then removes the frames.
+**Open.** A receiver that missed the first deletion can still have all the run's objects. `--force` then removes the frames. Evidence of
+that deletion would need tombstones on the receivers' disks, which is a format change.
 
 **Rejected.** A `recovered-*` run after every forced deletion of a run from before the restore:
 `--force` would free no space for any of them.
 
-**Cost.** Such a deletion needs an archiver, or `archive --forget`. A run from before a restore that has lost a result for another reason needs two deletions.
+**Cost.** Such a deletion needs an archiver, or `archive --forget`. A run from before a restore needs two forced deletions if the receivers
+hold none of its results and attachments, or have lost one. `run delete` names the run that remains.
 
-**Tests.** `test_forced_deletion_keeps_the_frames_of_a_forgotten_run_in_the_archive` and `test_repeated_deletion_keeps_the_frames_of_a_forgotten_run`,
-whose case without objects is expected to fail.
+**Tests.** `test_forced_deletion_keeps_the_frames_of_a_forgotten_run_in_the_archive`, `test_repeated_deletion_keeps_the_frames_of_a_forgotten_run` and
+`test_repeated_deletion_keeps_the_frames_of_receivers_that_are_down`. `test_repeated_deletion_keeps_the_frames_if_a_receiver_missed_the_first` is expected to fail.

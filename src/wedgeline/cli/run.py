@@ -22,6 +22,7 @@ from wedgeline.errors import InvalidRequestError, RunNotFoundError
 from wedgeline.health.run_rules import has_unreadable_data
 from wedgeline.protocol.gaps import format_gaps
 from wedgeline.protocol.status import RunStatus
+from wedgeline.registry.frame_sets.forgotten import is_placeholder
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
 from wedgeline.units import format_count, format_size
 
@@ -319,7 +320,13 @@ def delete_run(
             named_run.delete(force, timeout, executor.map if is_large else map)
         finally:
             executor.shutdown(cancel_futures=True)
-    print(f"run {run} is deleted")
+        print(f"run {run} is deleted")
+        for other_run in client.list_runs(timeout) if force else ():
+            if other_run.info.frame_set_id == named_run.info.frame_set_id and is_placeholder(other_run.info):
+                print_diagnostic(
+                    f"its frames remain in run {other_run.info.name}, because a run that a registry restore has "
+                    "forgotten may need them; delete that run too to free their space"
+                )
 
 
 @app.command(name="resolve")

@@ -126,15 +126,7 @@ def restore_deleted_run(harness, admin, is_reprocessed, has_result=True, delay=0
 
 @pytest.mark.parametrize(
     ("has_result", "delay"),
-    [
-        (True, 0),
-        (True, 10 * PACK_DELAY),
-        pytest.param(
-            False,
-            0,
-            marks=pytest.mark.xfail(strict=True, reason="the first deletion removed no record from a receiver"),
-        ),
-    ],
+    [(True, 0), (True, 10 * PACK_DELAY), (False, 0)],
     ids=["with a result", "with a packed result", "without objects"],
 )
 @pytest.mark.timeout(300)
@@ -185,6 +177,45 @@ def test_repeated_deletion_keeps_the_frames_that_the_archive_lacks(
     (placeholder,) = admin.call(control.ListRuns()).runs
     admin.wait_for_reply(control.DeleteRun(placeholder.run_id, force=True))
     harness.wait_until(lambda: not list_held_frames(harness))
+
+
+def test_repeated_deletion_keeps_the_frames_of_receivers_that_are_down(harness, admin):
+    run = restore_deleted_run(harness, admin, is_reprocessed=True)
+    for receiver in harness.receivers[:2]:
+        receiver.stop()
+    harness.advance_time(5)
+    admin.wait_for_reply(control.DeleteRun(run.run_id, force=True))
+    for receiver in harness.receivers[:2]:
+        receiver.start()
+    harness.advance_time(REPAIR_DELAY)
+    assert list_held_frames(harness) == list(range(10))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no object is lost, so the run seems never to be deleted")
+@pytest.mark.timeout(300)
+def test_repeated_deletion_keeps_the_frames_if_a_receiver_missed_the_first(harness, admin, run):
+    admin.save_frames(run, range(10))
+    admin.finish_run(run)
+    admin.complete_wedges()
+    dump = dict(harness.store.values)
+    admin.create_run("second", source=run, processor=None)
+    harness.receivers[0].stop()
+    admin.call(control.DeleteRun(run.run_id, force=True))
+    harness.advance_time(5)
+    restore_registry(harness, dump)
+    harness.receivers[0].start()
+    harness.advance_time(REPAIR_DELAY)
+    admin.wait_for_reply(control.DeleteRun(run.run_id, force=True))
+    harness.advance_time(REPAIR_DELAY)
+    assert list_held_frames(harness) == list(range(10))
+
+
+def test_first_deletion_of_a_restored_run_with_results_leaves_no_run(harness, admin, run):
+    admin.save_frames(run, range(10))
+    admin.complete_wedges()
+    restore_registry(harness, dict(harness.store.values))
+    admin.wait_for_reply(control.DeleteRun(run.run_id, force=True))
+    assert admin.call(control.ListRuns()).runs == []
 
 
 def test_repeated_deletion_of_a_run_whose_frames_were_removed_leaves_no_run(harness, admin):

@@ -169,26 +169,29 @@ class Deleter:
                 "`wedgeline archive` there, or, if that archive is gone for good, use `wedgeline archive DIR --forget`"
             )
 
-    def _has_forgotten_successor(self, run: Run) -> bool:
-        """Whether a deletion that a recovery has undone removed the objects of `run`, but left its frames.
+    def _may_have_forgotten_successor(self, run: Run) -> bool:
+        """Whether a recovery may have undone a deletion of `run` that left its frames to another, forgotten run.
 
-        It did so for another run over them, which is forgotten too. Frames in the present archive need no run.
+        Such a deletion removes the objects of `run`. It is ruled out only if the receivers still hold all those from
+        before the recovery, and there is at least one. Frames in the present archive need no run, and a lost frame
+        needs one while a receiver can return with it.
         """
         state, frame_set, locations = self._state, run.frame_set, self._state.locations
         if len(frame_set.run_ids) > 1 or run.run_id >> ID_COUNTER_BITS >= state.head.recovery_epoch:
             return False
         copies = state.copies.get_frame_copies(frame_set.frame_set_id)
-        held_frames = frame_set.saved - copies.released.numbers - locations.find_lost_frames(frame_set.frame_set_id)
+        held_frames = frame_set.saved - copies.released.numbers
+        if locations.is_loss_final:
+            held_frames -= locations.find_lost_frames(frame_set.frame_set_id)
         # Until the adoption, the recorded frames are those of the dump, and the user may have removed their files.
         if (archive := state.copies.archive) and not state.awaits_adoption(frame_set):
             held_frames -= copies.find_archived_frames(archive.archive_id)
         if not held_frames:
             return False
-        for series in locations.list_series(run.run_id):
+        series_list = [each for each in locations.list_series(run.run_id) if each.origin < state.head.recovery_epoch]
+        for series in series_list:
             locations.assess_series(series)
-            if series in locations.lost:
-                return True
-        return False
+        return not series_list or any(series in locations.lost for series in series_list)
 
     def delete_run(self, _: PendingCall, request: control.DeleteRun) -> control.Reply | Topic:
         state = self._state
@@ -200,7 +203,7 @@ class Deleter:
             raise PreconditionError(f"run {run.info.name} is not deleted, even with --force: {obstacle}")
         if request.force and not is_placeholder(run.info):  # A placeholder stands for the forgotten runs.
             self._require_archive_scan(run)
-            if self._has_forgotten_successor(run):
+            if self._may_have_forgotten_successor(run):
                 add_placeholder(state, frame_set.record, state.allocate_id(), {})
         if not request.force:
             if not state.locations.has_all_inventories():
