@@ -256,9 +256,8 @@ class StateMachine:
         state, damaged_records = self.state, self.state.damaged_records
         damaged_records.validate_load(state.frame_sets)
         migration.migrate_records(state, self._old_records)
-        for frame_set_id in state.frame_sets:
-            if released_frames := state.copies.get_frame_copies(frame_set_id).released.numbers:
-                state.locations.release_frames(frame_set_id, released_frames)
+        for frame_set in state.frame_sets.values():
+            state.restore_releases(frame_set)
         for run in state.runs.values():
             with damaged_records.record_errors(run.record):
                 self._finish_run_restore(run)

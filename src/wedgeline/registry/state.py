@@ -267,6 +267,14 @@ class State:
         self.locations.release_frames(frame_set.frame_set_id, numbers)
         self.changed_run_ids.update(frame_set.run_ids)
 
+    def restore_releases(self, frame_set: FrameSet) -> None:
+        copies = self.copies.get_frame_copies(frame_set.frame_set_id)
+        if copies.released.numbers:
+            self.locations.release_frames(frame_set.frame_set_id, copies.released.numbers)
+        for session_id in frame_set.sessions.keys() & copies.stored_bitmaps.keys():
+            series = Series(frame_set.frame_set_id, session_id)
+            bitmaps.add_numbers(self.locations.released_after_seal, series, copies.get_bitmap(session_id).numbers)
+
     def release_objects(self, series: Series, numbers: BitMap) -> None:
         if numbers:
             self.locations.release_objects(series, numbers)

@@ -169,8 +169,8 @@ def test_two_absent_domains_block_reads_only_until_a_repeat_is_restored(
 
 
 @pytest.mark.timeout(60)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stale copies may be repeats")
-def test_stale_copies_of_a_sealed_session_block_no_read(harness, admin, run):
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_stale_copies_of_a_sealed_session_block_no_read(harness, admin, run, has_takeover):
     sender = harness.create_client()
     session_id = sender.open_session(run)
     harness.store_frames(run, session_id, range(10))
@@ -183,12 +183,15 @@ def test_stale_copies_of_a_sealed_session_block_no_read(harness, admin, run):
     release_frames(harness, keeps_only_hits=True)
     for receiver in harness.receivers[1:]:
         receiver.stop()
+    if has_takeover:
+        harness.restart_coordinator()
     harness.advance_time(10)
     harness.receivers[0].start()
     harness.advance_time(10)
     outcome = send_request(admin, run, "read")
     harness.advance_time(5)
     assert outcome.reply is not None
+    assert wait_for_omitted_frames(harness, admin, outcome) == [0, 1, 2, 3, 4, 5, 6, 8, 9]
 
 
 @pytest.mark.parametrize("operation", ["read", "reprocess"])

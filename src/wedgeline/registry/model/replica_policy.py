@@ -16,6 +16,7 @@ that were listed at the release are dropped, once (`Receiver.released_copies`), 
 A quarantined repeat may become readable, so it is dropped only after the frame's archive file has been verified again.
 A discarded frame has no such file, and its quarantined repeat is kept.
 A final report does not count here if the session has reported a repeat that the inventories could not confirm.
+A sealed session stores no repeat, so a frame that was required there until its release has the target none there too.
 """
 
 from abc import ABC, abstractmethod
@@ -56,6 +57,7 @@ class ReplicaPolicy(ABC):
         self.metadata: Inventory = {}  # A subset of `required`.
         self.orphans: Inventory = {}
         self.reported_series: set[Series] = set()  # Of the sessions with a final report and no unconfirmed repeat.
+        self.released_after_seal: Inventory = {}  # Frames that a sealed session required until their release.
         self._released_frames: dict[int, BitMap] = {}  # By frame set id.
         self._released_objects: dict[int, Inventory] = {}  # By run id.
         self._byte_counts: dict[int, dict[Series, int]] = {}  # Of the required records, by collection id.
@@ -103,6 +105,8 @@ class ReplicaPolicy(ABC):
             self._stop_requiring_records(series, self.required[series])
         self._byte_counts.pop(collection_id, None)
         self._released_frames.pop(collection_id, None)
+        for series in [series for series in self.released_after_seal if series.collection_id == collection_id]:
+            del self.released_after_seal[series]
         self._released_objects.pop(collection_id, None)
 
     def _stop_requiring_records(self, series: Series, numbers: BitMap) -> None:
@@ -148,6 +152,8 @@ class ReplicaPolicy(ABC):
 
     def get_droppable_records(self, series: Series) -> BitMap:
         """Return the numbers in `series` that have the target none."""
+        if series in self.released_after_seal and series not in self.reported_series:
+            return self.get_released_frames(series.collection_id) & self.released_after_seal[series]
         if series.holds_frames:
             return self.get_released_frames(series.collection_id) if series in self.reported_series else BitMap()
         return self.orphans.get(series, BitMap()) | self.get_released_objects(series.collection_id).get(

@@ -36,6 +36,7 @@ from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
 from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.runs.requests import RunRequests
 from wedgeline.registry.runs.scheduler import Scheduler
+from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
 RELEASE_THRESHOLD = 0.5  # The other half takes the copies of a lost receiver, and the frames of an archive outage.
@@ -331,7 +332,28 @@ class Retention:
             if not self._needs_unprocessed_wedges:
                 removable_frames -= self._select_unprocessed(frame_set, removable_frames)
             grace_seconds = LEASE_GRACE_SECONDS if self.is_lagging else math.inf
-            state.release_frames(frame_set, self._select_idle_frames(frame_set, removable_frames, grace_seconds))
+            self._release_frames(frame_set, self._select_idle_frames(frame_set, removable_frames, grace_seconds))
+
+    def _release_frames(self, frame_set: FrameSet, frames: BitMap) -> None:
+        """Release `frames`, and then store which discarded ones were required in a sealed session.
+
+        No write of a sealed session is confirmed in two failure domains, unless a forced finish has ended its seal. A
+        copy of such a frame in that series therefore predates the release, and is no repeat, whenever its receiver
+        returns. A takeover between the two writes only leaves those copies as possible repeats.
+        """
+        state, locations = self._state, self._state.locations
+        copies = state.copies.get_frame_copies(frame_set.frame_set_id)
+        frames_by_series = {
+            series: frames & copies.discarded.numbers & locations.required[series]
+            for series in locations.list_series(frame_set.frame_set_id)
+            if (record := frame_set.sessions.get(series.origin))
+            and record.state == SessionState.SEALED
+            and not record.is_abandoned
+        }
+        state.release_frames(frame_set, frames)
+        for series, numbers in frames_by_series.items():
+            copies.get_bitmap(series.origin).update_numbers(state.batches, numbers)
+            bitmaps.add_numbers(locations.released_after_seal, series, numbers)
 
     def release_objects(self, run: Run, verified_objects: list[RecordSet]) -> None:
         """Release the results and attachments of `run` that were just read back from the archive."""
