@@ -2,7 +2,6 @@
 
 import logging
 import operator
-import queue
 import secrets
 import threading
 import time
@@ -207,12 +206,15 @@ class Sender:
         Return whether there were any. Their outcome is `FrameRefusedError`, and is delivered before this returns.
         """
         self._driver.loop.check_caller("shed_frames")
-        reply: queue.SimpleQueue[bool] = queue.SimpleQueue()
-        self._driver.loop.call_soon(lambda: reply.put(self._driver.shed_frames(byte_count)))
-        try:
-            return reply.get(timeout=SHED_TIMEOUT)
-        except queue.Empty:
-            return False
+        has_shed_frames, waiter = False, Waiter()
+
+        def shed_on_loop() -> None:
+            nonlocal has_shed_frames
+            has_shed_frames = self._driver.shed_frames(byte_count)
+            waiter.notify()
+
+        self._driver.loop.call_soon(shed_on_loop)
+        return waiter.wait_for_notification(time.monotonic() + SHED_TIMEOUT) and has_shed_frames
 
     def attach_buffer(self, get_occupancy: Callable[[], float], on_outcome: OutcomeCallback) -> None:
         """For a caller with a buffer of its own, which decides what to drop: a send then blocks, and refuses nothing.

@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import queue
 import signal
 import sys
 import threading
@@ -17,6 +16,7 @@ from wedgeline.errors import ConfigurationError, UnavailableError
 from wedgeline.observability import configure_logging, start_metrics_server
 from wedgeline.protocol import control
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+from wedgeline.sender.futures import Waiter
 from wedgeline.worker.interruption import TERMINATING_SIGNALS
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import WorkerSettings
@@ -90,8 +90,8 @@ class Supervisor:
         self._context = context
         self._settings = context.settings
         self._slots = slots
-        # A signal number, or the error that ended a slot. Unlike an Event, it is safe to use in a signal handler.
-        self._stop_requests: queue.SimpleQueue[int | Exception] = queue.SimpleQueue()
+        self._stop_requests: list[int | Exception] = []  # A signal number, or the error that ended a slot.
+        self._stop_waiter = Waiter()  # Unlike an Event, it is safe to use in a signal handler.
         self._threads = [threading.Thread(target=self._serve_slot, args=(slot,), daemon=True) for slot in slots]
         self._logged_reason: str | None = None
 
@@ -120,18 +120,22 @@ class Supervisor:
     def _handle_signal(self, signal_number: int, _: object) -> None:
         self._context.received_signals.append(signal_number)
         if signal_number in STOP_SIGNALS:
-            self._stop_requests.put(signal_number)
+            self._request_stop(signal_number)
 
     def _serve_slot(self, slot: Slot) -> None:
         try:
             slot.serve_wedges()
         except Exception as error:
-            self._stop_requests.put(error)
+            self._request_stop(error)
+
+    def _request_stop(self, request: int | Exception) -> None:
+        self._stop_requests.append(request)
+        self._stop_waiter.notify()
 
     def _wait_for_stop_request(self) -> int | Exception | None:
         while True:
-            with contextlib.suppress(queue.Empty):
-                return self._stop_requests.get(timeout=CHECK_INTERVAL)
+            if self._stop_waiter.wait_for_notification(time.monotonic() + CHECK_INTERVAL):
+                return self._stop_requests.pop(0)
             refusals = [refusal for slot in self._slots if (refusal := slot.refusal)]
             if len(refusals) == len(self._slots) and not self._count_leases():
                 self._log_refusal(refusals[0])
@@ -155,9 +159,7 @@ class Supervisor:
         self._context.stopping.set()
         if lease_count := self._count_leases():
             self._log_event("stopping", lease_count=lease_count, shutdown_timeout=self._settings.shutdown_timeout)
-        self._wait_until(
-            lambda: not self._count_leases() or not self._stop_requests.empty(), self._settings.shutdown_timeout
-        )
+        self._wait_until(lambda: not self._count_leases() or bool(self._stop_requests), self._settings.shutdown_timeout)
         self._context.aborting.set()
         self._wait_until(
             lambda: not self._count_leases() and not any(thread.is_alive() for thread in self._threads), RELEASE_TIMEOUT
