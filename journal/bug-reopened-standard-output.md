@@ -7,14 +7,18 @@ one transient failure whose traceback contained "seek".
 
 **Cause.** Both cases [make the standard output a file](bug-unseekable-standard-output.md), which each open with `O_TRUNC` empties.
 
-**Fix.** A slot returns to the pipe if the program fails with the file too. The first case remains, and so does a transient failure that
-ends between the two starts.
+**Fix.** A slot keeps the file only after a failure with the pipe, a success with the file, and the same kind of failure with the pipe
+again. If the third start succeeds, its output is the result. Any other error, such as a failed read of a frame, leaves the slot on the pipe;
+it used to leave it on the file. The first case remains, and so do two transient failures around one success.
+
+**Cost.** A program that needs the file is started three times for the first wedge of each slot process.
 
 **Failed attempt.** inotify showed whether the file was opened and modified after a write, and the program was then started again with a
 pipe. inotify reports neither an open's flags nor its process. A second tester got 0 of 9 correct results from programs that update a header
 or rewrite a table, which 0.2.0 ran correctly, and one `cat` of the growing file had the same effect. The change was undone. A program that
-rewrites its table and one that means to append make the same system calls, so the worker cannot choose between them.
+rewrites its table and one that means to append make the same system calls, so the worker cannot choose between them. With
+`/dev/stdout` as an argument, the result is what `PROGRAM > FILE` gives in a shell, as in 0.2.0.
 
 **Tests.** `tests/unit/test_command_files.py`: `test_seek_error_that_a_file_does_not_cure_keeps_the_pipe`,
-`test_program_reopens_its_standard_output_to_update_it`, and the expected failures `test_reopening_the_standard_output_truncates_nothing`
-and `test_transient_seek_error_truncates_nothing`.
+`test_program_reopens_its_standard_output_to_update_it`, `test_transient_seek_error_truncates_nothing`,
+`test_read_error_before_the_second_start_keeps_the_pipe`, and the expected failure `test_reopening_the_standard_output_truncates_nothing`.

@@ -10,6 +10,6 @@ that suggests a pipe. That file is read when the standard error has ended and no
 **Failed attempt.** A memfd with a read lease needs no disk and shows its last writer exactly, but HDF5 refuses a file without a path.
 A file for every program would lose the immunity to a full disk.
 
-**Cost.** One more start of such a program in each slot process. A program that ignores a failed seek on descriptor 1 needs `{output}`.
+**Cost.** [Two more starts](bug-reopened-standard-output.md) of such a program in each slot process. A program that ignores a failed seek on descriptor 1 needs `{output}`.
 
 **Tests.** `tests/unit/test_command_files.py`, from `test_program_writes_hdf5_to_its_standard_output` on.

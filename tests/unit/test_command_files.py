@@ -1,7 +1,9 @@
 """The files that a command line reads and writes: those in the digest, and a standard output that must be a file."""
 
+import dataclasses
 import io
 import shlex
+import subprocess
 import sys
 from pathlib import Path
 from unittest import mock
@@ -10,9 +12,11 @@ import h5py
 import pytest
 
 from tests.unit.test_program_run import WAIT_FOR_EXIT, create_wedge, run_script
+from wedgeline.errors import UnavailableError
 from wedgeline.worker import slot
 from wedgeline.worker.code_files import CodeFiles
 from wedgeline.worker.command import CommandError, create_command_processor
+from wedgeline.worker.scratch import create_scratch_directory
 
 PYTHON = shlex.quote(sys.executable)
 FILES = {
@@ -328,7 +332,6 @@ def test_reopening_the_standard_output_truncates_nothing():
 
 
 @pytest.mark.timeout(30)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second start succeeds, with a file")
 def test_transient_seek_error_truncates_nothing():
     Path("loop.sh").write_text("for line in first last; do echo $line | dd status=none of=/dev/stdout; done")
     script = "if mkdir failed; then echo seek >&2; exit 1; fi; sh loop.sh"
@@ -346,3 +349,40 @@ def test_program_reopens_hdf5_on_its_standard_output():
     )
     with h5py.File(io.BytesIO(run_script(f"{PYTHON} write.py")[0])) as file:
         assert set(file) == {"w", "a"}
+
+
+def test_read_error_before_the_second_start_keeps_the_pipe():
+    Path("loop.sh").write_text(
+        "if mkdir failed; then echo seek >&2; exit 1; fi\n"
+        "for line in first last; do echo $line | dd status=none of=/dev/stdout; done"
+    )
+    processor, wedge = create_command_processor("sh loop.sh", None, None), create_wedge()
+    iter_frames = mock.Mock(side_effect=[wedge.iter_frames(), UnavailableError("no receiver answers")])
+    with pytest.raises(UnavailableError):
+        processor(dataclasses.replace(wedge, iter_frames=iter_frames))
+    assert processor(create_wedge()) == b"first\nlast\n"
+
+
+def test_program_that_needs_a_file_is_started_once_for_each_later_wedge():
+    Path("seek.sh").write_text("echo >> starts; test -f /dev/stdout || { echo seek >&2; exit 1; }; echo result")
+    processor = create_command_processor("sh seek.sh", None, None)
+    for expected_start_count in (3, 4):
+        assert processor(create_wedge()) == b"result\n"
+        assert Path("starts").read_text() == "\n" * expected_start_count
+
+
+@pytest.mark.parametrize(
+    "arguments", ["a \\\n  -t 50", "a\\\nb", "'a\\\nb'", '"a\\\nb"', "\"'a\\\nb'\"", '"a\\\\\nb"', "\\' a \\\n b \\'"]
+)
+def test_line_continuation_is_split_as_by_the_shell(arguments):
+    command = f"printf '<%s>' {arguments}"
+    assert create_command_processor(command, None, None)(create_wedge()) == subprocess.check_output(
+        ["sh", "-c", command]
+    )
+
+
+def test_tmpdir_is_short_for_any_host_name(monkeypatch, tmp_path):
+    monkeypatch.setattr("socket.gethostname", lambda: "h" * 64)
+    with create_scratch_directory(tmp_path) as directory:
+        path = create_command_processor("printenv TMPDIR", None, directory)(create_wedge()).strip()
+    assert len(path.removeprefix(bytes(tmp_path))) <= 37

@@ -7,7 +7,6 @@ import hashlib
 import importlib
 import os
 import select
-import shlex
 import signal
 import socket
 import sys
@@ -36,6 +35,7 @@ from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
 from wedgeline.worker.archive_mount import ArchiveMount
 from wedgeline.worker.code_files import RUN_PLACEHOLDER, CodeFiles
+from wedgeline.worker.command_line import split_command
 from wedgeline.worker.completeness import verify_declaration
 from wedgeline.worker.interruption import SignalMonitor, reset_ignored_signals
 from wedgeline.worker.process_tree import find_process_tree
@@ -66,7 +66,7 @@ def load_processor(setup: messages.Setup, code_files: CodeFiles) -> tuple[Proces
             settings.command, settings.output_format, scratch_directory, transform, settings.traces_signals
         )
         if setup.hashes_code:
-            code_files.add_command(shlex.split(settings.command))
+            code_files.add_command(split_command(settings.command))
         return processor, _add_version(name, settings.version)
     function, version = import_function(settings.target)
     return function, settings.fingerprint or _add_version(settings.target, settings.version or version)
@@ -298,7 +298,7 @@ class JobServer:
     def _load_run_files(self, command: str, job: messages.Job) -> None:
         self._run_files = CodeFiles()
         if RUN_PLACEHOLDER in command:
-            self._run_files.add_command(shlex.split(command), job.run.name)
+            self._run_files.add_command(split_command(command), job.run.name)
 
     def _compute_run_digest(self) -> bytes:
         """Also covers the number of other files, because a fingerprint without a digest matches every digest."""

@@ -3,8 +3,8 @@
 When an attempt is killed, the supervisor kills the processes of the slot and removes its scratch directory.
 """
 
+import contextlib
 import re
-import shlex
 import shutil
 import tempfile
 from dataclasses import dataclass
@@ -23,6 +23,7 @@ from wedgeline.formats.pixel_validity import require_pixel_mask
 from wedgeline.formats.wedge_file import write_wedge_file
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_name, validate_range
 from wedgeline.protocol.records import format_numbers
+from wedgeline.worker.command_line import split_command
 from wedgeline.worker.program_input import has_several_panels, rewrite_images
 from wedgeline.worker.program_output import apply_report, convert_dials_output, convert_stream
 from wedgeline.worker.program_run import (
@@ -69,7 +70,7 @@ def create_command_processor(
     if output_format not in (None, *OUTPUT_FORMATS):
         raise InvalidRequestError(f"--format is {output_format!r}, expected one of: {', '.join(OUTPUT_FORMATS)}")
     try:
-        template = shlex.split(command)
+        template = split_command(command)
     except ValueError as error:
         raise InvalidRequestError(f"--command cannot be split into arguments: {error}") from None
     if not template:
@@ -106,21 +107,26 @@ class _Command:
     needs_stdout_file: bool
 
     def __call__(self, wedge: Wedge) -> bytes:
-        had_stdout_file = self.needs_stdout_file
-        while True:  # Each error occurs at most once.
-            try:
-                return self._run_attempt(wedge)
-            except UntraceableProgramError:
-                self.is_traced = False
-            except UnseekableOutputError:
-                self.needs_stdout_file = True
-            except CommandError:
-                self.needs_stdout_file = had_stdout_file  # A failure with both is no evidence against the pipe.
-                raise
+        """A program can truncate a file by opening it again, so a file replaces the pipe only if the program fails
+        with the pipe both before and after a success with the file. A single failure may have been transient.
+        """
+        with contextlib.suppress(UnseekableOutputError):
+            return self._compute_result(wedge, self.needs_stdout_file)
+        file_result = self._compute_result(wedge, uses_stdout_file=True)
+        with contextlib.suppress(UnseekableOutputError):
+            return self._compute_result(wedge, uses_stdout_file=False)
+        self.needs_stdout_file = True
+        return file_result
 
-    def _run_attempt(self, wedge: Wedge) -> bytes:
+    def _compute_result(self, wedge: Wedge, uses_stdout_file: bool) -> bytes:
+        with contextlib.suppress(UntraceableProgramError):
+            return self._run_attempt(wedge, uses_stdout_file)
+        self.is_traced = False
+        return self._run_attempt(wedge, uses_stdout_file)
+
+    def _run_attempt(self, wedge: Wedge, uses_stdout_file: bool) -> bytes:
         placeholders = _list_placeholders(self.template)
-        with tempfile.TemporaryDirectory("", "attempt-", self.scratch_directory, ignore_cleanup_errors=True) as name:
+        with tempfile.TemporaryDirectory("", "", self.scratch_directory, ignore_cleanup_errors=True) as name:
             directory = Path(name).absolute()
             input_path = directory / get_wedge_file_name(wedge.run_name, wedge.wedge_index)
             if start := load_start_message(wedge.attachments):
@@ -135,11 +141,11 @@ class _Command:
             if is_dials:
                 (directory / "output").mkdir()
             keeps_stdout = not is_dials and "output" not in placeholders
-            stdout_path = directory.resolve() / "output" if keeps_stdout and self.needs_stdout_file else None
+            stdout_path = directory.resolve() / "output" if keeps_stdout and uses_stdout_file else None
             mode = OutputMode(keeps_stdout, not keeps_stdout or "report" in placeholders, is_dials, stdout_path)
             streams = run_program(arguments, directory, mode, self.is_traced)
             try:
-                result = self._read_result(wedge, input_path, streams)
+                result = self._read_result(wedge, input_path, streams, uses_stdout_file)
                 if "report" in placeholders:
                     apply_report(self._read_file(directory / "report", streams), wedge)
             except (InvalidStreamError, InvalidDialsOutputError, msgspec.DecodeError) as error:
@@ -149,12 +155,12 @@ class _Command:
                 ) from None
         return result
 
-    def _read_result(self, wedge: Wedge, input_path: Path, streams: ProgramStreams) -> bytes:
+    def _read_result(self, wedge: Wedge, input_path: Path, streams: ProgramStreams, uses_stdout_file: bool) -> bytes:
         has_output_path = "output" in _list_placeholders(self.template)
         if self.output_format == "dials":
             name = "output" if has_output_path else "scratch"
             return convert_dials_output(input_path.with_name(name), wedge, input_path)
-        is_file = has_output_path or self.needs_stdout_file
+        is_file = has_output_path or uses_stdout_file
         output = self._read_file(input_path.with_name("output"), streams) if is_file else bytes(streams.stdout)
         return convert_stream(output, wedge, input_path) if self.output_format == "crystfel" else output
 

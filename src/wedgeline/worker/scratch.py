@@ -1,11 +1,14 @@
 """Private scratch directories that do not outlive a killed worker for long.
 
 Each is locked by its supervisor. An unlocked one belongs to a supervisor that is dead, and the next one removes it.
-The name includes the host, because a lock on a directory is not shared between the clients of a network file system.
+The name depends on the host, because a lock on a directory is not shared between the clients of a network file system.
+It is short, because programs create Unix sockets below it, whose paths are limited to 107 bytes.
 """
 
+import base64
 import contextlib
 import fcntl
+import hashlib
 import os
 import secrets
 import shutil
@@ -19,12 +22,13 @@ from wedgeline.worker.shared_memory import remove_shared_memory
 
 @contextlib.contextmanager
 def create_scratch_directory(parent_directory: Path) -> Iterator[Path]:
-    prefix = f"wedgeline-{os.getuid()}@{socket.gethostname()}@"
+    legacy_prefix = f"wedgeline-{os.getuid()}@{socket.gethostname()}@"  # Up to version 0.3.0.
+    prefix = "wl-" + base64.b32encode(hashlib.sha256(os.fsencode(legacy_prefix)).digest()[:5]).decode().lower()
     with contextlib.ExitStack() as stack:
         try:
             parent_directory.mkdir(parents=True, exist_ok=True)
-            _remove_unlocked_directories(parent_directory, prefix)
-            name = prefix + secrets.token_hex(6)
+            _remove_unlocked_directories(parent_directory, (prefix, legacy_prefix))
+            name = prefix + base64.b32encode(secrets.token_bytes(5)).decode().lower()
             # It gets its final name only when it is locked, so that no other worker takes it for a stale one.
             new_directory = parent_directory.absolute() / f".{name}"
             new_directory.mkdir(mode=0o700)
@@ -44,9 +48,9 @@ def _remove_directory(directory: Path) -> None:
     shutil.rmtree(directory, ignore_errors=True)
 
 
-def _remove_unlocked_directories(parent_directory: Path, prefix: str) -> None:
+def _remove_unlocked_directories(parent_directory: Path, prefixes: tuple[str, ...]) -> None:
     for directory in parent_directory.iterdir():
-        if directory.name.startswith(prefix):
+        if directory.name.startswith(prefixes):
             with contextlib.suppress(OSError), _lock_directory(directory):
                 _remove_directory(directory)
 
