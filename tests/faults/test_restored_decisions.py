@@ -145,12 +145,36 @@ def test_saved_cursor_is_refused_after_a_restore_that_forgot_its_result(cluster,
         with pytest.raises(wedgeline.PreconditionError):
             list(run.iter_results(after=result.cursor))
         (result,) = run.iter_results()
-        assert (result.payload, result.cursor) == (b"after", 1)
-        assert list(run.iter_results(after=1)) == []
+        assert (result.payload, result.cursor) == (b"after", 2**32 + 1)
+        assert list(run.iter_results(after=result.cursor)) == []
+
+
+def test_saved_cursors_stay_valid_until_a_restore_forgets_their_results(cluster, tmp_path):
+    def read_results(after):
+        return list(client.get_run("run").iter_results(after))
+
+    with wedgeline.connect(cluster.config_path) as client:
+        with client.create_run("run", "processor", wedge_size=1).open_sender() as sender:
+            for frame_number in range(3):
+                sender.send_frame(frame_number, b"frame")
+        kept_results, forgotten_results = [], []
+        for _ in range(2):
+            client.claim_wedge("processor", timeout=60).commit(b"kept")
+            dump_registry(cluster.config, tmp_path / "registry.dump", force=True)
+            client.claim_wedge("processor", timeout=60).commit(b"forgotten")
+            *_, kept_result, forgotten_result = read_results(None)
+            kept_results.append(kept_result)
+            forgotten_results.append(forgotten_result)
+            restore_registry(cluster.config, tmp_path / "registry.dump", force=True)
+        assert kept_results[0].cursor < kept_results[1].cursor
+        for index, result in enumerate(kept_results):
+            assert read_results(result.cursor) == kept_results[index + 1 :]
+        for result in forgotten_results:
+            with pytest.raises(wedgeline.PreconditionError):
+                read_results(result.cursor)
 
 
 @pytest.mark.timeout(180)
-@pytest.mark.xfail(strict=True, reason="a cursor is a plain count, so it does not name the history that it belongs to")
 def test_saved_cursor_is_refused_by_a_new_run_object_after_a_restore(cluster, tmp_path):
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", "processor", wedge_size=1)

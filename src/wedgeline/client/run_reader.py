@@ -23,6 +23,7 @@ from wedgeline.protocol.data import BULK_READ_PRIORITY
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames
 from wedgeline.protocol.limits import convert_timeout, convert_to_integer, validate_range, validate_type
 from wedgeline.protocol.records import (
+    ID_COUNTER_BITS,
     Row,
     decode_bitmap,
     format_numbers,
@@ -41,6 +42,9 @@ DAMAGED_PAGE_SIZE = 1000  # After a lost archive file, because each further one 
 LOSS_POLL_INTERVAL = 0.5
 LOSS_QUERY_TIMEOUT = 10.0
 MAX_CURSOR_TOKEN_COUNT = 1000
+# Programs save cursors, so these two values are fixed.
+CURSOR_STRIDE = 1 << 32  # Above the number of results of any run.
+CURSOR_EPOCH_COUNT = 1000  # At most `EPOCH_MARGIN`, the number of epochs that a recovery or restore skips.
 
 _Reply = TypeVar("_Reply")
 
@@ -54,12 +58,17 @@ class Result(msgspec.Struct, frozen=True):
     token: int
     worker_id: str
     payload: bytes
-    cursor: int  # Commit order within the run, from 1.
+    cursor: int  # Commit order within the run, from 1. It jumps at a recovery or restore of the registry.
     counters: dict[str, int]
     hit_frames: list[int] | None = None  # Sorted. None if the processor marked no frames.
     excluded_frames: list[int] = []  # Sorted. The frames of the wedge that the processor did not get.
     is_complete: bool = False  # It accounts for every other frame. If not, no frame counts as a non-hit.
     groups: dict[str, list[int]] = {}  # Sorted frame numbers, by group name. Empty without `group_by`.
+
+
+def _get_cursor_position(cursor: int) -> int:
+    """Return `cursor` without its offset."""
+    return (cursor - 1) % CURSOR_STRIDE + 1 if cursor > 0 else cursor
 
 
 class RunReader:
@@ -184,7 +193,7 @@ class RunReader:
         """
         lost_count, archive_error = 0, None
         after = convert_to_integer("after", 0 if after is None else after)
-        previous_token = dict(self._cursor_tokens.copy()).get(after)
+        previous_token = dict(self._cursor_tokens.copy()).get(after) or self._fetch_cursor_token(after, timeout)
         for page in self._iter_result_pages(after, follow, timeout, previous_token):
             readable_entries = [entry for entry in page.results if not entry.is_lost]
             lost_count += page.lost_count + len(page.results) - len(readable_entries)
@@ -208,6 +217,24 @@ class RunReader:
         if lost_count:
             raise UnavailableError(self._describe_lost_results(self.get_status(100, timeout).lost_result_wedges))
 
+    def compute_cursor(self, entry: control.AcceptedResult) -> int:
+        """Return the cursor of `entry`: its position in the commit order, plus an offset from the epoch of its token.
+
+        A restored registry gives the position of a forgotten result to a new one. It has revoked every lease and
+        skipped `CURSOR_EPOCH_COUNT` epochs, so the new result has a larger offset, and no cursor names two results.
+        """
+        epoch_count = (entry.pointer.object_id >> ID_COUNTER_BITS) - (self.info.run_id >> ID_COUNTER_BITS)
+        return entry.cursor + max(epoch_count, 0) // CURSOR_EPOCH_COUNT * CURSOR_STRIDE
+
+    def _fetch_cursor_token(self, cursor: int, timeout: float) -> int | None:
+        """Without a result at `cursor`, return the run's id: it matches no token, so a restored registry refuses it."""
+        if cursor <= 0:
+            return None
+        page = next(self._iter_result_pages(_get_cursor_position(cursor) - 1, False, timeout), None)
+        if page and page.results and self.compute_cursor(page.results[0]) == cursor:
+            return page.results[0].pointer.object_id
+        return self.info.run_id
+
     def _is_result_lost(self, wedge_index: int, timeout: float) -> bool:
         """The read that has just failed may have been the first to find the loss."""
         with contextlib.suppress(UnavailableError):
@@ -228,16 +255,16 @@ class RunReader:
     def read_results(self, entries: list[control.AcceptedResult], timeout: float = DEFAULT_TIMEOUT) -> Iterator[Result]:
         payloads = self.objects.iter_results(entries, timeout)
         for entry, payload in zip(entries, payloads, strict=True):
-            token = entry.pointer.object_id
+            token, cursor = entry.pointer.object_id, self.compute_cursor(entry)
             hit_frames = None if entry.hit_frames is None else list(decode_bitmap(entry.hit_frames))
             excluded_frames = decode_frame_numbers(entry.excluded_frames)
-            self._cursor_tokens.append((entry.cursor, token))
+            self._cursor_tokens.append((cursor, token))
             yield Result(
                 entry.wedge_index,
                 token,
                 entry.worker_id,
                 payload,
-                entry.cursor,
+                cursor,
                 entry.counters,
                 hit_frames,
                 excluded_frames,
@@ -348,7 +375,7 @@ class RunReader:
     def _iter_result_pages(
         self, after: int, follow: bool, timeout: float, previous_token: int | None = None
     ) -> Iterator[control.ResultList]:
-        after = convert_to_integer("after", after)
+        after = _get_cursor_position(convert_to_integer("after", after))
         while True:
             request = control.ListResults(self.info.run_id, after, MAX_WAIT_SECONDS if follow else 0, previous_token)
             page = self._call(request, control.ResultList, timeout)

@@ -63,7 +63,7 @@ def audit_run(context: Context, run: Run) -> history.Audited:
     def read_results() -> list[history.ResultRecord]:
         """After a double loss, `iter_results` yields the readable results and then raises."""
         entries = run.list_accepted_results() if context.scenario.has_double_losses else []
-        results = [_describe_lost_result(entry) for entry in entries if entry.is_lost]
+        results = [_describe_lost_result(entry, run.compute_cursor(entry)) for entry in entries if entry.is_lost]
         unreadable_wedges[:] = sorted(result.wedge_index for result in results)
         try:
             for result in run.iter_results():
@@ -140,11 +140,11 @@ def _fetch_checksums(context: Context, run: Run, numbers: range) -> list[tuple[i
     return [(number, checksum & history.FRAME_DIGEST_MASK, size) for number, size, checksum in unpack_rows(table)]
 
 
-def _describe_lost_result(entry: AcceptedResult) -> history.ResultRecord:
+def _describe_lost_result(entry: AcceptedResult, cursor: int) -> history.ResultRecord:
     hit_frames = None if entry.hit_frames is None else tuple(decode_frame_numbers(entry.hit_frames))
     excluded_frames = tuple(decode_frame_numbers(entry.excluded_frames))
     token, digest = entry.pointer.object_id, entry.pointer.row[2]
-    return history.ResultRecord(entry.wedge_index, token, entry.cursor, digest, hit_frames, excluded_frames)
+    return history.ResultRecord(entry.wedge_index, token, cursor, digest, hit_frames, excluded_frames)
 
 
 def _wait_for_loss_counts(run: Run, lost_result_count: int, timeout: float) -> RunStatus:
