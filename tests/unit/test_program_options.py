@@ -22,6 +22,7 @@ from wedgeline.formats.dials import InvalidDialsOutputError, validate_archive
 from wedgeline.formats.frame_metadata import read_metadata
 from wedgeline.formats.image_format import ImageEncoder
 from wedgeline.worker.command import CommandError, create_command_processor
+from wedgeline.worker.transform import iter_transformed_frames
 from wedgeline.worker.wedge import Wedge
 
 FORMAT = ImageFormat((1, 6), "uint16", pixel_mask=np.array([[0, 0, 0, 0, 0, 1]]))
@@ -236,3 +237,18 @@ load_codec()
 print(monitor.classify_attempt())
 """
     assert subprocess.check_output([sys.executable, "-c", program]) == b"(None, False)\n"
+
+
+@pytest.mark.parametrize(("channels", "expected_pixels"), [(["low"], [1, 1]), (["low", "high"], [2, np.nan])])
+def test_transform_keeps_the_invalid_pixels_of_each_channel_that_it_reads(channels, expected_pixels):
+    def add_channels(frame, _):
+        return sum(frame.to_array(name).astype("float32") for name in channels)
+
+    data = {
+        name: cbor2.CBORTag(40, [[1, 2], cbor2.CBORTag(69, np.array(pixels, "<u2").tobytes())])
+        for name, pixels in {"low": [1, 1], "high": [1, 0xFFFF]}.items()
+    }
+    payload = cbor2.dumps({"type": "image", "series_id": 1, "series_unique_id": "a", "image_id": 0, "data": data})
+    wedge = Wedge(run_name="run", wedge_index=0, frame_numbers=[0], iter_frames=lambda: iter([Frame(0, payload)]))
+    (frame,) = iter_transformed_frames(add_channels, wedge)
+    np.testing.assert_array_equal(frame.to_array(), [expected_pixels])

@@ -17,6 +17,18 @@ from wedgeline.worker.wedge import Wedge
 Transform = Callable[[Frame, Wedge], NDArray[Any]]
 
 
+class _TrackedFrame(Frame, frozen=True):
+    """Records the channels that a transform reads, whose invalid pixels reach its result."""
+
+    read_channels: set[str]
+
+    def to_array(self, channel: str | None = None) -> NDArray[Any]:
+        image = super().to_array(channel)
+        if channel is not None:
+            self.read_channels.add(channel)
+        return image
+
+
 @functools.lru_cache(maxsize=2)
 def describe_transformed_images(start: StartMessage | None) -> StartMessage:
     """The geometry and the pixel mask still apply. The valid range of the original values does not."""
@@ -26,15 +38,19 @@ def describe_transformed_images(start: StartMessage | None) -> StartMessage:
 
 
 def iter_transformed_frames(transform: Transform, wedge: Wedge) -> Iterator[Frame]:
-    """A pixel of a new image is invalid if it was before, or if `transform` gives it masked or not finite."""
+    """A pixel is invalid if it was in the first channel or one that `transform` reads, or is masked or not finite."""
     encoder = None
     for frame in wedge.iter_frames():
         is_valid = wedge.find_valid_pixels(frame.to_array())
-        result = transform(frame, wedge)
+        tracked_frame, message = _TrackedFrame(frame.number, frame.payload, set()), parse_image(frame.payload)
+        result = transform(tracked_frame, wedge)
+        for channel in tracked_frame.read_channels - {message.default_channel}:
+            if (pixels := frame.to_array(channel)).shape == is_valid.shape:
+                is_valid &= wedge.find_valid_pixels(pixels, channel)
         try:
             image = _mark_invalid_pixels(result, is_valid)
             encoder = encoder or ImageEncoder(ImageFormat(image.shape, image.dtype))
-            header = encoder.encode_unvalidated_header(frame.number, parse_image(frame.payload).raw_metadata)
+            header = encoder.encode_unvalidated_header(frame.number, message.raw_metadata)
             payload = encoder.create_message(header, encoder.validate_array(image))
         except InvalidRequestError as error:
             raise InvalidRequestError(
