@@ -9,6 +9,7 @@ that closed the client.
 and its calls then fail with "the client is closed". `test_exit_handler_can_use_the_client` shows that.
 
 **Fix.** That thread runs the event loop of asyncio. It has no native callbacks, and the interpreter ends such a thread when it next takes the GIL.
+That loop reports each failed connection as "Connect call failed", so `open_stream` restores the text of the error number.
 
 **Cost.** Each registry call takes more CPU in the client. No frame passes through this loop.
 
