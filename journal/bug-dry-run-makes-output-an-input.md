@@ -6,6 +6,9 @@ a dry run on that run, and then discarded every result of a new run with "refine
 **Cause.** A named output that does not exist yet counts as a missing file. `_execute_dry_run` always restarts the child, which loses
 `_generated_paths`, so the new child hashes the output.
 
-**Fix.** None was attempted. Write the output below `{scratch}`, or put `{wedge}` in its name.
+**Rejected.** Keeping the old child unless the new fingerprint is the one in the refusal. A refusal names only the last run with a backlog,
+so the slot would miss an earlier run that it serves today, and every later worker would still hash the output.
+
+**Workaround.** Write the output below `{scratch}`, or put `{wedge}` in its name.
 
 **Test.** `test_dry_run_does_not_add_an_output_to_the_digest`, expected to fail.

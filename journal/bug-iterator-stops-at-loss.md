@@ -11,7 +11,10 @@ Otherwise the fault is the reader's own, and it raises at once instead of waitin
 **Open.** A result is skipped only once no receiver can return with it, so `iter_results` still stops at a lost one while any receiver is
 down. The first fix skipped it in a pass from the start. An independent tester (a model) showed that a reader which starts there and
 resumes at its last cursor then misses 128 of 400 intact results for good, so that was undone. The last inventory of the receiver that is
-down proves nothing, because it can lack the newest results. Expected to fail:
+down proves nothing, because it can lack the newest results: repair, or a worker's failover, may have written a copy there just before the
+crash. The registry and the reachable receivers are in the same state whether or not that happened. If it did, yielding a later result gives
+the caller a cursor past one that will return. So only a placement record that is durable before each write could decide, at the price of a registry
+write for every copy. Expected to fail:
 `test_results_after_a_lost_one_are_yielded_while_an_unrelated_receiver_is_down`.
 
 **Test.** `tests/faults/test_lost_records.py::test_iterator_that_finds_a_loss_yields_the_intact_records_first`.
