@@ -5,7 +5,13 @@ from pyroaring import BitMap
 
 from tests.faults import test_archive
 from tests.faults.test_archive import WEDGE_SIZE, create_run
-from tests.faults.test_archive_files import commit_wedges, create_image_run, wait_until_archived
+from tests.faults.test_archive_files import (
+    commit_wedges,
+    create_image_run,
+    send_images,
+    stop_archiver,
+    wait_until_archived,
+)
 from tests.faults.test_whole_directories import release_run
 from tests.support import run_cli, wait_until
 from wedgeline.archive import earlier_archives
@@ -31,3 +37,27 @@ def test_earlier_archive_with_more_frames_than_the_sample_is_readable(client, st
     wait_until_archived(run := create_run(client, "run", WEDGE_SIZE))
     (location,) = client.registry.call(control.GetExports(run.info.run_id), control.ExportList).frame_locations
     assert earlier_archives._verify_sample(run, location, BitMap([1]))
+
+
+@pytest.mark.timeout(600)
+def test_restore_keeps_repeats_that_only_an_earlier_archive_holds(cluster, client, archive, start_archiver, tmp_path):
+    options, second = ("--release", "--keep", "hits"), tmp_path / "second"
+    archiver = start_archiver(*options)
+    release_run(client, run := commit_wedges(client, create_image_run(client, "run"), hit_frames=[1]))
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    stop_archiver(client, archiver)
+    archiver = start_archiver(*options, directory=second)
+    wait_until((second / "run/run_results.bin").exists)
+    send_images(run, [WEDGE_SIZE], 0)
+    payload = run.read_frame(WEDGE_SIZE)
+    release_run(client, run)
+    stop_archiver(client, archiver)
+    start_archiver(*options)
+    wait_until((archive / "run/run_earlier.json").exists)
+    wait_until_archived(run)
+    unmounted = second.rename(tmp_path / "unmounted")
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    wait_until(lambda: f"only in {second}/run" in (client.get_status().archive.error or ""), 180)
+    unmounted.rename(second)
+    wait_until(lambda: list(run.iter_frames(range(WEDGE_SIZE, WEDGE_SIZE + 1))), 180)
+    assert run.read_frame(WEDGE_SIZE) == payload

@@ -5,6 +5,8 @@ Rules:
 - A run's directory lists the released frames that only earlier archives hold, because a restore of the registry can
   forget them, and those archives too. Listed frames that the registry does not know as released are *forgotten*. Run
   jobs report them like frames of the directory, so the run awaits adoption until wedge jobs have copied them there.
+- A discarded frame can be sent again and released into another archive, while the directory keeps its stub. Such
+  *repeated* frames have their own list. One is also forgotten if the registry takes it for discarded.
 """
 
 import time
@@ -71,6 +73,11 @@ def _has_run_files(location: control.FrameLocation, wedge_index: int) -> bool:
 class _FrameList(msgspec.Struct, frozen=True):
     locations: list[control.FrameLocation] = []
     frames: bytes = control.EMPTY_BITMAP
+    repeated_frames: bytes = control.EMPTY_BITMAP
+
+    def find_forgotten_repeats(self, exports: control.ExportList) -> BitMap:
+        known_frames = decode_bitmap(exports.released_frames) - decode_bitmap(exports.discarded_frames)
+        return decode_bitmap(self.repeated_frames) - known_frames
 
 
 class EarlierFrames:
@@ -79,8 +86,9 @@ class EarlierFrames:
         self._directory = directory
         self._path = directory.earlier_frames_path
 
-    def update_list(self, present_frames: BitMap) -> BitMap:
-        """Return the forgotten frames. The wedge files of the directory have `present_frames`, or their stubs."""
+    def update_list(self, whole_frames: BitMap, stub_frames: BitMap) -> BitMap:
+        """Return the forgotten frames. The wedge files of the directory have `whole_frames` and `stub_frames`."""
+        present_frames = whole_frames | stub_frames
         exports, stored = self._fetch_exports(), self._read_list()
         locations = [
             location
@@ -92,28 +100,35 @@ class EarlierFrames:
         frames = BitMap().union(
             *(decode_bitmap(exports.earlier_frames.get(each.directory_id, control.EMPTY_BITMAP)) for each in locations)
         )
+        repeats = (frames & stub_frames) - whole_frames - decode_bitmap(exports.discarded_frames)
         if frames:
             frames |= decode_bitmap(exports.stub_frames)
         frames -= present_frames
-        stored_frames = decode_bitmap(stored.frames)
-        if frames and not (frames <= stored_frames and set(locations) <= set(stored.locations)):
+        stored_frames, stored_repeats = decode_bitmap(stored.frames), decode_bitmap(stored.repeated_frames)
+        is_stored = frames <= stored_frames and repeats <= stored_repeats and set(locations) <= set(stored.locations)
+        if (frames or repeats) and not is_stored:
             (frames := frames | stored_frames).run_optimize()
+            (repeats := repeats | stored_repeats).run_optimize()
             payload = encode_with_checksum(
-                _FrameList(list(dict.fromkeys(locations + stored.locations)), frames.serialize())
+                _FrameList(list(dict.fromkeys(locations + stored.locations)), frames.serialize(), repeats.serialize())
             )
             update_file(self._path, lambda staging: write_verified_file(self._path, payload, staging))
-        return stored_frames - present_frames - decode_bitmap(exports.released_frames)
+        forgotten_repeats = stored.find_forgotten_repeats(exports) - whole_frames
+        return (stored_frames - present_frames - decode_bitmap(exports.released_frames)) | forgotten_repeats
 
-    def locate_forgotten_frames(self, wedge_index: int, frame_numbers: range) -> tuple[BitMap, list[Path]]:
-        """Return those among `frame_numbers`, and the earlier files of their wedge that this host can read."""
-        stored = self._read_list()
-        if frames := decode_bitmap(stored.frames) & BitMap(frame_numbers):
-            frames -= decode_bitmap(self._fetch_exports().released_frames)
-        return frames, [
+    def locate_forgotten_frames(self, wedge_index: int, frame_numbers: range) -> tuple[BitMap, BitMap, list[Path]]:
+        """Return those in `frame_numbers`, the repeated ones among them, and their wedge's readable earlier files."""
+        stored, repeats = self._read_list(), BitMap()
+        if frames := (decode_bitmap(stored.frames) | decode_bitmap(stored.repeated_frames)) & BitMap(frame_numbers):
+            exports = self._fetch_exports()
+            repeats = frames & stored.find_forgotten_repeats(exports)
+            frames = (frames - decode_bitmap(exports.released_frames)) | repeats
+        paths = [
             get_layout(location).get_wedge_path(wedge_index)
             for location in (stored.locations if frames else ())
             if not is_hung(location, self._directory) and _has_run_files(location, wedge_index)
         ]
+        return frames, repeats, paths
 
     def describe_unreadable_frames(self, frames: BitMap) -> str:
         paths = ", ".join(str(get_layout(location).path) for location in self._read_list().locations)

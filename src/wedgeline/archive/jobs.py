@@ -151,16 +151,16 @@ class Slot:
             files.link_absent_files(self._destination.iter_directories(job.sources), [job.wedge_index])
         frames, non_hits = decode_bitmap(job.frames), decode_bitmap(job.non_hits)
         other_paths = [other.directory.get_wedge_path(job.wedge_index) for other in others]
-        forgotten_frames = BitMap()
+        forgotten_frames = forgotten_repeats = BitMap()
         if isinstance(self._settings, control.ArchiveSettings):
-            forgotten_frames, earlier_paths = files.earlier_frames.locate_forgotten_frames(
+            forgotten_frames, forgotten_repeats, earlier_paths = files.earlier_frames.locate_forgotten_frames(
                 job.wedge_index, frame_numbers
             )
             other_paths += earlier_paths
         outcome = files.exporter.export_wedge(job.wedge_index, frame_numbers, frames, non_hits, job.token, other_paths)
         files.add_outcome(outcome)
         if not outcome.written_bytes and (
-            unread_frames := forgotten_frames - outcome.verified_frames - outcome.stub_frames
+            unread_frames := forgotten_frames - outcome.verified_frames - (outcome.stub_frames - forgotten_repeats)
         ):
             raise StorageError(files.earlier_frames.describe_unreadable_frames(unread_frames))
         validate_lease = functools.partial(self._validate_lease, job.token)
@@ -213,7 +213,7 @@ class Slot:
         frames, stub_frames = files.master_writer.list_frames(), files.master_writer.list_stub_frames()
         if isinstance(self._settings, control.ArchiveSettings):
             remove_unneeded_drafts(files.directory)
-            frames |= files.earlier_frames.update_list(frames | stub_frames)
+            frames |= files.earlier_frames.update_list(frames, stub_frames)
             objects, is_complete = files.update_results(job.generation, validate_lease)
         return replace(
             self._create_commit(job.token, [files]),
