@@ -4,8 +4,14 @@ import contextlib
 
 import pytest
 
-from tests.unit.registry.model_archiver import ModelArchiver
-from tests.unit.registry.test_archive_files import complete_all_jobs, get_counts, list_held_frames, restore_registry
+from tests.unit.registry.model_archiver import ModelArchiver, ModelFiles
+from tests.unit.registry.test_archive_files import (
+    ARCHIVE_PATH,
+    complete_all_jobs,
+    get_counts,
+    list_held_frames,
+    restore_registry,
+)
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
 
@@ -143,3 +149,23 @@ def test_frames_on_unmounted_disks_are_not_adopted_as_released(harness, admin, r
         complete_all_jobs(harness, archiver)
     complete_all_jobs(harness, archiver)
     assert (get_counts(admin, run), list_held_frames(harness)) == ((10, 0, 0), list(range(10)))
+
+
+def test_replaced_archive_waits_for_unmounted_disks_after_a_restore(harness, admin):
+    ModelArchiver(harness).client.disconnect()
+    dump = dict(harness.store.values)
+    admin.call(control.ForgetArchive(ARCHIVE_PATH))
+    complete_all_jobs(harness, archiver := ModelArchiver(harness, files=ModelFiles("new disk")))
+    registration = harness.receivers[0].archive
+    with unmount_disks(harness, 3):
+        for receiver in harness.receivers:
+            receiver.archive = None
+        restore_registry(harness, dump)
+        harness.advance_time(120)
+        outcome = archiver.client.send(archiver.settings.options)
+        harness.advance_time(1)
+        assert outcome.reply is None
+        for receiver in harness.receivers:
+            receiver.archive = registration
+    harness.wait_until(lambda: outcome.reply)
+    assert outcome.get_reply()

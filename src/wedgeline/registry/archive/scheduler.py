@@ -120,7 +120,7 @@ class ArchiveScheduler:
             return
         locations, known = state.locations, self._destinations.find_archive(options.directory)
         are_all_absent = locations.list_absent_receivers() and not any(
-            receiver.is_up for receiver in locations.receivers.values()
+            receiver.is_up and not receiver.has_absent_disk for receiver in locations.receivers.values()
         )
         has_other_marker = known and known.marker_id not in ("", options.marker_id)
         if not locations.has_all_inventories() or (are_all_absent and has_other_marker):
