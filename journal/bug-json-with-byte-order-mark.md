@@ -13,3 +13,4 @@ groups. As a program's `{report}`, it failed the attempt.
 
 - `tests/unit/gateway/test_user_data.py::test_user_data_is_converted_to_json_data`
 - `tests/unit/gateway/test_user_data.py::test_json_text_of_an_image_gives_keys`
+- `tests/unit/test_program_run.py::test_report_may_have_a_byte_order_mark`

@@ -335,3 +335,13 @@ def test_stored_frame_count_gives_up_an_unstarted_partition(client, shared_clust
             sending_run.finish()
     wait_until(lambda: run.get_status().is_finished)
     assert run.exclude_gaps("partition 1 never started") == (0 if is_finished_by_sender else 1)
+
+
+@pytest.mark.timeout(300)
+def test_failed_retry_of_the_whole_run_reopens_no_closed_partition(client, name):
+    run = client.create_run(name, None, wedge_size=4)
+    send_frames(run, range(4), partition=wedgeline.Partition(0, 2, 4))
+    fail_partition(run, wedgeline.Partition(), 4)
+    send_frames(run, range(5, 8), partition=wedgeline.Partition(1, 2, 4))
+    run.finish()
+    assert run.get_status().frame_count == 8

@@ -46,6 +46,11 @@ def test_report_is_read_after_its_last_writer():
     assert wedge.counters == {"hits": 3}
 
 
+def test_report_may_have_a_byte_order_mark():
+    _, wedge = run_script("""echo '\ufeff{"counters": {"hits": 3}}\r' > {report}""")
+    assert wedge.counters == {"hits": 3}
+
+
 def test_daemon_with_redirected_streams_delays_nothing():
     pid = int(run_script("sleep 1000 > /dev/null 2>&1 & echo $! > {output}")[0])
     os.kill(pid, signal.SIGKILL)

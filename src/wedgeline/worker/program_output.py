@@ -1,5 +1,6 @@
 """Checks the output of an external program, counts its hits, and makes it name the exported files."""
 
+import codecs
 import os
 from collections import Counter
 from pathlib import Path
@@ -27,7 +28,7 @@ def apply_report(content: bytes, wedge: Wedge) -> None:
 
     The frames of the output do not prove that the report's `hit_frames` is complete, since another step may write it.
     """
-    report = msgspec.json.decode(content, type=Report)
+    report = msgspec.json.decode(content.removeprefix(codecs.BOM_UTF8), type=Report)
     for name, value in report.counters.items():
         wedge.counters[name] = value
     if report.hit_frames is not None:

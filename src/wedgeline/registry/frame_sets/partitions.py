@@ -29,9 +29,9 @@ def _select_latest_sessions(records: Iterable[SessionRecord]) -> list[SessionRec
 def _list_effective_sessions(frame_set: FrameSet, awaits_retries: bool) -> list[SessionRecord]:
     """Return the latest sessions. With `awaits_retries`, failed or lost senders of the whole run replace none."""
     records = list(frame_set.sessions.values())
-    if awaits_retries and records and (records[-1].is_failed_partition or _is_sender_lost(records[-1])):
-        while records and records[-1].partition.count == 1 and not _has_succeeded(records[-1]):
-            records.pop()
+    last = records[-1] if awaits_retries and records else None
+    if last and (last.partition.count > 1 or last.is_failed_partition or _is_sender_lost(last)):
+        records = [record for record in records if record.partition.count > 1 or _has_succeeded(record)]
     return _select_latest_sessions(records)
 
 
