@@ -9,10 +9,12 @@ The severity of "Disks filling" used the same difference.
 **Fix.** Such gaps count only while a sender buffers them again, or up to 20 s of the present ingest, which covers a sender that is
 filling them.
 
-**Cost.** On nearly full disks, repair can take the space of gaps that a sender fills later. Numbers that a sender skips without a
-report or an exclusion still count, as do those that it will report later: frames can arrive in any order, so the registry cannot
-tell them from frames that will be sent.
+A sender that skipped numbers without a report, or had most of its gaps still to report, stopped repair in the same way. Reports now carry
+`buffered_frame_count`, which tells skipped numbers from buffered ones. Second copies yield neither to the skipped numbers, nor to the same share of the
+remaining ones. That share is the lower one of the two halves of the saved frames, so one outage predicts nothing. Drains keep the full estimate.
 
-**Tests.** `test_repair_leaves_no_space_for_gaps_that_no_sender_will_fill` and
-`test_repair_leaves_space_for_a_sender_that_is_filling_reported_gaps`, in `tests/unit/registry/test_repair_progress.py`.
-The case `skipped` of the first is expected to fail.
+**Cost.** One optional field in `ReportFrames`. On nearly full disks, repair can take the space of gaps that a sender fills later, or of frames that it
+sends far out of order. A skipping sender that is paused across a takeover counts in full until its next report.
+
+**Tests.** `test_repair_leaves_no_space_for_gaps_that_no_sender_will_fill`, `test_repair_extrapolates_only_regular_skips`,
+`test_repair_leaves_space_for_a_sender_that_is_filling_reported_gaps` and `test_second_copies_take_the_space_of_frames_that_an_open_sender_skips`.

@@ -117,3 +117,18 @@ def test_run_is_reserved_again_when_its_reservation_has_expired(client, monkeypa
     monkeypatch.setattr(client.records, "write_object", refuse_first_reservation)
     run = client.create_run("expired-reservation", None, attachments={"mask": b"mask"})
     assert (run.info.run_id > expired_ids[0], run.attachments["mask"]) == (True, b"mask")
+
+
+def test_second_copies_take_the_space_of_frames_that_an_open_sender_skips(create_cluster):
+    cluster = create_cluster(receiver_settings={"capacity": "60MB", "result_reserve": "2MB"})
+    with connect(cluster.config_path) as client:
+        with pin_placement():
+            send_frames(run := client.create_run("run", None), range(12))
+        with client.create_run("live", None, expected_frame_count=2000).open_sender(timeout=60) as sender:
+            for number in range(0, 400, 100):
+                sender.send_frame(number, create_payload(number))
+            sender.flush()
+            client.drain_receiver("receiver-0", is_dead=True)
+            wait_until(lambda: verify_run(client, run).is_valid)
+            for number in range(400, 2000, 100):
+                sender.send_frame(number, create_payload(number))

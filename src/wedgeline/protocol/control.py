@@ -621,6 +621,7 @@ class ReportFrames(Message, frozen=True):
     retried_frames: bytes | None = None  # Roaring bitmap that covers the reported gaps which are in the buffer again.
     has_sent_all: bool = False  # With `is_final`: its sender has closed, and expects no successor.
     has_caller_failed: bool = False  # With `is_final`: an exception has left the sender's `with` block.
+    buffered_frame_count: Count | None = None  # Frames that await their acknowledgment.
 
 
 class CloseSender(Message, frozen=True):

@@ -176,6 +176,7 @@ class FrameLedger:
             receipt_position=self._receipt_position,
             frame_extent=self.frame_extent,
             retried_frames=self._encode_retried_frames(buffered_frames),
+            buffered_frame_count=None if buffered_frames is None else len(buffered_frames),
         )
 
     def create_close_request(self, frame_set_id: int, session_id: int, next_request_key: str) -> control.CloseSender:

@@ -234,14 +234,8 @@ def test_drain_of_a_receiver_with_an_absent_disk_waits_for_every_second_copy(har
         ("excluded", 0),
         ("pending", 100),
         ("retried", 100),
-        pytest.param(
-            "skipped",
-            0,
-            marks=[
-                pytest.mark.timeout(60),
-                pytest.mark.xfail(strict=True, raises=AssertionError, reason="a skipped frame may still be sent"),
-            ],
-        ),
+        ("buffered", 100),
+        ("skipped", 0),
     ],
 )
 def test_repair_leaves_no_space_for_gaps_that_no_sender_will_fill(harness, admin, run, gap_state, single_copy_count):
@@ -255,6 +249,27 @@ def test_repair_leaves_no_space_for_gaps_that_no_sender_will_fill(harness, admin
         admin.call(control.ExcludeFrames(live.run_id, gaps, "vetoed"))
     if gap_state == "retried":
         admin.confirm_reports(session_id, retried_frames=gaps)
+    if gap_state in ("buffered", "skipped"):
+        buffered_count = 9990 if gap_state == "buffered" else 0
+        admin.confirm_reports(session_id, frame_extent=9991, buffered_frame_count=buffered_count)
+    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_000_000
+    harness.advance_time(1)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.advance_time(3)
+    assert count_single_copies(admin) == single_copy_count
+
+
+@pytest.mark.parametrize(
+    ("numbers", "partition_count", "single_copy_count"),
+    [(range(0, 400, 20), 1, 0), ([*range(5), *range(2000, 2005)], 1, 100), (range(0, 400, 20), 20, 100)],
+    ids=["regular skips", "one outage", "unstarted partitions"],
+)
+def test_repair_extrapolates_only_regular_skips(harness, admin, run, numbers, partition_count, single_copy_count):
+    admin.save_frames(run, range(100))
+    live = admin.create_run("live", expected_frame_count=10_000)
+    session_id = admin.open_session(live, partition=control.Partition(0, partition_count, 1))
+    harness.store_frames(live, session_id, numbers, holders=(1, 2))
+    admin.report_frames(session_id, numbers, frame_extent=max(numbers) + 1, buffered_frame_count=0)
     harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_000_000
     harness.advance_time(1)
     admin.call(control.DrainReceiver("receiver-0", is_dead=True))

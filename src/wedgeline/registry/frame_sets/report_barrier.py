@@ -41,6 +41,7 @@ def record_report(
     progress = frame_set.report_progress.setdefault(request.session_id, ReportProgress())
     if request.receipt_position >= progress.position:
         progress.retried_frames = retried_frames
+        progress.buffered_frame_count = request.buffered_frame_count
     if is_whole_report(request):
         progress.position = max(progress.position, request.receipt_position)
         progress.report_time = state.clock.service

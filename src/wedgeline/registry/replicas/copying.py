@@ -194,7 +194,9 @@ class CopyPlanner:
         if not (is_required or is_unreported or self._has_archived_frames(series, numbers)):
             return target.health.free_bytes if target.health else 0
         receiver_count = len(locations.list_writable_receivers())
-        ingest = self._space.estimate_ingest_bytes(receiver_count) if series.holds_frames else IngestEstimate()
+        ingest = IngestEstimate()
+        if series.holds_frames:
+            ingest = self._space.estimate_ingest_bytes(receiver_count, keeps_headroom)
         return self._space.compute_spare_bytes(target, ingest, keeps_headroom)
 
     def _has_archived_frames(self, series: Series, numbers: BitMap) -> bool:

@@ -1,8 +1,8 @@
 """How much of the receivers' free space repair may take.
 
 A refused frame is lost for certain, so what the open senders will still write comes first, unless it does not fit
-anyway and few records have one copy. A second copy outranks the headroom for later runs, and an estimate of
-entry overhead that does not fit.
+anyway and few records have one copy. A second copy outranks the headroom for later runs, an estimate of
+entry overhead that does not fit, and the frames that senders skip.
 Drains and further copies of metadata leave that headroom free.
 """
 
@@ -10,9 +10,13 @@ import itertools
 from collections import Counter
 from typing import NamedTuple
 
+from pyroaring import BitMap
+
+from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.inventory import Receiver, group_by_domain
 from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory
 from wedgeline.registry.model.run import Run
@@ -51,12 +55,53 @@ def estimate_remaining_frame_count(run: Run, frame_count: int, now: float) -> fl
     return min(unsaved_count, max(unsaved_count - gap_count, INGEST_HORIZON * frame_set.frame_rate.get_rate(now)))
 
 
+def _find_skipped_frames(frame_set: FrameSet) -> tuple[BitMap, int]:
+    """Return the unsaved numbers below a saved frame and their sender's `frame_extent`, and how many may be buffered.
+
+    An open sender that has not reported its `buffered_frame_count` in this epoch may hold any frame of its partition.
+    """
+    unsaved = bitmaps.create_range(0, frame_set.saved.max()) - frame_set.saved
+    unassigned = unsaved - frame_set.select_pending_frames(unsaved)
+    extents: dict[Partition, int] = {}
+    for record in frame_set.sessions.values() if unassigned else ():
+        extents[record.partition] = max(extents.get(record.partition, 0), record.frame_extent)
+    selections, buffered_count = [(unassigned, partition, extent) for partition, extent in extents.items()], 0
+    for session_id, record in (frame_set.active_sessions | frame_set.awaited_sessions).items():
+        progress = frame_set.report_progress.get(session_id)
+        if progress and progress.buffered_frame_count is not None:
+            selections.append((unsaved, record.partition, record.frame_extent))
+            buffered_count += progress.buffered_frame_count
+    skipped = bitmaps.compute_union(
+        bitmaps.select_partition(frames & bitmaps.create_range(0, extent), partition)
+        for frames, partition, extent in selections
+    )
+    return skipped, buffered_count
+
+
+def _subtract_skipped_frames(run: Run, remaining_count: float, now: float) -> float:
+    """Reduce `remaining_count` by the frames that the senders have skipped, and will skip at the same ratio.
+
+    The ratio is the lower one of the two halves of the saved frames, so that a late start or a single outage predicts
+    nothing. `INGEST_HORIZON` of ingest always remains, because frames may be sent in any order.
+    """
+    frame_set, saved = run.frame_set, run.frame_set.saved
+    skipped, buffered_count = _find_skipped_frames(frame_set)
+    skipped -= frame_set.find_retried_frames()
+    ratio = min(
+        max(skipped.range_cardinality(start, stop) - buffered_count, 0) / max(stop - start, 1)
+        for start, stop in itertools.pairwise([saved.min(), saved[len(saved) // 2], saved.max()])
+    )
+    unreported_count = len(skipped - frame_set.find_failed_frames() - run.excluded)
+    frame_count = max(remaining_count - unreported_count, 0) * (1 - ratio) + buffered_count
+    return min(remaining_count, max(frame_count, INGEST_HORIZON * frame_set.frame_rate.get_rate(now)))
+
+
 class SpaceBudget:
     def __init__(self, state: State, sessions: Sessions) -> None:
         self._state = state
         self._sessions = sessions
 
-    def estimate_ingest_bytes(self, receiver_count: int) -> IngestEstimate:
+    def estimate_ingest_bytes(self, receiver_count: int, keeps_headroom: bool) -> IngestEstimate:
         """Return the bytes that the open senders will still write to each of `receiver_count` receivers."""
         state, byte_count, overhead_bytes = self._state, 0.0, 0.0
         for frame_set in self._sessions.list_frame_sets_with_senders():
@@ -65,6 +110,8 @@ class SpaceBudget:
             run, frame_count = state.runs[min(frame_set.run_ids)], frame_set.record.frame_count or max(expected_counts)
             remaining_count = estimate_remaining_frame_count(run, frame_count, state.clock.monotonic)
             if remaining_count >= 0 and saved_count:
+                if not keeps_headroom:
+                    remaining_count = _subtract_skipped_frames(run, remaining_count, state.clock.monotonic)
                 byte_count += remaining_count * frame_set.saved_bytes / saved_count
                 overhead_bytes += remaining_count * self._compute_frame_overhead(frame_set.frame_set_id)
             else:
@@ -111,7 +158,7 @@ class SpaceBudget:
 
     def compute_shortfall(self, records: Inventory, targets: list[Receiver], keeps_headroom: bool = True) -> int:
         """Estimate the bytes that `targets` lack for two copies of `records`, which have fewer than two on them."""
-        ingest = self.estimate_ingest_bytes(len(targets)) if records else IngestEstimate()
+        ingest = self.estimate_ingest_bytes(len(targets), keeps_headroom) if records else IngestEstimate()
         spare_bytes: Counter[str] = Counter()
         for target in targets:
             spare_bytes[target.info.failure_domain] += self.compute_spare_bytes(target, ingest, keeps_headroom)
