@@ -315,6 +315,7 @@ class ExportAudit:
         released_frames = decode_bitmap(exports.released_frames)
         for location in locations:
             wedge_size, found_frames, absent_frames = location.wedge_size, BitMap(), BitMap()
+            read_position = self._registry.seen_position
             wedge_indexes = find_wedges(frames - verified_frames, wedge_size)
             paths = list(map(get_layout(location).get_wedge_path, wedge_indexes))
             for index, path, rows in zip(wedge_indexes, paths, self._map_files(read_rows, paths), strict=True):
@@ -333,6 +334,7 @@ class ExportAudit:
                     location.directory_id,
                     *bitmaps,
                     unreleased_frames=(absent_frames - released_frames).serialize(),
+                    read_position=read_position,
                 )
                 send_reports(self._registry, [report])
         return verified_frames

@@ -116,7 +116,7 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
             single_frames |= once - twice
             lost_frames |= numbers - once
     released_frames = decode_bitmap(exports.released_frames) - decode_bitmap(exports.discarded_frames)
-    audit = ExportAudit(run, DEFAULT_TIMEOUT, map)
+    audit, read_position = ExportAudit(run, DEFAULT_TIMEOUT, map), client.registry.seen_position
     archive_files, stub_frames = _omit_exports(archived, exports), decode_bitmap(exports.stub_frames)
     absent_frames = released_frames - audit.verify_frames(released_frames, archive_files.locations)
     absent_stubs = stub_frames - audit.verify_stubs(stub_frames, archive_files.locations)
@@ -125,7 +125,7 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
     if own_ids and not (absent_object_count or absent_stubs):
         report = control.ReportFiles(run.info.run_id, own_ids[0], control.EMPTY_BITMAP, control.EMPTY_BITMAP)
         report = replace(report, verified_objects=archived.objects, verified_stubs=exports.stub_frames)
-        send_reports(client.registry, [report])
+        send_reports(client.registry, [replace(report, read_position=read_position)])
     # A released record that only an export holds is not lost, but under-replicated: the user may remove the export.
     export_locations = [each for each in exports.frame_locations if each.directory_id in exports.export_ids]
     export_audit = ExportAudit(run, DEFAULT_TIMEOUT, map)

@@ -327,6 +327,7 @@ class ReportFiles(Message, frozen=True):
     # Set by a `verify` that has read every released object and stub from the directories of archives.
     verified_objects: list[RecordSet] | None = None
     verified_stubs: bytes = EMPTY_BITMAP
+    read_position: Position | None = None  # Seen before the read began. A loss that was reported later is not cleared.
 
 
 class RecordResultExport(Message, frozen=True):

@@ -8,6 +8,8 @@ Rules:
 """
 
 import math
+from collections import deque
+from typing import NamedTuple
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap
@@ -26,12 +28,21 @@ from wedgeline.registry.state import State
 MAX_LOCATION_COUNT = 32  # Exports of one frame set or run. The oldest is forgotten.
 MAX_PATH_COUNT = 4  # Of one archive.
 SCRUB_VALIDITY_SECONDS = 3600.0  # How long one host's successful scrub overrides the failures of other hosts.
+MAX_LOSS_REPORT_COUNT = 1024  # Kept in memory. A read that began before all of them clears no loss.
+
+
+class _LossReport(NamedTuple):
+    position: Position
+    directory: schema.DirectoryRecord
+    frames: AbstractBitMap
+    lacks_objects: bool
 
 
 class Destinations:
     def __init__(self, state: State) -> None:
         self._state = state
         self._scrub_times: dict[int, dict[str, float]] = {}  # Of the last success, by directory id and host.
+        self._loss_reports: deque[_LossReport] = deque(maxlen=MAX_LOSS_REPORT_COUNT)
 
     # Archives
 
@@ -153,12 +164,31 @@ class Destinations:
         # The job that has released a frame since then has verified its file, which it may have written after the read.
         absent_frames -= decode_bitmap(request.unreleased_frames) & copies.released.numbers
         if (directory := copies.directories.get(request.directory_id)) and directory.archive_id:
-            self.record_frames(directory, frames & copies.released.numbers, absent_frames)
+            reports = self._list_later_reports(request.read_position)
+            for report in reports or ():
+                if report.directory.directory_id == directory.directory_id:
+                    frames -= report.frames
+            may_clear_objects = reports is not None and not any(
+                report.lacks_objects and report.directory.run_id == run.run_id for report in reports
+            )
+            if (lost_frames := absent_frames & copies.released.numbers) or request.lacks_objects:
+                position = self._state.batches.position
+                self._loss_reports.append(_LossReport(position, directory, lost_frames, request.lacks_objects))
+            found_frames = NO_FRAMES if reports is None else frames & copies.released.numbers
+            self.record_frames(directory, found_frames, absent_frames)
             if request.lacks_objects and directory.run_id == run.run_id:
                 self._save_record(replace(directory, version=None, lacks_objects=True))
-            elif request.verified_objects is not None and copies.lacks_objects(run.run_id):
+            elif request.verified_objects is not None and may_clear_objects and copies.lacks_objects(run.run_id):
                 self._clear_object_loss(run, request.verified_objects, decode_bitmap(request.verified_stubs))
         return control.Done()
+
+    def _list_later_reports(self, read_position: Position | None) -> list[_LossReport] | None:
+        """Return the losses reported after `read_position`, or None if some of them may no longer be in memory."""
+        if read_position is None:
+            return []
+        reports = [report for report in self._loss_reports if report.position > read_position]
+        is_complete = read_position.epoch == self._state.batches.position.epoch and len(reports) < MAX_LOSS_REPORT_COUNT
+        return reports if is_complete else None
 
     def _clear_object_loss(self, run: Run, objects: list[RecordSet], stub_frames: AbstractBitMap) -> None:
         """Reset `lacks_objects` if `objects` and `stub_frames` cover everything that is released by now."""

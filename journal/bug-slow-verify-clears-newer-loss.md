@@ -1,0 +1,13 @@
+# A slow `verify` cleared a newer loss report
+
+**Found by** a developer (a model), by reading, and reproduced by a test. A `verify` read an archive file. The file was then lost, and another
+read reported that. The late report of the first `verify` made status show no loss.
+
+**Cause.** The registry applied `ReportFiles` in the order of arrival, and not in that of the reads.
+
+**Fix.** The report names the registry position from before its read. It does not clear frames or objects whose loss was reported later.
+
+**Cost.** One optional field. The last 1,024 loss reports are only in memory, so a `verify` that spans a takeover or more reports than that clears
+nothing, and must be repeated. Losses that an archiver's job records directly are not ordered in this way.
+
+**Test.** `test_slow_verify_clears_no_newer_loss`.
