@@ -118,7 +118,8 @@ def test_reprocess_does_not_inherit_the_exclusion_of_an_unreported_frame(harness
     assert wait_for_omitted_frames(harness, admin, outcome) == [7, 9]
 
 
-def test_empty_disk_does_not_prove_that_another_copy_is_stale(harness, admin, run):
+@pytest.mark.parametrize("is_wiped", [True, False], ids=["replaced", "rolled back"])
+def test_empty_disk_does_not_prove_that_another_copy_is_stale(harness, admin, run, is_wiped):
     sender = harness.create_client()
     session_id = sender.open_session(run)
     harness.store_frames(run, session_id, range(10))
@@ -131,7 +132,8 @@ def test_empty_disk_does_not_prove_that_another_copy_is_stale(harness, admin, ru
     for receiver in harness.receivers[:2]:
         receiver.stop()
     sender.disconnect()
-    harness.receivers[0].start(is_wiped=True)
+    harness.receivers[0].rows.clear()
+    harness.receivers[0].start(is_wiped=is_wiped)
     harness.advance_time(20)
     harness.receivers[1].start()
     harness.advance_time(5)

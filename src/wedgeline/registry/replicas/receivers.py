@@ -205,6 +205,7 @@ class Receivers:
             return
         if request.applied_position == Position() or request.health.corrupt_record_count:
             self._sessions.record_disk_loss(receiver.info.failure_domain)
+            self._keep_repeats_of_absent_receivers()
 
     def _register_receiver(self, request: control.SyncReceiver) -> Receiver:
         receivers, disk_ids = self._locations.receivers, request.health.disk_ids
