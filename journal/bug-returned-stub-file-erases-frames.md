@@ -7,4 +7,6 @@
 **Fix.** A wedge job releases nothing unless its file has every released stub of the wedge, and is retried with a backoff. The new frames of that wedge stay on
 the receivers until the file is back.
 
+The first version blocked too much: [bug-lost-stubs-block-release.md](bug-lost-stubs-block-release.md).
+
 **Test.** `test_nothing_is_released_into_a_file_that_lacks_released_stubs`.

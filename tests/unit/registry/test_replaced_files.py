@@ -1,5 +1,7 @@
 """Files and whole archives that are lost after a release. Wedges have 10 frames."""
 
+import pytest
+
 from tests.unit.registry.model_archiver import ModelArchiver, ModelFiles
 from tests.unit.registry.test_archive_files import create_finished_run
 from tests.unit.registry.test_archiving import commit_hits, list_held_frames
@@ -33,3 +35,27 @@ def test_released_frames_are_lost_with_the_replacement_of_a_moved_archive(harnes
     admin.call(control.ForgetArchive(control.HostPath("host", b"/moved")))
     ModelArchiver(harness, path=b"/moved", files=ModelFiles("empty disk"))
     assert admin.get_status(run).lost_frame_count == 20
+
+
+@pytest.mark.parametrize(
+    ("repeat_count", "is_replaced", "is_released"),
+    [(1, False, True), (2, False, False), (1, True, True), (2, True, True)],
+)
+def test_lost_stubs_block_only_releases_that_a_returned_file_would_erase(
+    harness, admin, repeat_count, is_replaced, is_released
+):
+    run = admin.create_run()
+    admin.save_frames(run, range(10))
+    admin.finish_run(run)
+    commit_hits(admin, [1])
+    archiver = release_frames(harness, keeps_only_hits=True)
+    assert list_held_frames(harness) == []
+    files = ModelFiles("empty disk" if is_replaced else archiver.files.marker_id)
+    archiver.client.disconnect()
+    if is_replaced:
+        admin.call(control.ForgetArchive(control.HostPath("host", b"/archive")))
+    admin.save_frames(run, numbers := [1, 2][:repeat_count])  # The lost hit, and a discarded frame.
+    for _ in range(3):
+        harness.advance_time(10)
+        release_frames(harness, keeps_only_hits=True, files=files)
+    assert list_held_frames(harness) == ([] if is_released else numbers)

@@ -211,8 +211,12 @@ class Jobs:
             return not numbers.intersect(self._planner.find_absent_frames(run, self._archive))
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         copies.uncompared.update_numbers(self._state.batches, removed=numbers - unchecked_frames)
-        # A file that lacks released stubs is replaced when the user puts the lost one back.
-        is_blocked = ends_in_release and bool((copies.find_released_stubs() & numbers) - stub_frames - frames)
+        # A file that lacks released stubs is replaced when the user puts the lost one back. That would erase the new
+        # frames, but not those that were sent again and had been archived whole.
+        recorded_stubs = bitmaps.compute_union(copies.get_stubs(each).numbers & numbers for each in directories)
+        lost_stubs = (recorded_stubs & copies.find_released_stubs()) - stub_frames - frames
+        new_frames = (frames | stub_frames) - copies.released.numbers - (copies.protected.numbers - recorded_stubs)
+        is_blocked = ends_in_release and bool(lost_stubs and new_frames)
         ends_in_release &= not is_blocked
         self._retention.finish_wedge_job(frame_set, plan, frames & frame_set.saved, stub_frames, ends_in_release)
         return not (is_blocked or self._planner.needs_repair(frame_set, self._archive, numbers))
