@@ -21,6 +21,6 @@ blocks a deletion only after a restore.
 
 **Cost.** If a sender dies, one disk fails or stays unmounted, and another failure domain restarts, all before the sender's next report,
 `finish` and new senders wait for the disk, `accept-disks` or `--force`, as they do for a receiver that is down. The registry cannot tell
-that restart from a lost disk. While any known disk is absent, no loss is final and tombstones stay.
+that restart from a lost disk. Until an absent disk is [abandoned](bug-old-absent-disk-blocks.md), no loss is final and tombstones stay.
 
 **Test.** `tests/unit/registry/test_absent_disks.py`.

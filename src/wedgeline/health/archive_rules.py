@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from wedgeline.health.findings import StorageStatus
+from wedgeline.health.findings import StorageStatus, describe_disk_remedy
 from wedgeline.protocol.status import Finding, Health, RunStatus
 
 
@@ -15,6 +15,8 @@ def check_adoption(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     ):
         is_running = storage.archive.slot_count > 0 and not storage.archive.error
         remedy = "an archiver is reading its files" if is_running else "start `wedgeline archive` where it is mounted"
+        if storage.absent_disk_receivers:
+            remedy += f"; {describe_disk_remedy(storage.absent_disk_receivers)}"
         detail = (
             f"the registry was restored, and the archive {storage.archive.directory} may hold frames that it has "
             f"forgotten; {remedy}. Until then send no frame again; a finish, an exclusion of gaps and "

@@ -73,6 +73,13 @@ def format_list(values: Sequence[object], has_more: bool = False) -> str:
     return ", ".join(map(str, values[:LIST_LIMIT])) + (", ..." if has_more or len(values) > LIST_LIMIT else "")
 
 
+def describe_disk_remedy(names: Sequence[str]) -> str:
+    return (
+        f"restart {format_list(names)} with every disk mounted, or run "
+        f"`wedgeline receiver accept-disks {names[0] if len(names) == 1 else 'NAME'}` if a disk is gone"
+    )
+
+
 def shorten_reason(reason: str) -> str:
     """Keep the end of a long reason: that is where a traceback or a program's stderr names the cause."""
     reason = " ".join(reason.split())

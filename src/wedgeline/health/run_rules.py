@@ -5,7 +5,14 @@ from functools import partial
 
 from wedgeline.health.archive_rules import check_adoption, check_archived_objects
 from wedgeline.health.demand import is_read_bound
-from wedgeline.health.findings import StorageStatus, apply_rules, format_list, shorten_reason, sort_findings
+from wedgeline.health.findings import (
+    StorageStatus,
+    apply_rules,
+    describe_disk_remedy,
+    format_list,
+    shorten_reason,
+    sort_findings,
+)
 from wedgeline.health.retention_rules import check_archive_access, check_hits
 from wedgeline.health.space import (
     describe_storage_remedy,
@@ -89,13 +96,6 @@ def has_unreadable_data(run: RunStatus) -> bool:
     )
 
 
-def _describe_disk_remedy(names: Sequence[str]) -> str:
-    return (
-        f"restart {format_list(names)} with every disk mounted, or run "
-        f"`wedgeline receiver accept-disks {names[0] if len(names) == 1 else 'NAME'}` if a disk is gone"
-    )
-
-
 def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     if not storage.is_confirmed or not run.are_copies_counted:
         # Until then, a count of zero lost records is no more reliable than any other.
@@ -105,7 +105,7 @@ def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
         return
     restart = f"restart {format_list(storage.down_receivers)}, or " if storage.down_receivers else ""
     if storage.absent_disk_receivers:
-        restart += f"{_describe_disk_remedy(storage.absent_disk_receivers)}, and then "
+        restart += f"{describe_disk_remedy(storage.absent_disk_receivers)}, and then "
     if run.lost_frame_count:
         frames = _format_frames(run.lost_frame_count, run.lost_frames)
         is_released = any(gap.reason == ARCHIVE_LOSS_REASON for gap in run.lost_frames)
@@ -167,7 +167,7 @@ def check_sealing(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     remedy = f"some need a second readable copy; check the disks for read errors, or {describe_storage_remedy(storage)}"
     if names := run.sealing_receivers:
         disk_receivers = [name for name in names if name in storage.absent_disk_receivers]
-        remedies = [_describe_disk_remedy(disk_receivers)] if disk_receivers else []
+        remedies = [describe_disk_remedy(disk_receivers)] if disk_receivers else []
         if disk_receivers != names:
             command = f"wedgeline drain {names[0] if len(names) == 1 else 'NAME'} --dead"
             remedies.insert(0, f"restart the receiver, or use `{command}` if it is gone")

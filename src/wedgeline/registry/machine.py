@@ -34,6 +34,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.quota import handle_call_when_full
+from wedgeline.registry.replicas.absent_disks import AbsentDisks
 from wedgeline.registry.replicas.orphans import OrphanCollector
 from wedgeline.registry.replicas.receivers import Receivers
 from wedgeline.registry.replicas.reconciler import Reconciler
@@ -134,6 +135,7 @@ class StateMachine:
             "the expiry of receivers": self._receivers.expire_receivers,
             "the reconciliation of copies": self.reconciler.advance_reconciliation,
             "the retirement of receivers": self._receivers.retire_drained_receivers,
+            "the abandonment of absent disks": AbsentDisks(state, sessions).abandon_unneeded_disks,
             "the finishing of runs": self._finisher.apply_pending_finishes,
             "packing": self._packer.start_jobs,
             "the search for lost results": state.lost_results.advance_searches,

@@ -307,4 +307,7 @@ class State:
         receivers = self.locations.receivers.values()
         entries = [(receiver.info, receiver.disk_ids) for receiver in receivers]
         identities = {receiver.info.name: (receiver.boot_id, receiver.known_disks) for receiver in receivers}
-        self.batches.put_record(MembershipRecord(self.membership.version, entries, identities, self.deleted_id_bound))
+        disk_ids = {each.info.name: sorted(each.abandoned_disk_ids) for each in receivers if each.abandoned_disk_ids}
+        self.batches.put_record(
+            MembershipRecord(self.membership.version, entries, identities, self.deleted_id_bound, disk_ids)
+        )

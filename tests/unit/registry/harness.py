@@ -222,6 +222,7 @@ class ModelReceiver:
         self.used_bytes, self.archive = 0, None
         self.disk_id, self.free_bytes = f"disk-{info.name}", 1 << 40
         self.is_running, self.accepts_repair = True, True
+        self.other_disks = {}  # Mount points by disk id.
         self.mount_point, self.boot_id, self.has_configured_domain = "/nvme0", "", False
         self.directive, self.applied_position, self.corrupt_record_count = None, Position(), 0
         self._start_stream()
@@ -247,7 +248,7 @@ class ModelReceiver:
     def sync(self):
         current = {series: BitMap(rows) for series, rows in self.rows.items()}
         health = ReceiverHealth(
-            disk_ids=[self.disk_id],
+            disk_ids=[self.disk_id, *self.other_disks],
             used_bytes=self.used_bytes,
             free_bytes=self.free_bytes,
             written_bytes=0,
@@ -261,7 +262,8 @@ class ModelReceiver:
         added, removed = subtract_inventories(current, self._reported), subtract_inventories(self._reported, current)
         fields = (self._stream_key, self._sequence, added, removed, True, self.applied_position, health)
         reports = (self._descriptions, [], self._confirmed_ids, subtract_inventories(self.quarantined, {}))
-        identity = ([], {self.disk_id: self.mount_point}, self.boot_id, self.has_configured_domain)
+        mount_points = {self.disk_id: self.mount_point} | self.other_disks
+        identity = ([], mount_points, self.boot_id, self.has_configured_domain)
         directive = self.client.send(
             control.SyncReceiver(self.info, *fields, *reports, *identity, archive=self.archive)
         ).reply

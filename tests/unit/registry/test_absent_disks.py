@@ -2,18 +2,21 @@
 
 import contextlib
 
+import msgspec
 import pytest
 
 from tests.unit.registry.model_archiver import ModelArchiver, ModelFiles
 from tests.unit.registry.test_archive_files import (
     ARCHIVE_PATH,
     complete_all_jobs,
+    delete_run,
     get_counts,
     list_held_frames,
     restore_registry,
 )
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
+from wedgeline.registry.schema import MembershipRecord
 
 
 @contextlib.contextmanager
@@ -47,6 +50,22 @@ def request_finish(harness, run, **fields):
 
 def format_findings(admin, run):
     return " ".join(finding.detail for finding in admin.get_status(run).findings)
+
+
+def disable_repair(harness):
+    for receiver in harness.receivers:
+        receiver.accepts_repair = False
+
+
+def restart_with_disks(harness, other_disks, index=0):
+    harness.receivers[index].other_disks = other_disks
+    harness.receivers[index].start()
+    harness.advance_time(2)
+
+
+def add_and_remove_disk(harness, index=0):
+    restart_with_disks(harness, {"second": "/nvme1"}, index)
+    restart_with_disks(harness, {}, index)
 
 
 def is_loss_final(admin, run):
@@ -130,6 +149,8 @@ def test_result_on_unmounted_disks_is_not_finally_lost(harness, admin, run):
 
 
 def test_replacement_of_one_disk_does_not_give_up_another(harness, admin, run):
+    admin.save_frames(run, range(10))
+    disable_repair(harness)
     harness.active_node.core.machine.state.locations.receivers["receiver-0"].known_disks["second"] = "/nvme1"
     harness.receivers[0].start(is_wiped=True)
     harness.advance_time(1)
@@ -169,3 +190,80 @@ def test_replaced_archive_waits_for_unmounted_disks_after_a_restore(harness, adm
             receiver.archive = registration
     harness.wait_until(lambda: outcome.reply)
     assert outcome.get_reply()
+
+
+@pytest.mark.parametrize("disk_count", [1, 2])
+def test_disks_removed_earlier_delay_no_finish_or_deletion_after_a_power_failure(harness, admin, disk_count):
+    run = admin.create_run(processor=None)
+    for index in range(disk_count):
+        add_and_remove_disk(harness, index)
+    store_unreported_frames(harness, run).disconnect()
+    for receiver in harness.receivers:
+        receiver.start()
+    harness.restart_coordinator()
+    assert request_finish(harness, run).reply == control.Done()
+    assert admin.get_status(run).saved_frame_count == 10
+    complete_all_jobs(harness, ModelArchiver(harness, may_release=False))
+    delete_run(admin, run)
+    assert not harness.active_node.core.machine.state.runs
+
+
+@pytest.mark.parametrize("is_removed_before_dump", [True, False])
+def test_adoption_waits_only_for_a_disk_that_left_after_the_dump(harness, admin, run, is_removed_before_dump):
+    archiver = ModelArchiver(harness, may_release=False)
+    add_and_remove_disk(harness)
+    if not is_removed_before_dump:
+        restart_with_disks(harness, {"second": "/nvme1"})
+    dump = dict(harness.store.values)
+    admin.save_frames(run, range(10))
+    archiver.complete_jobs()
+    for receiver in harness.receivers:
+        receiver.rows, receiver.other_disks = {}, {}
+    restore_registry(harness, dump)
+    complete_all_jobs(harness, archiver)
+    if not is_removed_before_dump:
+        status = admin.get_status(run)
+        assert status.saved_frame_count == 0
+        assert any("archive" in each.detail and "accept-disks receiver-0" in each.detail for each in status.findings)
+        admin.call(control.AcceptDisks("receiver-0"))
+        complete_all_jobs(harness, archiver)
+    assert admin.get_status(run).saved_frame_count == 10
+
+
+def test_forgotten_run_keeps_its_id_with_one_absent_disk(harness, admin):
+    restart_with_disks(harness, {"second": "/nvme1"})
+    dump = dict(harness.store.values)
+    restart_with_disks(harness, {})
+    run = admin.create_run()
+    admin.save_frames(run, range(10))
+    admin.complete_wedges()
+    restore_registry(harness, dump)
+    harness.advance_time(5)
+    assert admin.get_status(run).saved_frame_count == 10
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_empty_mount_point_of_an_abandoned_disk_is_refused(harness, admin, run, is_repaired):
+    receiver = harness.receivers[0]
+    restart_with_disks(harness, {"second": "/nvme1"})
+    admin.save_frames(run, range(10))
+    if not is_repaired:
+        disable_repair(harness)
+    receiver.rows = {}
+    restart_with_disks(harness, {})
+    harness.advance_time(30)
+    assert is_loss_final(admin, run) == is_repaired
+    admin.call(control.AcceptDisks("receiver-0"))
+    assert is_loss_final(admin, run)
+    restart_with_disks(harness, {"empty": "/"})
+    assert "new disk in place of a known one" in receiver.directive.disk_refusal
+    admin.call(control.AcceptDisks("receiver-0"))
+    harness.advance_time(1)
+    assert receiver.directive.disk_refusal is None
+
+
+@pytest.mark.parametrize(
+    ("encoded", "expected"), [(b"\x94\x01\x90\x80\x00", {}), (b"\x95\x01\x90\x80\x00\x81\xa1r\x91\xa1d", {"r": ["d"]})]
+)
+def test_membership_record_opens_with_and_without_abandoned_disks(encoded, expected):
+    assert msgspec.msgpack.decode(encoded, type=MembershipRecord).abandoned_disk_ids == expected

@@ -161,8 +161,8 @@ class ForgottenRuns:
             return False
         origin, number = split_object_id(collection_id + 1)
         has_attachment = number in locations.unclaimed.get(Series(collection_id, origin), ())
-        receivers = locations.receivers.values()
-        return has_attachment or all(each.has_listed_all_disks or each.is_retired for each in receivers)
+        are_all_up = all(receiver.is_up or receiver.is_retired for receiver in locations.receivers.values())
+        return has_attachment or (are_all_up and locations.count_unlisted_domains() <= 1)
 
     def _create_run(self, frame_set_id: int, run_id: int | None) -> None:
         state = self._state

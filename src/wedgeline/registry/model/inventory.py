@@ -39,6 +39,7 @@ class Receiver:
     info: ReceiverInfo
     disk_ids: list[str] | None = None  # None if it has never synced, and so has never accepted a write.
     known_disks: dict[str, str] = field(default_factory=dict)  # Mount points by disk id, absent disks included.
+    abandoned_disk_ids: set[str] = field(default_factory=set)  # Absent known disks for which nothing waits.
     disk_refusal: str | None = None  # Why it may not write to its present disks.
     boot_id: str = ""
     inventory: Inventory = field(default_factory=dict)
@@ -79,6 +80,9 @@ class Receiver:
         """Return the `released_frames` of which it has a readable copy that was not listed at the release."""
         return (released_frames & self.inventory.get(series, BitMap())) - self.released_copies.get(series, BitMap())
 
+    def abandon_absent_disks(self) -> None:
+        self.abandoned_disk_ids = self.known_disks.keys() - (self.disk_ids or ())
+
     def list_collection_ids(self) -> set[int]:
         """Return the collections of which it holds a record, whether it can read that or not."""
         return self.collection_ids.union(series.collection_id for series in self.quarantined)
@@ -109,8 +113,8 @@ class Receiver:
 
     @property
     def has_absent_disk(self) -> bool:
-        """Whether a known disk is unmounted or has failed, and is not known to have been replaced."""
-        return not self.known_disks.keys() <= set(self.disk_ids or ())
+        """Whether a known disk is unmounted or has failed, and has been neither replaced nor abandoned."""
+        return not self.known_disks.keys() <= self.abandoned_disk_ids.union(self.disk_ids or ())
 
     @property
     def has_listed_all_disks(self) -> bool:

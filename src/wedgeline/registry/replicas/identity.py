@@ -43,6 +43,7 @@ def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collectio
     else:
         unreplaced_disks = {key: path for key, path in receiver.known_disks.items() if path not in new_mount_points}
         receiver.known_disks = unreplaced_disks | disks
+    receiver.abandoned_disk_ids &= receiver.known_disks.keys() - disks.keys()
 
 
 def _describe_doubt(

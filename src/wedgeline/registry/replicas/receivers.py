@@ -56,6 +56,7 @@ class Receivers:
             receiver = Receiver(info, disk_ids, liveness=liveness, drain_position=state.head.position)
             identity = record.identities.get(info.name, ("", dict.fromkeys(disk_ids or [], "")))
             receiver.boot_id, receiver.known_disks = identity
+            receiver.abandoned_disk_ids = set(record.abandoned_disk_ids.get(info.name, ()))
             self._locations.receivers[info.name] = receiver
 
     def finish_restore(self) -> None:
@@ -249,8 +250,10 @@ class Receivers:
         receiver = self._get_receiver(request.name)
         if not receiver.is_up:
             raise PreconditionError(f"{request.name} is down; start it on its new disks first")
-        if receiver.has_absent_disk:
+        if receiver.disk_refusal:
             receiver.known_disks = dict.fromkeys(receiver.disk_ids or [], "")  # Its next message has the mount points.
+        if receiver.disk_refusal or receiver.has_absent_disk:
+            receiver.abandon_absent_disks()
             receiver.disk_refusal = None
             self._locations.mark_receiver_dirty(receiver)
             self._state.save_membership()

@@ -1,0 +1,77 @@
+"""Abandons an absent disk once no record depends on it, so that later faults cause no wait for it.
+
+Safety: every receiver is up, and each kind of acknowledged frame that may be only on absent disks blocks the
+abandonment. A required record lacks its two copies. An unreported frame keeps the domain in `disk_loss_domains` of an
+active session, or its session has ended in uncertainty. A frame that a recovery has forgotten has a listed copy if only
+one domain lacks a disk; if that copy is lost too, its frame set is incomplete, or awaits the adoption of the archive.
+
+An abandoned disk stays in `known_disks`, so its empty mount point is still refused. Its return ends the abandonment.
+"""
+
+from pyroaring import BitMap
+
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.records import ID_COUNTER_BITS
+from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.model.inventory import find_second_copies
+from wedgeline.registry.state import State
+
+
+class AbsentDisks:
+    def __init__(self, state: State, sessions: Sessions) -> None:
+        self._state = state
+        self._sessions = sessions
+        self._locations = state.locations
+        self._start_position: Position | None = None  # Since which `_may_abandon_disks` has held.
+        self._has_listed_all_disks = False  # At some time in this epoch, and so after any recovery.
+
+    def abandon_unneeded_disks(self) -> None:
+        locations, receivers = self._locations, self._locations.list_absent_receivers()
+        if not receivers and not self._sessions.adoption_series:
+            self._has_listed_all_disks = True
+        if not receivers or not self._may_abandon_disks():
+            self._start_position = None
+        elif self._start_position is None:
+            self._start_position = self._state.batches.position
+        elif locations.has_inventories_since(self._start_position):
+            self._start_position = None
+            if not (self._may_hold_unreported_frames() or self._may_hold_forgotten_frames()) and self._has_all_copies():
+                for receiver in receivers:
+                    receiver.abandon_absent_disks()
+                self._state.save_membership()
+
+    def _may_abandon_disks(self) -> bool:
+        locations = self._locations
+        return (
+            all(receiver.is_up for receiver in locations.list_absent_receivers())
+            and not (locations.lost or locations.under_replicated or locations.unreported_single_copies)
+            and not any(map(self._sessions.list_absent_disk_receivers, self._sessions.active.values()))
+        )
+
+    def _may_hold_unreported_frames(self) -> bool:
+        return self._sessions.has_two_absent_domains() and any(
+            record.uncertain_extent is not None or record.is_abandoned or record.has_unconfirmed_repeats
+            for record in self._sessions.records.values()
+        )
+
+    def _may_hold_forgotten_frames(self) -> bool:
+        state, recovery_epoch = self._state, self._state.head.recovery_epoch
+        if self._has_listed_all_disks or not recovery_epoch:
+            return False
+        archive = state.copies.archive
+        if self._sessions.has_two_absent_domains() or (archive and archive.scanned_epoch < recovery_epoch):
+            return True
+        return any(
+            self._sessions.awaits_adoption(frame_set) or len(frame_set.saved) != frame_set.record.frame_count
+            for frame_set in state.frame_sets.values()
+            if frame_set.run_ids and frame_set.frame_set_id >> ID_COUNTER_BITS < recovery_epoch
+        )
+
+    def _has_all_copies(self) -> bool:
+        """Count anew, because the assessments may lag. An unsettled record was reported after `_start_position`."""
+        locations, receivers = self._locations, self._locations.receivers.values()
+        locations.settle_records()
+        return all(
+            numbers - locations.unsettled.get(series, BitMap()) <= find_second_copies(series, numbers, receivers)
+            for series, numbers in locations.required.items()
+        )
