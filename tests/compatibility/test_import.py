@@ -34,6 +34,13 @@ def test_imported_run_has_its_frames_and_settings(cluster, archive, name):
     assert {path: path.read_bytes() for path in (archive / name).rglob("*") if path.is_file()} == files
 
 
+def test_import_ignores_a_copy_of_the_master_file(cluster, archive):
+    (archive / "original/refined_master.h5").write_bytes((archive / "original/original_master.h5").read_bytes())
+    run_cli("run", "import", archive / "original", "--name", "beside-a-copy", cluster=cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        assert client.get_run("beside-a-copy").get_status().saved_frame_count == FRAME_COUNT
+
+
 def test_import_refuses_links_and_existing_names_and_reports_a_damaged_file(cluster, archive):
     def get_error(*arguments, expected_status=2):
         return run_cli("run", "import", *arguments, cluster=cluster, expected_status=expected_status).stderr

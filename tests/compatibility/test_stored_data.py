@@ -117,3 +117,14 @@ def test_run_that_0_1_reprocessed_gets_the_wedge_files_that_its_results_name(res
         run.delete()
     path = restored_cluster.directory / archived_run.ARCHIVE_NAME / "reprocessed/reprocessed_data_000001.h5"
     assert dict(iter_intact_frames(path)) == {number: create_frame("packed", number) for number in range(5, 10)}
+
+
+@pytest.mark.parametrize("restored_cluster", [stored_data.ARCHIVE_DIRECTORY / "0.1.0-0490d7a.tar.xz"], indirect=True)
+def test_run_that_0_1_reprocessed_is_archived_again_after_a_change_of_directory(restored_cluster):
+    with wedgeline.connect(restored_cluster.config_path) as client:
+        commit_wedges(client, run := client.get_run("reprocessed"), 2)
+        for name in ("first", "second"):
+            with archived_run.run_archiver(restored_cluster, name=name):
+                wait_until((restored_cluster.directory / name / "reprocessed/reprocessed_data_000001.h5").exists)
+                wait_until(lambda: run.get_status().is_archived)
+            wait_until(lambda: not client.get_status().archive.slot_count)

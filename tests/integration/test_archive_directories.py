@@ -179,6 +179,18 @@ def test_results_return_with_the_one_file_that_was_lost(client, tmp_path, monkey
     assert path.read_bytes() == b"first result 0first result 1"
 
 
+def test_results_return_with_a_backup_of_the_corrupt_file_alone(client, tmp_path, monkeypatch):
+    run, path = create_run(client), tmp_path / "results"
+    ResultExporter(client, run, path).update_archive(1, lambda: None)
+    monkeypatch.setattr(LostRecords, "has_object", lambda *_: True)
+    path.write_bytes(b"first result 0first result ?")
+    assert ResultExporter(client, run, path).update_archive(2, lambda: None).lost_wedges
+    path.unlink()
+    path.write_bytes(b"first result 0first result 1")
+    assert not ResultExporter(client, run, path).update_archive(3, lambda: None).lost_wedges
+    assert path.read_bytes() == b"first result 0first result 1"
+
+
 def test_replacement_keeps_the_results_of_a_lost_packed_table(client, tmp_path, monkeypatch):
     run, path = create_run(client), tmp_path / "results"
     entries, status = run.list_accepted_results(), run.get_status()

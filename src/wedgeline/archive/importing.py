@@ -171,7 +171,12 @@ def _find_description(directory: Path, name: str | None) -> tuple[str, RunDescri
     ]
     for path in directory.glob("*_master.h5"):
         file_name = path.name.removesuffix("_master.h5")
-        if file_name not in dict(descriptions) and (lists := read_frame_lists(path)):  # Its description is lost.
+        lacks_description = file_name not in dict(descriptions)  # A user's copy also lacks wedge files.
+        if (
+            lacks_description
+            and ExportLayout(directory, file_name).list_wedge_indexes()
+            and (lists := read_frame_lists(path))
+        ):
             descriptions.append((file_name, RunDescription(file_name, 0, 0.0, None, lists.wedge_size, {})))
     matches = [entry for entry in descriptions if len(descriptions) == 1 or entry[0] == name]
     if not matches:

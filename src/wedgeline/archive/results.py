@@ -144,10 +144,11 @@ def _is_prefix(path: Path, other_path: Path) -> bool:
 
 
 def _iter_rejoined_files(paths: list[Path], creation_time: float) -> Iterator[ResultFile]:
-    """Pair each file of `paths` that lacks its own index with each index of `paths` that lacks its own file."""
+    """Pair each file of `paths` that lacks its own index with the other indexes, whose files may be corrupt."""
     unpaired_paths = [path for path in paths if not ((index := read_index(path)) and index.size == path.stat().st_size)]
-    for path, other_path in itertools.permutations(unpaired_paths, 2):
-        yield ResultFile(path, creation_time, index_path=get_index_path(other_path))
+    for path, other_path in itertools.product(unpaired_paths, paths):
+        if path != other_path:
+            yield ResultFile(path, creation_time, index_path=get_index_path(other_path))
 
 
 class ResultExporter:

@@ -159,9 +159,13 @@ class Planner:
         frames, stored_frames = BitMap(), self.find_stored_frames(owner.frame_set, archive)
         for run in self.list_sharing_runs(owner):
             directory = copies.find_directory(run.info, archive.archive_id)
-            if directory and directory.generation and not has_whole_directory(self._state, run):
+            if directory is None or not directory.generation:
+                continue
+            if not has_whole_directory(self._state, run):
                 frames |= stored_frames - copies.get_frames(directory)
                 frames |= copies.find_absent_stubs(directory)
+            elif owner is not self.get_owner(owner.frame_set):  # No other job writes its unreleased frames.
+                frames |= stored_frames - copies.released.numbers - copies.get_frames(directory)
         return frames
 
     def needs_repair(self, frame_set: FrameSet, archive: schema.ArchiveRecord, numbers: BitMap) -> bool:
