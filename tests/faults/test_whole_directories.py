@@ -295,19 +295,23 @@ def test_master_file_masks_a_corrupt_released_frame_until_it_is_restored(client,
 
 
 @pytest.mark.parametrize("keep", ["all", "hits"])
+@pytest.mark.parametrize("deletes_original", [False, True])
 @pytest.mark.timeout(400)
-def test_run_is_not_deleted_while_it_has_the_only_file_of_another_run(client, archive, start_archiver, keep):
+def test_run_is_not_deleted_while_it_has_the_only_file_of_another_run(
+    client, archive, start_archiver, keep, deletes_original
+):
     archiver = start_archiver("--release", "--keep", keep)
     release_run(client, original := commit_wedges(client, create_image_run(client, "original"), hit_frames=[1]))
     wait_until_archived(run := commit_wedges(client, original.reprocess("again"), hit_frames=[1]))
     stop_archiver(client, archiver)
-    (archive / "original/original_data_000001.h5").unlink()
+    run, other_run = (original, run) if deletes_original else (run, original)
+    (archive / other_run.name / "original_data_000001.h5").unlink()
     with pytest.raises(wedgeline.PreconditionError, match="only its archive directory holds frames 5"):
         run.delete()
     start_archiver("--release", "--keep", keep)
     wait_until(lambda: try_deletion(run), 180)
-    shutil.rmtree(archive / "again")
-    assert verify_run(client, original).is_valid
+    shutil.rmtree(archive / run.name)
+    assert verify_run(client, other_run).is_valid
 
 
 @pytest.mark.parametrize("damage", ["absent", "truncated", "changed"])

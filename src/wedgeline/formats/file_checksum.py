@@ -11,12 +11,11 @@ from enum import Enum, auto
 from pathlib import Path
 from typing import BinaryIO
 
-import numpy as np
 import xxhash
 
 MAGIC = b"WDGLSUM1"
 FOOTER = struct.Struct("<QQ8s")  # The size of the bounds in bytes, the checksum, and `MAGIC`.
-BOUND_DTYPE = np.dtype("<u8")
+RANGE_BOUNDS = struct.Struct("<QQ")
 READ_SIZE = 1 << 20
 MAX_BOUNDS_SIZE = 1 << 28
 
@@ -37,7 +36,7 @@ def append_checksum(target: Path | BinaryIO, omitted_ranges: Iterable[range] = (
             bounds[-1] = omitted.stop
         else:
             bounds += omitted.start, omitted.stop
-    encoded_bounds = np.array([*bounds, size], BOUND_DTYPE).tobytes()
+    encoded_bounds = struct.pack(f"<{len(bounds) + 1}Q", *bounds, size)
     checksum = _compute_checksum(target, encoded_bounds)
     target.seek(size)
     target.write(encoded_bounds + FOOTER.pack(len(encoded_bounds), checksum, MAGIC))
@@ -50,11 +49,11 @@ def verify_checksum(path: Path) -> ChecksumState:
         bounds_size, checksum, magic = FOOTER.unpack(file.read(FOOTER.size).ljust(FOOTER.size))
         if magic != MAGIC:
             return ChecksumState.ABSENT
-        if not 0 < bounds_size <= min(footer_offset, MAX_BOUNDS_SIZE) or bounds_size % (2 * BOUND_DTYPE.itemsize):
+        if not 0 < bounds_size <= min(footer_offset, MAX_BOUNDS_SIZE) or bounds_size % RANGE_BOUNDS.size:
             return ChecksumState.INVALID
         hdf5_size = file.seek(footer_offset - bounds_size)
         encoded_bounds = file.read(bounds_size)
-        bounds = np.frombuffer(encoded_bounds, BOUND_DTYPE).tolist()
+        bounds = [bound for pair in RANGE_BOUNDS.iter_unpack(encoded_bounds) for bound in pair]
         is_valid = bounds == sorted(bounds) and bounds[-1] == hdf5_size
         is_valid = is_valid and _compute_checksum(file, encoded_bounds) == checksum
     return ChecksumState.VALID if is_valid else ChecksumState.INVALID
@@ -62,7 +61,7 @@ def verify_checksum(path: Path) -> ChecksumState:
 
 def _compute_checksum(file: BinaryIO, encoded_bounds: bytes) -> int:
     hasher = xxhash.xxh3_64(encoded_bounds)
-    for start, stop in np.frombuffer(encoded_bounds, BOUND_DTYPE).reshape(-1, 2).tolist():
+    for start, stop in RANGE_BOUNDS.iter_unpack(encoded_bounds):
         file.seek(start)
         for offset in range(start, stop, READ_SIZE):
             hasher.update(file.read(min(READ_SIZE, stop - offset)))
