@@ -4,11 +4,15 @@ import shutil
 import signal
 import tomllib
 
+import msgspec
 import pytest
 
+import wedgeline
 from tests.support import run_cli, wait_until
-from wedgeline.cluster import layout, probes
+from wedgeline.cluster import backup, layout, probes
 from wedgeline.cluster.backup import dump_registry
+from wedgeline.cluster.recovery import collect_seen_epoch
+from wedgeline.storage.directory import METADATA_NAME
 
 
 @pytest.mark.parametrize("receiver_state", ["down", "empty"])
@@ -32,3 +36,71 @@ def test_epoch_is_not_chosen_without_the_disks_of_two_domains(create_cluster, tm
         result = run_cli("registry", *arguments, cluster=cluster, expected_status=1)
         assert "receiver-0, receiver-1 do not answer or have only empty data directories" in result.stderr
         assert "raised the epoch" in run_cli("registry", *arguments, cluster=reduced_path).stdout
+
+
+@pytest.mark.parametrize("restarts_nodes", [False, True])
+def test_restore_awaits_receivers_that_were_added_after_the_dump(create_cluster, tmp_path, monkeypatch, restarts_nodes):
+    cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
+    old_config, old_text = cluster.config, cluster.config_path.read_text()
+    dump_registry(old_config, path, force=False)
+    added_names = [cluster.add_receiver(), cluster.add_receiver()]
+    new_text, payloads = cluster.config_path.read_text(), [bytes([index]) * 1_100_000 for index in range(60)]
+    with wedgeline.connect(cluster.config_path) as client:
+
+        def list_names(is_up):
+            return [receiver.name for receiver in client.get_status(60).receivers if receiver.is_up == is_up]
+
+        wait_until(lambda: len(list_names(is_up=True)) == 4)
+        with client.create_run("run", None).open_sender() as sender:
+            sender.send_frames(0, payloads)
+        for name in added_names:
+            cluster.signal_node(name, signal.SIGKILL)
+        if restarts_nodes:  # Only the metadata files then name the added receivers.
+            cluster.config_path.write_text(old_text)
+            monkeypatch.setattr(backup, "ADOPTION_TIMEOUT", 0)
+            metadata_path = old_config.receivers[0].data_directories[0] / METADATA_NAME
+            wait_until(lambda: all(name.encode() in metadata_path.read_bytes() for name in added_names))
+            for index in range(3):
+                cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
+            for receiver in old_config.receivers:
+                cluster.signal_node(receiver.name, signal.SIGKILL)
+                cluster.start_node(receiver.name)
+        backup.restore_registry(old_config, path, force=True)
+        if restarts_nodes:
+            cluster.start_node("coordinator-0")
+        (run,) = wait_until(lambda: client.list_runs(timeout=60))
+        assert sorted(list_names(is_up=False)) == added_names
+        with pytest.raises(wedgeline.UnavailableError):
+            run.finish(timeout=2)
+        cluster.config_path.write_text(new_text)
+        for name in added_names:
+            cluster.start_node(name)
+        run.finish(timeout=60)
+        assert run.get_status().frame_count == len(payloads)
+        assert [frame.payload for frame in run.iter_frames(range(len(payloads)))] == payloads
+
+
+def test_evidence_includes_receivers_that_the_cluster_file_omits(create_cluster):
+    config = create_cluster(receiver_count=2).config
+    old_config = msgspec.structs.replace(config, receivers=config.receivers[:1])
+    wait_until(lambda: collect_seen_epoch(old_config).registry_ids.keys() == {"receiver-0", "receiver-1"})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-restore-forgets-added-receivers.md")
+@pytest.mark.timeout(180)
+def test_restore_awaits_added_receivers_that_no_running_receiver_knows(create_cluster, tmp_path):
+    cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
+    old_config = cluster.config
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        dump_registry(old_config, path, force=False)
+        cluster.signal_node("receiver-0", signal.SIGKILL)
+        added_names = [cluster.add_receiver(), cluster.add_receiver()]
+        with run.open_sender() as sender:
+            sender.send_frame(0, b"frame")
+        for name in ("receiver-1", *added_names):
+            cluster.signal_node(name, signal.SIGKILL)
+        backup.restore_registry(msgspec.structs.replace(old_config, receivers=[]), path, force=True)
+        cluster.start_node("receiver-0")
+        with pytest.raises(wedgeline.UnavailableError):
+            run.finish(timeout=30)

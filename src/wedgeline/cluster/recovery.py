@@ -7,7 +7,7 @@ from typing import NamedTuple
 from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_member import EtcdMember, find_quorum, get_peer_url
 from wedgeline.cluster.quorum_rebuild import raise_epoch_past
-from wedgeline.config import ClusterConfig, ReceiverConfig
+from wedgeline.config import ClusterConfig, NodeConfig, ReceiverConfig
 from wedgeline.errors import PreconditionError, UnavailableError
 from wedgeline.registry.recovery import EPOCH_MARGIN
 
@@ -81,6 +81,14 @@ def collect_seen_epoch(config: ClusterConfig) -> Evidence:
     get_report = functools.partial(probes.get_receiver_report, timeout=probes.COMMAND_TIMEOUT)
     ping_coordinator = functools.partial(probes.ping_coordinator, timeout=probes.COMMAND_TIMEOUT)
     reports = probes.probe_nodes(get_report, config.receivers, credential)
+    configured_names = {receiver.name for receiver in config.receivers}
+    added_receivers = {  # The cluster file may predate them.
+        info.name: NodeConfig(name=info.name, host=info.host, port=info.port)
+        for report in reports.values()
+        for info in report.members
+        if info.name not in configured_names
+    }
+    reports |= probes.probe_nodes(get_report, added_receivers.values(), credential)
     pongs = probes.probe_nodes(ping_coordinator, config.registry_nodes, credential)
     epochs = [*(report.seen_position.epoch for report in reports.values()), *(pong.epoch for pong in pongs.values())]
     registry_ids = {name: report.registry_id for name, report in reports.items() if report.registry_id}

@@ -966,6 +966,7 @@ class SyncReceiver(Message, frozen=True):
     hung_records: HungRecords | None = None  # While a read of that disk hangs. A frozen file system blocks only writes.
     # By id of a recently written frame set: the frames from senders, and their bytes on disk beyond the payloads.
     entry_overheads: dict[int, tuple[Count, Count]] = {}
+    members: list[ReceiverInfo] = []  # With `sequence` 0: those that are not retired. A restored registry awaits them.
 
 
 class Copy(Message, frozen=True):

@@ -10,6 +10,7 @@ from typing import Annotated, Any
 import msgspec
 
 from wedgeline.protocol.messages import Failure, Message, Position
+from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.protocol.records import Identifier, ObjectPointer, RecordSet, Series
 from wedgeline.protocol.status import ReceiverHealth
 
@@ -143,6 +144,7 @@ class ReceiverReport(Message, frozen=True):
     health: ReceiverHealth
     usage: ResourceUsage | None = None
     is_free_threaded: bool = False
+    members: list[ReceiverInfo] = []  # As in `SyncReceiver`.
 
 
 DataRequest = OpenWriteStream | WriteObject | ReadRecords | DescribeRecords | VerifyCollection | GetReceiverReport

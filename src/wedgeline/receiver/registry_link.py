@@ -113,6 +113,7 @@ class RegistryLink:
                 has_hung_disk=context.store.has_hung_disk,
                 hung_records=scanner.take_report(),
                 entry_overheads=context.senders.get_entry_overheads(),
+                members=context.store.members if sequence == 0 else [],
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving
@@ -140,6 +141,10 @@ class RegistryLink:
             raise PreconditionError(f"{self._info.name} is the name of a retired receiver; give this one a new name")
         has_new_retirement = set(retired_names) != set(context.store.retired_names)
         context.store.retired_names = retired_names
+        members = [info for info in directive.membership.receivers if info.state != ReceiverState.RETIRED]
+        # A coordinator that needs a new stream has not received the stored members, and may have forgotten some.
+        if members != context.store.members and not directive.needs_full_inventory:
+            context.store.members, self._save_time = members, 0.0
         is_new_archive = directive.archive not in (None, context.store.archive)
         context.store.archive = directive.archive or context.store.archive
         if context.store.registry_id is None:  # Before the first write, so that no other registry can delete it.

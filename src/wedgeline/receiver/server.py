@@ -161,6 +161,7 @@ class Receiver:
             self._get_health(),
             sample_usage(context.store.get_pending_write_bytes()) if request.includes_usage else None,
             IS_FREE_THREADED,
+            context.store.members,
         )
 
     def _get_health(self) -> ReceiverHealth:

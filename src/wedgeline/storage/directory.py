@@ -17,6 +17,7 @@ import msgspec
 from wedgeline.errors import ConfigurationError
 from wedgeline.protocol.control import ArchiveRegistration
 from wedgeline.protocol.messages import Position
+from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.storage import files, layout
 from wedgeline.storage.mounts import describe_missing_mount, find_mount_point
 from wedgeline.storage.watchdog import DISK_TIMEOUT, DiskExecutor, Watchdog
@@ -40,6 +41,7 @@ class Metadata(msgspec.Struct, frozen=True):
     seen_position: Position = Position()
     archive: ArchiveRegistration | None = None
     retired_names: list[str] = []
+    members: list[ReceiverInfo] = []  # The receivers that are not retired.
 
 
 class DataDirectory:

@@ -100,6 +100,7 @@ class Store:
         # `save_registry_state` persists it.
         self.archive = max(registrations, key=lambda registration: registration.position, default=None)
         self.retired_names = sorted({name for metadata in all_metadata for name in metadata.retired_names})
+        self.members = list({info.name: info for metadata in all_metadata for info in metadata.members}.values())
 
     def _recover_segments(self, recovery: SegmentRecovery) -> Iterator[tuple[Segment, list[RecoveredPage]]]:
         for directory in self._directories:
@@ -171,7 +172,9 @@ class Store:
     def _save_metadata(self, directory: DataDirectory, registry_id: str, position: Position) -> StorageError | None:
         try:
             directory.save_metadata(
-                Metadata(directory.metadata.disk_id, registry_id, position, self.archive, self.retired_names)
+                Metadata(
+                    directory.metadata.disk_id, registry_id, position, self.archive, self.retired_names, self.members
+                )
             )
         except OSError as error:
             return handle_write_error(self._catalog, directory, error)

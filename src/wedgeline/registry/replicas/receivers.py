@@ -1,6 +1,6 @@
 """Receivers: membership, liveness, and their inventory streams."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 import msgspec
@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError, WedgelineError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.placement import Membership, ReceiverState
+from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import MAX_RESTART_COUNT
@@ -61,12 +61,24 @@ class Receivers:
 
     def finish_restore(self) -> None:
         """A recovered registry may have forgotten the first sync of any configured receiver, and so awaits each."""
+        self._add_receivers(self._state.settings.receivers)
+
+    def _add_receivers(self, infos: Iterable[ReceiverInfo]) -> None:
+        """Add `infos` to a new or a recovered registry.
+
+        A receiver whose first sync was forgotten may hold acknowledged frames. Unless it counts as absent, a finish
+        would omit those frames and a deletion would erase them. Each receiver reports the members that it knows
+        before its inventory is complete, so they are awaited before any decision that needs every inventory.
+        """
         state, receivers = self._state, self._locations.receivers
         is_changed = not state.membership.version
-        for info in state.settings.receivers if is_changed or state.head.recovery_epoch else ():
+        for info in infos if is_changed or state.head.recovery_epoch else ():
+            if info.name not in receivers and len(receivers) >= MAX_RECEIVER_COUNT:
+                continue
             receiver = receivers.setdefault(info.name, Receiver(info))
             if state.head.recovery_epoch and receiver.disk_ids is None and not receiver.is_retired:
                 receiver.disk_ids, receiver.liveness, is_changed = [], Liveness.AWAITED, True
+                receiver.deadline = state.clock.service + RECONNECT_TIMEOUT
         if is_changed:
             state.save_membership()
 
@@ -110,6 +122,7 @@ class Receivers:
         self._sessions.record_receiver_contact(request.heard_session_ids)
         self._suspect_unreported_loss(request)
         receiver = self._register_receiver(request)
+        self._add_receivers(request.members)
         for name in request.retired_names if self._state.head.recovery_epoch else ():  # It may have been forgotten.
             if name in self._locations.receivers:
                 self._retire_without_drain(self._locations.receivers[name])
