@@ -9,4 +9,6 @@ the payload itself must mask such pixels. Checking every channel would discard v
 
 **Cost.** Each further channel that the function reads is decoded twice.
 
+The first version made the frame unhashable, so a function with `functools.lru_cache` failed every wedge. A second tester (a model) found that.
+
 **Test.** `test_transform_keeps_the_invalid_pixels_of_each_channel_that_it_reads`.

@@ -1,4 +1,4 @@
-# A program that does not close its client could crash at exit
+# A program that does not close its client can crash at exit (open)
 
 **Found by** an independent tester (a model). 2 of 542 such programs died of SIGSEGV after all their frames were saved, and 0 of 549
 that closed the client.
@@ -8,9 +8,8 @@ that closed the client.
 **Failed attempt.** `atexit.register(self.close)` stops the thread. But an exit handler that the program registered earlier runs later,
 and its calls then fail with "the client is closed". `test_exit_handler_can_use_the_client` shows that.
 
-**Fix.** That thread runs the event loop of asyncio. It has no native callbacks, and the interpreter ends such a thread when it next takes the GIL.
-That loop reports each failed connection as "Connect call failed", so `open_stream` restores the text of the error number.
+**Second failed attempt.** With the event loop of asyncio on that thread, the test passed. But that loop releases the GIL at each system
+call. An independent tester (a model) gave a program ten threads that parse JSON, and killed the coordinator: every probe exceeded its
+2 s, and `finish` failed in 3 of 3 runs, against 0 of 10 with uvloop. Pings and renewals have similar timeouts, so the change was undone.
 
-**Cost.** Each registry call takes more CPU in the client. No frame passes through this loop.
-
-**Test.** `test_no_uvloop_thread_runs_during_finalization`. It checks the cause, because the crash is rare.
+**Test.** `test_no_uvloop_thread_runs_during_finalization`, expected to fail. It checks the cause, because the crash is rare.

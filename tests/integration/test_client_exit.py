@@ -19,6 +19,7 @@ def evaluate_at_exit(cluster, expression):
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=100, check=False).stdout
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing stops the uvloop thread before finalization")
 @pytest.mark.timeout(300)
 def test_no_uvloop_thread_runs_during_finalization(shared_cluster):
     expression = "'uvloop' in sys.modules and 'wedgeline-registry' in [each.name for each in threading.enumerate()]"

@@ -242,7 +242,8 @@ print(monitor.classify_attempt())
 @pytest.mark.parametrize(("channels", "expected_pixels"), [(["low"], [1, 1]), (["low", "high"], [2, np.nan])])
 def test_transform_keeps_the_invalid_pixels_of_each_channel_that_it_reads(channels, expected_pixels):
     def add_channels(frame, _):
-        return sum(frame.to_array(name).astype("float32") for name in channels)
+        cache = {frame: sum(frame.to_array(name).astype("float32") for name in channels)}  # A frame is hashable.
+        return cache[frame]
 
     data = {
         name: cbor2.CBORTag(40, [[1, 2], cbor2.CBORTag(69, np.array(pixels, "<u2").tobytes())])

@@ -60,12 +60,7 @@ async def _connect_stream(endpoint: Endpoint) -> tuple[asyncio.StreamReader, asy
     for address in addresses:
         with contextlib.suppress(OSError):
             return await asyncio.open_connection(address, endpoint.port, limit=READ_SIZE)
-    try:
-        return await asyncio.open_connection(last_address, endpoint.port, limit=READ_SIZE)
-    except OSError as error:
-        if error.errno and error.errno > 0:  # The message of asyncio, "Connect call failed", omits the cause.
-            error.strerror = os.strerror(error.errno)
-        raise
+    return await asyncio.open_connection(last_address, endpoint.port, limit=READ_SIZE)
 
 
 async def abort_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -10,6 +10,8 @@ from concurrent.futures import Future
 from pathlib import Path
 from typing import TypeVar
 
+import uvloop
+
 from wedgeline.config import Credential
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
@@ -44,8 +46,7 @@ class RegistryClient:
         self._channel = self._driver.channel
         self._membership: Membership | None = None
         self._lock = threading.RLock()  # Orders each use of `_loop` before the close.
-        # Not uvloop: on a daemon thread, its callbacks crash an interpreter that has been finalized.
-        self._loop = asyncio.SelectorEventLoop()
+        self._loop = uvloop.new_event_loop()
         self._task = self._loop.create_task(self._driver.run_forever())
         self._thread = threading.Thread(target=self._run_loop, name="wedgeline-registry", daemon=True)
         self._thread.start()

@@ -22,6 +22,9 @@ class _TrackedFrame(Frame, frozen=True):
 
     read_channels: set[str]
 
+    def __hash__(self) -> int:
+        return hash(self.number)
+
     def to_array(self, channel: str | None = None) -> NDArray[Any]:
         image = super().to_array(channel)
         if channel is not None:
