@@ -9,7 +9,6 @@ from tests.faults.test_sender_faults import send_frame, signal_coordinators, sta
 from tests.support import wait_until
 
 RECEIVER_NAMES = ["receiver-0", "receiver-1"]
-OPEN_BUG = pytest.mark.xfail(strict=True, reason="receivers do not report segments that were unreadable at startup")
 
 
 def kill_receivers(cluster):
@@ -18,7 +17,7 @@ def kill_receivers(cluster):
 
 
 @pytest.mark.timeout(180)
-@pytest.mark.parametrize("fault", ["unmounted disk", pytest.param("unreadable segment", marks=OPEN_BUG)])
+@pytest.mark.parametrize("fault", ["unmounted disk", "unreadable segment"])
 def test_finish_waits_for_frames_that_restarted_receivers_cannot_list(create_cluster, tmp_path, fault):
     cluster = create_cluster(receiver_count=2)
     with wedgeline.connect(cluster.config_path) as client:

@@ -128,6 +128,7 @@ def _describe_obstacle(status: ClusterStatus, receiver: ReceiverStatus) -> str |
     if is_draining and 0 < receiver.remaining_record_count <= status.lost_record_count:
         return (
             f"{name} stays draining, because its absent disk may hold {status.lost_record_count:,} records without "
-            f"a reachable copy; mount the disk and restart {name}, or give them up with `wedgeline drain {name} --dead`"
+            f"a reachable copy; mount the disk and restart {name}, repair it if it has read errors, "
+            f"or give them up with `wedgeline drain {name} --dead`"
         )
     return None

@@ -35,6 +35,7 @@ class StorageStatus:
     fill_bytes_per_second: float | None = None  # Ingest less releases. None until it is measured.
     unaccepted_disk_receivers: Sequence[str] = ()  # Those that take no writes until `receiver accept-disks`.
     absent_disk_receivers: Sequence[str] = ()  # They are up, but a known disk is unmounted or has failed.
+    unreadable_segment_receivers: Sequence[str] = ()  # Read errors hide records from their inventories.
     hung_disk_receivers: Sequence[str] = ()  # Their copies do not count as replicas.
 
     @property

@@ -168,7 +168,9 @@ def check_sealing(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     if names := run.sealing_receivers:
         disk_receivers = [name for name in names if name in storage.absent_disk_receivers]
         remedies = [describe_disk_remedy(disk_receivers)] if disk_receivers else []
-        if disk_receivers != names:
+        if unreadable_receivers := [name for name in names if name in storage.unreadable_segment_receivers]:
+            remedies.append(f"repair or replace the disks with read errors on {format_list(unreadable_receivers)}")
+        if {*disk_receivers, *unreadable_receivers} != set(names):
             command = f"wedgeline drain {names[0] if len(names) == 1 else 'NAME'} --dead"
             remedies.insert(0, f"restart the receiver, or use `{command}` if it is gone")
         remedy = f"they may be on {format_list(names)}; {'; '.join(remedies)}"

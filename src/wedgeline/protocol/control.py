@@ -967,6 +967,7 @@ class SyncReceiver(Message, frozen=True):
     # By id of a recently written frame set: the frames from senders, and their bytes on disk beyond the payloads.
     entry_overheads: dict[int, tuple[Count, Count]] = {}
     members: list[ReceiverInfo] = []  # With `sequence` 0: those that are not retired. A restored registry awaits them.
+    unreadable_collection_ids: list[int] = []  # Each has a segment whose records are unknown, because of read errors.
 
 
 class Copy(Message, frozen=True):

@@ -90,6 +90,8 @@ class RegistryLink:
             self._sync_requested.clear()
             request_time = time.monotonic()
             running_task_ids, confirmed_task_ids = self._tasks.take_report()
+            # Before `take_changes`, so that the stream has the records of every segment that has been recovered.
+            unreadable_collection_ids = context.store.list_unreadable_collection_ids()
             added, removed, is_complete = context.inventory.take_changes()
             request = control.SyncReceiver(
                 self._info,
@@ -114,6 +116,7 @@ class RegistryLink:
                 hung_records=scanner.take_report(),
                 entry_overheads=context.senders.get_entry_overheads(),
                 members=context.store.members if sequence == 0 else [],
+                unreadable_collection_ids=unreadable_collection_ids,
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving

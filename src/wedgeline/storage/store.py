@@ -61,6 +61,7 @@ class Store:
             self._load_metadata()
             recovery = SegmentRecovery()
             self._catalog.load_segments(self._recover_segments(recovery))
+            self._unrecovered_segments = [each for each in self._catalog.get_segments() if not each.is_recovered]
             byte_counts = (step.byte_count for step in resolve_duplicates(self._catalog, self._reader))
             for total_bytes in itertools.accumulate(byte_counts):
                 if total_bytes > STARTUP_READ_SIZE:
@@ -283,6 +284,11 @@ class Store:
     def get_quarantined(self) -> dict[Series, BitMap]:
         """Return the records that are stored, but out of the inventory until a read verifies them."""
         return self._catalog.get_quarantined()
+
+    def list_unreadable_collection_ids(self) -> list[int]:
+        """Return the collections in which read errors may hide records from both the inventory and the quarantine."""
+        segments = (segment for segment in self._unrecovered_segments if self._catalog.get_segment(segment.segment_id))
+        return sorted({segment.collection_id for segment in segments if not segment.is_recovered})
 
     def get_collection_ids(self) -> list[int]:
         return self._catalog.get_collection_ids()

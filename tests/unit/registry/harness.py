@@ -222,6 +222,7 @@ class ModelReceiver:
         self.used_bytes, self.archive = 0, None
         self.disk_id, self.free_bytes = f"disk-{info.name}", 1 << 40
         self.is_running, self.accepts_repair = True, True
+        self.unreadable_collection_ids = []
         self.other_disks = {}  # Mount points by disk id.
         self.mount_point, self.boot_id, self.has_configured_domain = "/nvme0", "", False
         self.directive, self.applied_position, self.corrupt_record_count = None, Position(), 0
@@ -265,7 +266,14 @@ class ModelReceiver:
         mount_points = {self.disk_id: self.mount_point} | self.other_disks
         identity = ([], mount_points, self.boot_id, self.has_configured_domain)
         directive = self.client.send(
-            control.SyncReceiver(self.info, *fields, *reports, *identity, archive=self.archive)
+            control.SyncReceiver(
+                self.info,
+                *fields,
+                *reports,
+                *identity,
+                archive=self.archive,
+                unreadable_collection_ids=self.unreadable_collection_ids,
+            )
         ).reply
         if not isinstance(directive, control.ReceiverDirective):
             self.client.disconnect()

@@ -267,3 +267,64 @@ def test_empty_mount_point_of_an_abandoned_disk_is_refused(harness, admin, run, 
 )
 def test_membership_record_opens_with_and_without_abandoned_disks(encoded, expected):
     assert msgspec.msgpack.decode(encoded, type=MembershipRecord).abandoned_disk_ids == expected
+
+
+def restart_with_unreadable_segment(receiver):
+    receiver.rows, receiver.unreadable_collection_ids = {}, [series.collection_id for series in receiver.rows]
+    receiver.start()
+
+
+@pytest.mark.parametrize(("receiver_count", "expected_reply"), [(1, control.Done()), (2, None)])
+def test_unreadable_segments_delay_a_finish_only_in_two_domains(harness, admin, run, receiver_count, expected_reply):
+    sender = store_unreported_frames(harness, run)
+    harness.receivers[2].start()
+    for receiver in harness.receivers[:receiver_count]:
+        restart_with_unreadable_segment(receiver)
+    sender.disconnect()
+    assert request_finish(harness, run).reply == expected_reply
+    assert ("read errors on receiver-0" in format_findings(admin, run)) == (expected_reply is None)
+    assert request_finish(harness, run, force=True).reply == control.Done()
+
+
+def test_drain_waits_while_an_unreadable_segment_may_hold_a_last_copy(harness, admin, run):
+    admin.save_frames(run, range(10))
+    restart_with_unreadable_segment(harness.receivers[0])
+    harness.receivers[1].start(is_wiped=True)
+    harness.advance_time(1)
+    admin.wait_for_reply(control.DrainReceiver("receiver-0", False))
+    harness.advance_time(30)
+    status = admin.get_cluster_status().receivers[0]
+    assert (status.state, status.remaining_record_count) == ("draining", 10)
+
+
+def test_unreadable_segments_of_another_run_delay_no_finish(harness, admin, run):
+    admin.save_frames(admin.create_run("other"), range(10))
+    for receiver in harness.receivers:
+        restart_with_unreadable_segment(receiver)
+    store_unreported_frames(harness, run).disconnect()
+    for receiver in harness.receivers:
+        receiver.start()
+    assert request_finish(harness, run).reply == control.Done()
+    assert admin.get_status(run).saved_frame_count == 10
+
+
+def test_finish_after_a_restore_waits_for_unreadable_segments(harness, admin, run):
+    dump = dict(harness.store.values)
+    admin.save_frames(run, range(10))
+    for receiver in harness.receivers:
+        restart_with_unreadable_segment(receiver)
+    restore_registry(harness, dump)
+    assert request_finish(harness, run).reply is None
+    assert "read errors on receiver-0, receiver-1" in format_findings(admin, run)
+    assert request_finish(harness, run, force=True).reply == control.Done()
+
+
+def test_forgotten_run_is_not_reported_as_deleted_before_its_frames_are_assessed(harness, admin, monkeypatch):
+    dump = dict(harness.store.values)
+    run = admin.create_run()
+    admin.save_frames(run, range(10))
+    monkeypatch.setattr("wedgeline.registry.model.inventory.Locations.assess_series", lambda *_: None)
+    restore_registry(harness, dump)
+    harness.advance_time(1)
+    with pytest.raises(PreconditionError, match="names no run yet"):
+        admin.wait_for_reply(control.FinishRun(run.run_id, None, frame_set_id=run.frame_set_id))

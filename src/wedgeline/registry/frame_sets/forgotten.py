@@ -125,7 +125,10 @@ def _may_be_recovered(state: State, run_id: int, frame_set_id: int) -> bool:
         return True
     if not locations.has_all_inventories() or locations.list_absent_receivers():
         return True
-    return any(series.holds_frames for series in locations.list_unclaimed_series(frame_set_id))
+    # `locations.unclaimed` would not suffice: it lags behind an inventory that has just arrived.
+    holders = (each for each in locations.receivers.values() if each.is_up and frame_set_id in each.collection_ids)
+    series_list = (series for holder in holders for series in holder.inventory)
+    return any(series.holds_frames and series.collection_id == frame_set_id for series in series_list)
 
 
 class ForgottenRuns:

@@ -142,13 +142,13 @@ class Sessions:
         if frame_set.record.abandoned_epoch == state.head.recovery_epoch:
             return not state.locations.has_all_inventories()
         return (
-            self.has_two_absent_domains()
+            self.has_two_absent_domains(frame_set.frame_set_id)
             or self._is_adopting_forgotten_frames(frame_set)
             or bool(self.find_quarantined_forgotten_frames(frame_set))
         )
 
-    def has_two_absent_domains(self) -> bool:
-        return self._state.locations.count_unlisted_domains() > 1
+    def has_two_absent_domains(self, collection_id: int | None = None) -> bool:
+        return self._state.locations.count_unlisted_domains(collection_id) > 1
 
     def list_absent_disk_receivers(self, session: ActiveSession) -> list[Receiver]:
         """Return the receivers that are up without a disk that may hold unreported frames of `session`.
@@ -158,7 +158,7 @@ class Sessions:
         """
         return [
             receiver
-            for receiver in self._state.locations.list_absent_receivers()
+            for receiver in self._state.locations.list_absent_receivers(session.record.frame_set_id)
             if receiver.is_up and receiver.info.failure_domain in session.record.disk_loss_domains
         ]
 

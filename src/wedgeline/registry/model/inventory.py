@@ -66,6 +66,7 @@ class Receiver:
     health: ReceiverHealth | None = None
     has_hung_disk: bool = False  # Its copies may never be readable again, so they are sources and not replicas.
     has_hung_reads: bool = False
+    unreadable_collection_ids: frozenset[int] = frozenset()  # As in `SyncReceiver`.
     unreadable: Inventory = field(default_factory=dict)  # Copies on a disk with a hung read. They stay in `inventory`.
     # The other copies on that disk, which only the cache can serve. None until the receiver has listed both kinds.
     cached_only: Inventory | None = field(default_factory=dict)
@@ -415,17 +416,24 @@ class Locations(ReplicaPolicy):
                 candidates |= numbers & receiver.quarantined[series]
         return find_copies(series, candidates, holders, copy_count)[-1] if candidates else candidates
 
-    def count_unlisted_domains(self) -> int:
-        """Count the failure domains with an absent receiver or an absent disk."""
-        return len({receiver.info.failure_domain for receiver in self.list_absent_receivers()})
+    def count_unlisted_domains(self, collection_id: int | None = None) -> int:
+        """Count the failure domains of `list_absent_receivers`."""
+        return len({receiver.info.failure_domain for receiver in self.list_absent_receivers(collection_id)})
 
-    def list_absent_receivers(self) -> list[Receiver]:
-        """Return those that may hold copies which no current inventory lists: they are down, or lack a disk."""
-        return [
+    def list_absent_receivers(self, collection_id: int | None = None) -> list[Receiver]:
+        """Return those that may hold copies which no current inventory lists: they are down, or lack a disk.
+
+        Unreadable segments of `collection_id` count too, but only once two failure domains are affected.
+        """
+        receivers = [
             receiver
             for receiver in self.receivers.values()
-            if not (receiver.has_listed_all_disks or receiver.is_retired or receiver.disk_ids is None)
+            if not (receiver.is_retired or receiver.disk_ids is None)
+            and (not receiver.has_listed_all_disks or collection_id in receiver.unreadable_collection_ids)
         ]
+        if len({receiver.info.failure_domain for receiver in receivers}) > 1:
+            return receivers
+        return [receiver for receiver in receivers if not receiver.has_listed_all_disks]
 
     @property
     def is_loss_final(self) -> bool:

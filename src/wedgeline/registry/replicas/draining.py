@@ -9,6 +9,7 @@ counting on an unclaimed record, so those are copied too, except for frames that
 Retiring a receiver gives up its copies. Where repair makes no new copy, because enough others are listed already, those
 others are read from disk first, as before a `Drop`. A known disk that is absent, as after a failed mount, may hold any
 record, so its receiver is retired only when every record has two copies elsewhere.
+An unreadable segment counts alike for the records of its collection.
 """
 
 from collections.abc import Collection, Iterator
@@ -147,7 +148,8 @@ class Drainer:
         records_to_verify = self._iter_records_to_verify(receiver, self._drains.get(receiver) or Drain())
         if self._holds_needed_copy(receiver) or any(records_to_verify):
             return False
-        return not receiver.has_absent_disk or self._is_everything_replicated(receiver)
+        has_unlisted_records = receiver.has_absent_disk or receiver.unreadable_collection_ids
+        return not has_unlisted_records or self._is_everything_replicated(receiver)
 
     def _is_everything_replicated(self, receiver: Receiver) -> bool:
         """Count the copies anew, because the assessments may lag. Records since the drain's start are not on it."""
@@ -155,6 +157,7 @@ class Drainer:
         return locations.has_inventories_since(receiver.drain_position) and all(
             numbers - locations.unsettled.get(series, BitMap()) <= find_copies(series, numbers, targets)[1]
             for series, numbers in locations.required.items()
+            if receiver.has_absent_disk or series.collection_id in receiver.unreadable_collection_ids
         )
 
     def _holds_needed_copy(self, receiver: Receiver) -> bool:
@@ -195,6 +198,11 @@ class Drainer:
         if receiver.has_absent_disk:
             inventories = (locations.repairable, locations.lost, locations.unreported_single_copies)
             return frame_count + sum(map(count_records, inventories))
+        frame_count += sum(
+            len(numbers - receiver.quarantined.get(series, BitMap()))
+            for series, numbers in locations.lost.items()
+            if series.collection_id in receiver.unreadable_collection_ids
+        )
         return frame_count + sum(
             numbers.intersection_cardinality(held[series])
             for records, held in (

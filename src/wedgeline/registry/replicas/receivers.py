@@ -156,6 +156,7 @@ class Receivers:
             self._apply_hung_records(receiver, request.hung_records)
             if request.is_complete:
                 receiver.applied_position = request.applied_position
+                receiver.unreadable_collection_ids = frozenset(request.unreadable_collection_ids)
                 receiver.awaited_message_count = max(receiver.awaited_message_count - 1, 0)
                 self._restore_undropped_copies(receiver)
                 self._mark_up(receiver)

@@ -74,7 +74,7 @@ class LastCopyGuard:
         if names := [receiver.info.name for receiver in self._list_possible_holders(frame_set)]:
             return (
                 f"{', '.join(names)} may hold frames that await adoption; start every receiver with all its disks, "
-                "or run `wedgeline receiver accept-disks NAME` if a disk is gone"
+                "repair any with read errors, or run `wedgeline receiver accept-disks NAME` if a disk is gone"
             )
         return None
 
@@ -85,9 +85,9 @@ class LastCopyGuard:
         waits for such a disk, unless the inventories list a copy of every acknowledged frame.
         """
         locations = self._state.locations
-        receivers = locations.list_absent_receivers()
+        receivers = locations.list_absent_receivers(frame_set.frame_set_id)
         is_uncertain = (
-            locations.count_unlisted_domains() > 1
+            locations.count_unlisted_domains(frame_set.frame_set_id) > 1
             or not all(receiver.is_up for receiver in receivers)
             or frame_set.frame_set_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch
         )

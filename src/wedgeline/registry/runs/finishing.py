@@ -272,7 +272,7 @@ class Finisher:
                 finish.may_lack_last_frames
                 or partitions.has_presumed_dead_sender(frame_set)
                 or partitions.may_have_lost_last_frames(frame_set)
-                or (record.abandoned_epoch > 0 and self._sessions.has_two_absent_domains())
+                or (record.abandoned_epoch > 0 and self._sessions.has_two_absent_domains(frame_set.frame_set_id))
             )
             # The adoption of a master file can have set it while the run was open.
             record.is_frame_count_uncertain |= may_lack_last_frames and not has_expected_count

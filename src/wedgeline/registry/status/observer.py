@@ -282,6 +282,9 @@ class Observer:
             absent_disk_receivers=[
                 name for name, other in receivers.items() if other.is_readable and other.has_absent_disk
             ],
+            unreadable_segment_receivers=[
+                name for name, other in receivers.items() if other.is_readable and other.unreadable_collection_ids
+            ],
             hung_disk_receivers=[name for name, other in receivers.items() if other.has_hung_disk and other.is_up],
             is_confirmed=is_confirmed,
             is_registry_full=self._store_status.quota.is_full,
@@ -380,7 +383,7 @@ class Observer:
             receivers = list(dict.fromkeys(receivers + sessions.list_absent_disk_receivers(overdue_sessions[0])))
             frames = bitmaps.compute_union(map(self._sealer.find_blocking_frames, overdue_sessions))
         elif status.saved_frame_count != status.frame_count and sessions.has_forgotten_frames(frame_set):
-            receivers = self._state.locations.list_absent_receivers()
+            receivers = self._state.locations.list_absent_receivers(frame_set.frame_set_id)
             if self.is_recovering or (not receivers and sessions.awaits_forgotten_frames(frame_set)):
                 return
             frames = self._sealer.find_unadopted_frames(frame_set) - frame_set.saved
