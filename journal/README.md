@@ -98,6 +98,9 @@ historical. The current ones are in [performance](../docs/performance.md) and [s
 
 One file for each bug: who found it, its cause, its fix and its test. The README lists those that are open.
 
+- [absent-disk-counts-as-listed](bug-absent-disk-counts-as-listed.md): A receiver without one of its known disks counted as having listed all that it holds
+- [accepted-absence-hides-frames](bug-accepted-absence-hides-frames.md): After `accept-disks` without a replacement, a receiver wrote to the empty mount point
+- [add-receiver-edits-role-copy](bug-add-receiver-edits-role-copy.md): `add-receiver` edited only a role's copy of the cluster file
 - [adoption-never-completed](bug-adoption-never-completed.md): An adoption from the archive never completed
 - [adoption-undoes-confirmed-count](bug-adoption-undoes-confirmed-count.md): The adoption of a master file undid the confirmation of a frame count
 - [adoption-undoes-first-finish](bug-adoption-undoes-first-finish.md): The adoption of a master file made the given count of a first finish uncertain
@@ -105,6 +108,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [archive-change-skips-adoption](bug-archive-change-skips-adoption.md): A change of `DIR` after a restore dropped released frames
 - [archive-marker-without-identity](bug-archive-marker-without-identity.md): Frames were released onto the wrong file system
 - [archive-unreadable-to-group](bug-archive-unreadable-to-group.md): The archiver's service file hid the archive from the group
+- [archived-stage-refuses-deletion](bug-archived-stage-refuses-deletion.md): An archived stage could not be deleted after its parent
 - [archiver-resumes-in-old-copy](bug-archiver-resumes-in-old-copy.md): A paused archiver resumed in the old copy of a moved archive
 - [blocked-attachment-file](bug-blocked-attachment-file.md): One blocked `--attach` file cost later series every attachment
 - [blocked-log](bug-blocked-log.md): A blocked or closed log stopped workers, the gateway and the registry
@@ -119,18 +123,21 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [close-in-handler-under-other-locks](bug-close-in-handler-under-other-locks.md): `close` in a signal handler waited for ever during `get_status` or the first `send_image`
 - [close-in-signal-handler](bug-close-in-signal-handler.md): `Sender.close` in a signal handler could wait for ever
 - [close-timeout-blocks-exclusion](bug-close-timeout-blocks-exclusion.md): A `close` that timed out blocked the exclusion of unsent frames
+- [command-line-continuation](bug-command-line-continuation.md): A line continuation in `--command` became an argument
 - [complete-while-sender-is-presumed-dead](bug-complete-while-sender-is-presumed-dead.md): A run read as complete while its sender was only presumed dead
 - [concurrent-close](bug-concurrent-close.md): `close` succeeded with frames unsaved while another thread was closing
 - [confirmed-count-not-rearchived](bug-confirmed-count-not-rearchived.md): A confirmed frame count did not reach the archive until the scrub
 - [connect-exceeds-timeout](bug-connect-exceeds-timeout.md): `connect` waited for a name server beyond its timeout
 - [continuation-angle](bug-continuation-angle.md): A continuation was exported with the angle and time of image 0
 - [continuation-with-two-origins](bug-continuation-with-two-origins.md): A continuation had files with two time origins after the upgrade
+- [copy-jobs-after-directory-change](bug-copy-jobs-after-directory-change.md): A run that 0.1.0 reprocessed was not archived after a change of `DIR`
 - [corrupt-chunk-in-master](bug-corrupt-chunk-in-master.md): An image with a corrupt compressed block failed reads of the master file
 - [corrupt-database-blocks-restart](bug-corrupt-database-blocks-restart.md): A corrupt database with the longest log kept the registry down
 - [corrupt-dump-replaces-intact](bug-corrupt-dump-replaces-intact.md): A dump of a corrupt registry replaced an intact one
-- [corrupt-frame-rewrites-master](bug-corrupt-frame-rewrites-master.md): A corrupt released frame makes the archiver rewrite the run's files every 10 s (open)
+- [corrupt-frame-rewrites-master](bug-corrupt-frame-rewrites-master.md): The archive's master file mapped a corrupt released frame, and was rewritten every 10 s
 - [corrupt-leader-spreads](bug-corrupt-leader-spreads.md): Rejoining registry nodes copied a corrupt leader's database
 - [corrupt-result-index-is-accepted](bug-corrupt-result-index-is-accepted.md): The scrub and `run delete` accepted a corrupt index of results
+- [corrupt-results-file-stays-lost](bug-corrupt-results-file-stays-lost.md): A result stayed lost after a backup replaced its corrupt file without the index
 - [cursor-after-restore](bug-cursor-after-restore.md): A result iterator silently mixed two histories across a restore
 - [dashboard-redirect](bug-dashboard-redirect.md): The dashboard redirected a request without its secret to the secret URL
 - [dead-sender-blocks-archived-reads](bug-dead-sender-blocks-archived-reads.md): A dead sender made reads of archived hits time out without a reason
@@ -142,6 +149,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [deleted-part-loses-start](bug-deleted-part-loses-start.md): The deletion of a series' first part left later images without their start message
 - [deletion-accepts-master-from-before-the-finish](bug-deletion-accepts-master-from-before-the-finish.md): `run delete` accepted a master file from before the finish
 - [deletion-drops-last-copies](bug-deletion-drops-last-copies.md): A deletion removed the only copy of results or metadata, or left a stale master file
+- [deletion-trusts-lost-link](bug-deletion-trusts-lost-link.md): A run was deleted while its directory had another run's only wedge file
 - [detector-link-outage](bug-detector-link-outage.md): An outage of the detector's link lost its queued images
 - [digest-covers-unimported-copies](bug-digest-covers-unimported-copies.md): An edit of a module that nothing imported stopped a run
 - [digest-misses-named-files](bug-digest-misses-named-files.md): The code digest missed files that a command names
@@ -151,7 +159,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [drain-of-absent-disk](bug-drain-of-absent-disk.md): `drain` retired a receiver whose disk was not mounted
 - [drained-runs-delay-outage-warning](bug-drained-runs-delay-outage-warning.md): Drained runs delayed the outage warning of a merge
 - [dry-run-makes-output-an-input](bug-dry-run-makes-output-an-input.md): After a dry run, a slot takes its program's output for an input (open)
-- [earlier-archive-hangs-during-read](bug-earlier-archive-hangs-during-read.md): An earlier archive that hangs during a read holds a slot (open)
+- [earlier-archive-hangs-during-read](bug-earlier-archive-hangs-during-read.md): An earlier archive that hangs during a read held a slot for ever
 - [earlier-archive-without-id](bug-earlier-archive-without-id.md): A restore forgot the frames in an earlier archive of 0.2.0
 - [edited-processor](bug-edited-processor.md): An edited processor mixed two programs' results in one run
 - [empty-disk-erases-repeat](bug-empty-disk-erases-repeat.md): An empty disk made the other copy of a repeat count as stale
@@ -161,6 +169,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [example-marks-no-hits](bug-example-marks-no-hits.md): `--keep hits` discarded nothing with the tutorial's processor
 - [exclude-gaps-of-late-partition](bug-exclude-gaps-of-late-partition.md): `exclude_gaps` excluded a partition that had not opened
 - [exclusion-erases-history](bug-exclusion-erases-history.md): An exclusion erased the history of a wedge
+- [export-json-undecodable-directory](bug-export-json-undecodable-directory.md): `export frames --json` crashed for a directory whose name is not UTF-8
 - [export-refuses-valid-input](bug-export-refuses-valid-input.md): An export needed huge pages, and a valid bitshuffle chunk was refused
 - [failed-partition-excludes-retry](bug-failed-partition-excludes-retry.md): The failed sender of a partition excluded the frames of its retry
 - [failed-partition-truncates-run](bug-failed-partition-truncates-run.md): A finish derived the frame count from a failed partition
@@ -168,6 +177,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [finish-never-takes-effect](bug-finish-never-takes-effect.md): `finish` never took effect after a paused partition had closed, or on full disks
 - [finish-omits-frames](bug-finish-omits-frames.md): `finish` omitted frames without listing a gap
 - [finish-outdates-the-result-index](bug-finish-outdates-the-result-index.md): `run delete` refused an intact export of results
+- [finish-remedy-names-reprocessed-run](bug-finish-remedy-names-reprocessed-run.md): Status advised finishing a reprocessed run
 - [finish-timeout-cuts-off-frames](bug-finish-timeout-cuts-off-frames.md): A timeout let `finish` cut off acknowledged frames
 - [finished-runs-share-one-weight](bug-finished-runs-share-one-weight.md): Finished runs share one weight against open runs (open)
 - [first-archiver-on-wrong-disk](bug-first-archiver-on-wrong-disk.md): The very first archiver can release frames to an empty mount point (open)
@@ -181,6 +191,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [gateway-silent-connect-and-json-text](bug-gateway-silent-connect-and-json-text.md): The gateway hid failed connections, and did not parse an image's JSON text
 - [given-count-omits-paused-sender](bug-given-count-omits-paused-sender.md): A finish with a frame count stopped waiting for a paused sender
 - [green-status-during-faults](bug-green-status-during-faults.md): Status was green during faults, and misleading otherwise
+- [group-archives-share-names](bug-group-archives-share-names.md): The manual did not say that the DIALS archives of groups need separate directories
 - [guard-deletes-intact-log](bug-guard-deletes-intact-log.md): A guard deleted its intact log to join an older or empty quorum
 - [halt-shown-as-closed-port](bug-halt-shown-as-closed-port.md): A halted registry showed only as "Connection refused"
 - [hidden-errors-and-growth](bug-hidden-errors-and-growth.md): Background errors were hidden or fatal, and bookkeeping grew without limit
@@ -203,13 +214,16 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [import-drops-uncertain-count](bug-import-drops-uncertain-count.md): An import was complete although the original may have lost its last frames
 - [import-of-renamed-run](bug-import-of-renamed-run.md): The import of a run that a restore had renamed dropped its attachments and exclusions
 - [import-output-deadlock](bug-import-output-deadlock.md): A worker hung at its start if its processor printed much at import
+- [import-refuses-master-copy](bug-import-refuses-master-copy.md): `run import` refused a directory with a copy of its master file
 - [import-silent-differences](bug-import-silent-differences.md): `run import` gave other frames or another count than the run had, and exited with 0
+- [intact-earlier-archive-called-unreadable](bug-intact-earlier-archive-called-unreadable.md): Status called an intact earlier archive unreadable
 - [intact-old-files-called-damaged](bug-intact-old-files-called-damaged.md): Intact files of 0.2.0 counted as damaged
 - [interrupt-at-start-of-close](bug-interrupt-at-start-of-close.md): One interrupt at the start of `close` skipped the flush
 - [interrupted-close](bug-interrupted-close.md): One Ctrl-C discarded the buffer without naming it, or made `close` hang
 - [interrupted-open-completes-partition](bug-interrupted-open-completes-partition.md): Ctrl-C in `open_sender` completed the partition
 - [interrupted-restore](bug-interrupted-restore.md): An interrupted restore left an empty registry in service
 - [iterator-stops-at-loss](bug-iterator-stops-at-loss.md): An iterator stopped at one bad frame and omitted the intact ones
+- [json-with-byte-order-mark](bug-json-with-byte-order-mark.md): JSON with a byte order mark was not parsed
 - [keep-hits-destroys-frames](bug-keep-hits-destroys-frames.md): `--keep hits` destroyed frames that were not known to be blank
 - [killed-gateway-tail](bug-killed-gateway-tail.md): A killed gateway's last images were not a gap
 - [late-mounts-erase-repeat](bug-late-mounts-erase-repeat.md): Late mounts erased frames that were sent again
@@ -221,6 +235,8 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [lost-data-called-complete](bug-lost-data-called-complete.md): A run with lost frames was complete, as was one without any copy just after a takeover
 - [lost-description](bug-lost-description.md): The loss of a run's description made its released frames unreadable
 - [lost-last-frames](bug-lost-last-frames.md): Lost last frames left no gap
+- [lost-stub-file-not-rewritten](bug-lost-stub-file-not-rewritten.md): A lost wedge file without hits was not written again from an export
+- [lost-stubs-block-release](bug-lost-stubs-block-release.md): Hits that were sent again after the loss of the archive were never released
 - [malformed-arguments](bug-malformed-arguments.md): Malformed arguments were stored, or raised the wrong errors
 - [master-descriptor-limit](bug-master-descriptor-limit.md): Open: one open dataset cannot read more wedge files than the process has descriptors
 - [merge-counts-import-twice](bug-merge-counts-import-twice.md): `merge` counted a run and its import twice
@@ -229,15 +245,20 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [merge-ends-in-outage](bug-merge-ends-in-outage.md): An outage of two receivers ended `merge --follow`, and left the page with a wrong final merge
 - [merge-omits-results-after-drain](bug-merge-omits-results-after-drain.md): `merge --follow` omitted the later results of a drained run
 - [metadata-block-overflow](bug-metadata-block-overflow.md): A long archive path or many retired receivers made every receiver's metadata unreadable
+- [mixed-metadata-text](bug-mixed-metadata-text.md): Equal metadata values had different texts in a master file
+- [mtz-label-with-comment-character](bug-mtz-label-with-comment-character.md): libccp4 could not open an MTZ file with a group such as "5 ps"
+- [mtz-mean-without-sigma](bug-mtz-mean-without-sigma.md): cctbx loaded no array from the MTZ file of `merge`
 - [new-archive-omits-stub-files](bug-new-archive-omits-stub-files.md): A reprocessed run in a new archive lacked the wedge files without hits
 - [no-dump-unreachable-frames](bug-no-dump-unreachable-frames.md): Without a dump, the loss of every registry disk made intact frames unreachable
 - [nothing-integrated](bug-nothing-integrated.md): A run in which every crystal failed was "ok"
+- [old-absent-disk-blocks](bug-old-absent-disk-blocks.md): A disk that had left long before blocked seals, deletions and adoption
 - [old-disk-keeps-deleted-frames](bug-old-disk-keeps-deleted-frames.md): An old disk kept the frames of a deleted run
 - [old-export-blocks-deletion](bug-old-export-blocks-deletion.md): `run delete` refused every run that 0.2.0 had exported
 - [old-master-link-names](bug-old-master-link-names.md): A master file of 0.2.0 with a damaged link name passed verification
 - [old-master-with-optional-fields](bug-old-master-with-optional-fields.md): An intact master file of 0.1.0 counted as damaged
 - [old-repeat-blocks-archived-reads](bug-old-repeat-blocks-archived-reads.md): A restored repeat blocked later reads of archived hits
 - [old-results-recent-after-drain](bug-old-results-recent-after-drain.md): The hit rate of the last 10 s covered a whole run
+- [omit-damaged-prints-traceback](bug-omit-damaged-prints-traceback.md): A successful `registry restore --omit-damaged` printed a traceback
 - [on-gap-excludes-deliverable-frames](bug-on-gap-excludes-deliverable-frames.md): `on_gap="exclude"` excluded frames that another sender delivered, and kept gaps that nobody would fill
 - [other-cluster-file-aborts-clients](bug-other-cluster-file-aborts-clients.md): Another cluster's file ended running clients
 - [outdated-discards](bug-outdated-discards.md): Outdated discards survived a restore and the upgrade
@@ -257,9 +278,12 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [recovered-run-attachments](bug-recovered-run-attachments.md): A recovered run got another run's geometry
 - [recovered-run-lacks-geometry](bug-recovered-run-lacks-geometry.md): A recovered run exports without its mask and geometry (open)
 - [recovery-port-taken](bug-recovery-port-taken.md): A recovery lost its port, and blamed the database
+- [recovery-reuses-epoch](bug-recovery-reuses-epoch.md): A second recovery or restore reuses an epoch
 - [refused-deletion-reports-false-loss](bug-refused-deletion-reports-false-loss.md): A refused deletion made intact frames count as lost
 - [refused-frames-of-returned-sender](bug-refused-frames-of-returned-sender.md): A run stayed complete after it had refused the frames of a returning sender
 - [refused-transaction-retried](bug-refused-transaction-retried.md): A transaction that etcd refuses permanently was retried as an outage
+- [release-drops-crashed-senders-repeat](bug-release-drops-crashed-senders-repeat.md): A release destroyed the repeats of a crashed sender
+- [release-drops-unreported-repeat](bug-release-drops-unreported-repeat.md): A release destroyed acknowledged repeats of discarded frames
 - [release-stops-ingest](bug-release-stops-ingest.md): Receivers filled although `archive --release` ran
 - [removed-scratch-directory](bug-removed-scratch-directory.md): A worker failed every wedge after its scratch directory was removed
 - [reopened-standard-output](bug-reopened-standard-output.md): A program that reopens its standard output has a truncated result accepted
@@ -274,6 +298,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [repeated-series-ids](bug-repeated-series-ids.md): Images were stored in the next series' run
 - [repeats-of-released-frames-dropped](bug-repeats-of-released-frames-dropped.md): Acknowledged repeats of released or discarded frames were dropped
 - [replaced-host-and-concurrent-recovery](bug-replaced-host-and-concurrent-recovery.md): Registry hosts evicted each other, and two recoveries deadlocked
+- [replaced-moved-archive-lists-no-loss](bug-replaced-moved-archive-lists-no-loss.md): Replacing an archive that had once been moved listed no frame as lost
 - [replaced-registry-hosts-disconnect-receivers](bug-replaced-registry-hosts-disconnect-receivers.md): Receivers and clients kept the addresses of replaced registry hosts
 - [replaced-sender-returns](bug-replaced-sender-returns.md): A run stayed complete after refusing the frames of a replaced sender
 - [reported-gaps-block-repair](bug-reported-gaps-block-repair.md): Reported gaps stopped repair on nearly empty disks
@@ -282,22 +307,31 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [reprocessed-archive-needs-original](bug-reprocessed-archive-needs-original.md): A reprocessed run's archive needed the directory of its deleted original
 - [reprocessed-archive-wrong-images](bug-reprocessed-archive-wrong-images.md): A reprocessed run's files had other pixels or the old geometry
 - [reprocessed-placeholder](bug-reprocessed-placeholder.md): A run that reprocessed a `recovered-*` run was never archived
+- [reprocessed-run-of-0-1-not-archived](bug-reprocessed-run-of-0-1-not-archived.md): A run that 0.1.0 reprocessed was never archived
 - [restart-excludes-later-triggers](bug-restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
 - [restart-with-a-host-down](bug-restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bug-restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
 - [restore-denied-released-frames](bug-restore-denied-released-frames.md): After a restore, acknowledged frames read as not saved
+- [restore-discards-repeats-in-earlier-archive](bug-restore-discards-repeats-in-earlier-archive.md): A restore discarded repeats that only an earlier archive held
 - [restore-fails-open-sender](bug-restore-fails-open-sender.md): A restore that forgot a run failed its open sender
+- [restore-forgets-added-receivers](bug-restore-forgets-added-receivers.md): A restore forgot the receivers that were added after the dump
 - [restore-forgets-earlier-archive](bug-restore-forgets-earlier-archive.md): A restore forgot the frames of an earlier archive
+- [restore-forgets-final-gap](bug-restore-forgets-final-gap.md): After a restore, the finish of an archived run dropped the gap at its end
 - [restore-forgets-released-frames](bug-restore-forgets-released-frames.md): A restore made released frames unreadable
 - [restore-forgets-uncertain-count](bug-restore-forgets-uncertain-count.md): A run that returned from the archive lost its uncertain frame count
 - [restore-omits-accept-disks](bug-restore-omits-accept-disks.md): The restore procedure omitted `receiver accept-disks`
 - [restore-reactivates-receivers](bug-restore-reactivates-receivers.md): A restore returned retired receivers to service
 - [restore-rejects-replaced-archive](bug-restore-rejects-replaced-archive.md): A restore rejected an archive whose file system was replaced after the dump
 - [restore-revived-closed-sender](bug-restore-revived-closed-sender.md): A restore revived a closed sender, which blocked the finish
+- [restore-skips-damaged-description](bug-restore-skips-damaged-description.md): A restore skipped a run with a damaged `RUN_run.json`, or adopted wrong settings
+- [restore-truncates-archived-results](bug-restore-truncates-archived-results.md): After a restore, the results file of a deleted run lost most of its results
 - [restored-run-reads-successor](bug-restored-run-reads-successor.md): A restored run read the frames of a later run of its name
 - [restored-run-refuses-results](bug-restored-run-refuses-results.md): A deleted run that a restore brought back never completed
+- [result-index-lists-unverified](bug-result-index-lists-unverified.md): A corrupt list of gaps in the index of results passed the scrub and the deletion
 - [results-name-other-images](bug-results-name-other-images.md): The results of a reprocessed run named another run's images
 - [retired-name-reused](bug-retired-name-reused.md): A new receiver got a retired name, and stored nothing
+- [returned-results-file-stays-lost](bug-returned-results-file-stays-lost.md): Released results stayed lost after their one lost file was put back
+- [returned-stub-file-erases-frames](bug-returned-stub-file-erases-frames.md): Putting back a wedge file without hits erased frames that were released meanwhile
 - [rewritten-file-refuses-commits](bug-rewritten-file-refuses-commits.md): A file that the program rewrote on some wedges had the other commits refused
 - [rewritten-parameter-file](bug-rewritten-parameter-file.md): A command that wrote a parameter file failed for ever
 - [same-code-has-two-fingerprints](bug-same-code-has-two-fingerprints.md): Workers with the same code had different fingerprints
@@ -315,17 +349,19 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [slow-etcd-renews-leases](bug-slow-etcd-renews-leases.md): A slow etcd renewed a paused worker's lease for ever
 - [slow-name-server](bug-slow-name-server.md): A slow name server stopped every connection, and crashed programs at exit
 - [slow-readers-hold-read-pool](bug-slow-readers-hold-read-pool.md): Four slow readers held a receiver's read pool
+- [slow-verify-clears-newer-loss](bug-slow-verify-clears-newer-loss.md): A slow `verify` cleared a newer loss report
 - [small-frames-block-repair](bug-small-frames-block-repair.md): An open run of small frames stopped repair on nearly empty disks
 - [stack-dump-crashes-slow-test](bug-stack-dump-crashes-slow-test.md): The stack dump of a slow test crashed its process
 - [stage-indexing-rate](bug-stage-indexing-rate.md): Blanks counted as hits when a parent passed whole wedges to its stage
 - [staged-copy-gets-no-dry-run](bug-staged-copy-gets-no-dry-run.md): A new host gets no wedge if its local copy has the name of the original (open)
 - [staged-file-locks-out-new-host](bug-staged-file-locks-out-new-host.md): A file that the program created once locked out workers on other hosts
 - [stale-bytecode-under-new-digest](bug-stale-bytecode-under-new-digest.md): A worker ran old bytecode under the digest of the edited source
-- [stale-copies-block-archived-reads](bug-stale-copies-block-archived-reads.md): Stale copies block reads of archived hits (open)
+- [stale-copies-block-archived-reads](bug-stale-copies-block-archived-reads.md): Stale copies block reads of archived hits
 - [startup-drops-valid-copy](bug-startup-drops-valid-copy.md): A starting receiver erased the valid copy of a record
 - [starved-reads](bug-starved-reads.md): Reads starved beside ingest
 - [status-deposes-coordinators](bug-status-deposes-coordinators.md): Status and exclusions deposed each coordinator in turn
 - [status-ok-with-corrupt-member](bug-status-ok-with-corrupt-member.md): Status was ok while an etcd member's database was corrupt
+- [stored-finish-keeps-partition](bug-stored-finish-keeps-partition.md): A stored `finish(frame_count)` did not give up an unstarted partition
 - [stubs-wait-for-dead-receiver](bug-stubs-wait-for-dead-receiver.md): After a restore, one dead receiver blocked a run with discards for ever
 - [successful-exit-blocks-finish](bug-successful-exit-blocks-finish.md): `sys.exit(0)` in a partition's `with` block blocked the finish
 - [summary-omits-accept-disks](bug-summary-omits-accept-disks.md): A stalled run advised adding a receiver while receivers awaited `accept-disks`
@@ -335,7 +371,10 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [tail-in-next-series](bug-tail-in-next-series.md): A restarted gateway stored the last images of a series in the next series
 - [takeover-keeps-dead-lease](bug-takeover-keeps-dead-lease.md): A takeover kept the lease of a dead worker
 - [takeover-loses-exclusion](bug-takeover-loses-exclusion.md): A takeover lost the exclusion that a sender's close had asked for
+- [timed-queue-waits](bug-timed-queue-waits.md): A signal handler disabled the timeouts of the worker's supervisor and of `shed_frames`
 - [timeout-despite-progress](bug-timeout-despite-progress.md): Frames timed out on a slow link while acknowledgments kept arriving
+- [tmpdir-too-long-for-sockets](bug-tmpdir-too-long-for-sockets.md): A program's `TMPDIR` was too long for Unix sockets
+- [transform-ignores-markers-of-other-channels](bug-transform-ignores-markers-of-other-channels.md): A transform turned the invalid pixels of a second channel into photons
 - [transform-refuses-large-user-data](bug-transform-refuses-large-user-data.md): `--transform` failed on every attempt for an image with large `user_data`
 - [two-markers-at-first-start](bug-two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
 - [unadopted-frames-called-unsaved](bug-unadopted-frames-called-unsaved.md): After a restore, frames that awaited adoption were called unsaved and could be excluded
@@ -344,7 +383,9 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [unchecked-registry-records](bug-unchecked-registry-records.md): One flipped bit in one etcd database gave a wedge a second result
 - [unclosed-client-crashes-at-exit](bug-unclosed-client-crashes-at-exit.md): A program that does not close its client can crash at exit (open)
 - [unobserved-signals](bug-unobserved-signals.md): A signal that the worker did not see truncated an accepted result
+- [unreadable-segment-counts-as-listed](bug-unreadable-segment-counts-as-listed.md): Segments that are unreadable at startup are invisible to seals and drains
 - [unreported-repeat-counts-as-discarded](bug-unreported-repeat-counts-as-discarded.md): An acknowledged repeat of a discarded frame still counted as discarded
+- [unreported-repeat-in-the-original-session](bug-unreported-repeat-in-the-original-session.md): An unreported repeat in the session of its original is discarded
 - [unseekable-standard-output](bug-unseekable-standard-output.md): A program could no longer write HDF5 to its standard output
 - [unsent-frames-after-early-finish](bug-unsent-frames-after-early-finish.md): A finish before the sender's close excluded no unsent frames
 - [unsent-frames-of-late-sender](bug-unsent-frames-of-late-sender.md): The close of a sender that opened after the finish excludes nothing
@@ -352,11 +393,12 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [upgrade-into-another-archive](bug-upgrade-into-another-archive.md): An upgrade into another archive kept symbolic links
 - [upgrade-keeps-symbolic-links](bug-upgrade-keeps-symbolic-links.md): The upgrade kept the symbolic links of a run with its deleted original's name
 - [used-shared-memory-removed](bug-used-shared-memory-removed.md): A worker removed a shared memory file that another process had open
+- [user-directory-called-forgotten-run](bug-user-directory-called-forgotten-run.md): After a restore, status called a user's directory of links a forgotten run
 - [verify-does-not-report-lost-results](bug-verify-does-not-report-lost-results.md): Status stayed complete after `verify` missed released results
 - [verify-leaves-the-loss-warning](bug-verify-leaves-the-loss-warning.md): `verify` reported lost results, but never cleared the report
 - [verify-reads-an-export-for-the-archive](bug-verify-reads-an-export-for-the-archive.md): An export hid a corrupt archive file from `verify`
 - [wedges-wait-for-operator](bug-wedges-wait-for-operator.md): Three kinds of wedge with saved frames wait for an operator
-- [whole-run-retry-truncates-run](bug-whole-run-retry-truncates-run.md): A failed retry without a partition applies a stored finish (open)
+- [whole-run-retry-truncates-run](bug-whole-run-retry-truncates-run.md): A failed retry without a partition applied a stored finish
 - [withheld-wedges-blamed-on-fingerprint](bug-withheld-wedges-blamed-on-fingerprint.md): Status blamed the workers' fingerprint for wedges that awaited the archive
 - [worker-replaces-results](bug-worker-replaces-results.md): The worker credential could destroy accepted results
 - [wrong-archive-loss-status](bug-wrong-archive-loss-status.md): Status missed a lost archive file, and reported intact ones as lost
