@@ -185,6 +185,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [followers-skip-unreachable-records](bug-followers-skip-unreachable-records.md): A following export listed intact records as lost
 - [foreign-directory-finalized](bug-foreign-directory-finalized.md): A receiver finalizes the segments of another cluster's directory (open)
 - [foreign-dump](bug-foreign-dump.md): A restore accepted another cluster's dump
+- [forgotten-run-reported-as-deleted](bug-forgotten-run-reported-as-deleted.md): Just after a restore, an open sender was told that its run was deleted
 - [forked-child-blocks-finish](bug-forked-child-blocks-finish.md): The forked child of a killed sender blocked the finish
 - [gap-reasons-replaced](bug-gap-reasons-replaced.md): Status replaced the reasons of `report_gaps` with a false one
 - [gateway-drops-too-many](bug-gateway-drops-too-many.md): A full gateway dropped more images than necessary
@@ -383,7 +384,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [unchecked-registry-records](bug-unchecked-registry-records.md): One flipped bit in one etcd database gave a wedge a second result
 - [unclosed-client-crashes-at-exit](bug-unclosed-client-crashes-at-exit.md): A program that does not close its client can crash at exit (open)
 - [unobserved-signals](bug-unobserved-signals.md): A signal that the worker did not see truncated an accepted result
-- [unreadable-segment-counts-as-listed](bug-unreadable-segment-counts-as-listed.md): Segments that are unreadable at startup are invisible to seals and drains
+- [unreadable-segment-counts-as-listed](bug-unreadable-segment-counts-as-listed.md): Segments that were unreadable at startup were invisible to seals and drains
 - [unreported-repeat-counts-as-discarded](bug-unreported-repeat-counts-as-discarded.md): An acknowledged repeat of a discarded frame still counted as discarded
 - [unreported-repeat-in-the-original-session](bug-unreported-repeat-in-the-original-session.md): An unreported repeat in the session of its original is discarded
 - [unseekable-standard-output](bug-unseekable-standard-output.md): A program could no longer write HDF5 to its standard output
