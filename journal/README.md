@@ -185,6 +185,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [followers-skip-unreachable-records](bug-followers-skip-unreachable-records.md): A following export listed intact records as lost
 - [foreign-directory-finalized](bug-foreign-directory-finalized.md): A receiver finalizes the segments of another cluster's directory (open)
 - [foreign-dump](bug-foreign-dump.md): A restore accepted another cluster's dump
+- [forgotten-repeats-count-as-discarded](bug-forgotten-repeats-count-as-discarded.md): Forgotten repeats count as discarded while their archive is unmounted (open)
 - [forgotten-run-reported-as-deleted](bug-forgotten-run-reported-as-deleted.md): Just after a restore, an open sender was told that its run was deleted
 - [forked-child-blocks-finish](bug-forked-child-blocks-finish.md): The forked child of a killed sender blocked the finish
 - [gap-reasons-replaced](bug-gap-reasons-replaced.md): Status replaced the reasons of `report_gaps` with a false one
@@ -292,6 +293,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [repair-shortfall-without-second-domain](bug-repair-shortfall-without-second-domain.md): Status said that repair lacked space on nearly empty disks
 - [repair-takes-last-frames-space](bug-repair-takes-last-frames-space.md): Repair on full disks left an open sender too little for its last frames
 - [repair-takes-space-of-senders](bug-repair-takes-space-of-senders.md): Repair took the space that a sender's expected frames needed
+- [repair-takes-space-of-unordered-sender](bug-repair-takes-space-of-unordered-sender.md): Repair takes the space of a sender that interleaves distant blocks (open)
 - [repeated-deletion-of-a-partly-archived-run](bug-repeated-deletion-of-a-partly-archived-run.md): Repeating the deletion of a partly archived run removed the frames that the archive lacked
 - [repeated-deletion-removes-shared-frames](bug-repeated-deletion-removes-shared-frames.md): Repeating a deletion after a restore removed the frames of a forgotten run
 - [repeated-deletion-trusts-the-dump](bug-repeated-deletion-trusts-the-dump.md): A repeated deletion trusted the dump's record of a removed archive directory
@@ -331,6 +333,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [result-index-lists-unverified](bug-result-index-lists-unverified.md): A corrupt list of gaps in the index of results passed the scrub and the deletion
 - [results-name-other-images](bug-results-name-other-images.md): The results of a reprocessed run named another run's images
 - [retired-name-reused](bug-retired-name-reused.md): A new receiver got a retired name, and stored nothing
+- [returned-file-erases-resent-wedge](bug-returned-file-erases-resent-wedge.md): Putting back a lost wedge file erases a wedge that was sent again (open)
 - [returned-results-file-stays-lost](bug-returned-results-file-stays-lost.md): Released results stayed lost after their one lost file was put back
 - [returned-stub-file-erases-frames](bug-returned-stub-file-erases-frames.md): Putting back a wedge file without hits erased frames that were released meanwhile
 - [rewritten-file-refuses-commits](bug-rewritten-file-refuses-commits.md): A file that the program rewrote on some wedges had the other commits refused

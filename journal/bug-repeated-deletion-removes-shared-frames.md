@@ -13,6 +13,8 @@ A `recovered-*` run is exempt, because it stands for the forgotten ones.
 If the present archive lacks any of the frames, the forced deletion leaves them to a `recovered-*` run, unless the receivers rule out an earlier
 deletion: the run has a result or attachment from before the recovery, and none is lost. A lost frame counts as held until its loss is final.
 A first version required a lost object and a listed frame, so it missed a run without objects, and one whose receivers were down.
+The second took results from between a restore and a later recovery as evidence, as another tester (a model) showed. One object must now be
+from within `EPOCH_MARGIN` epochs of the run's creation: `test_results_from_between_two_recoveries_rule_out_no_deletion`.
 
 **Open.** A receiver that missed the first deletion can still have all the run's objects. `--force` then removes the frames. Evidence of
 that deletion would need tombstones on the receivers' disks, which is a format change.

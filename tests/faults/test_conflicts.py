@@ -13,8 +13,7 @@ from tests.support import run_cli, wait_until
 from wedgeline.cluster import backup
 from wedgeline.formats.wedge_file import iter_intact_frames
 from wedgeline.protocol import data
-from wedgeline.protocol.records import ID_COUNTER_BITS, Series, compute_checksum, pack_rows
-from wedgeline.registry.recovery import EPOCH_MARGIN
+from wedgeline.protocol.records import EPOCH_MARGIN, ID_COUNTER_BITS, Series, compute_checksum, pack_rows
 from wedgeline.rpc.connection_pool import receive_reply
 from wedgeline.transport.connection import Connection
 

@@ -20,10 +20,10 @@ from wedgeline.cluster.etcd_member import EtcdMember, get_etcd_directory, get_pe
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.cluster.recovery import collect_seen_epoch
 from wedgeline.errors import PreconditionError
+from wedgeline.protocol.records import EPOCH_MARGIN
 from wedgeline.registry import dump, schema
 from wedgeline.registry.election import RESTORE_HALT_REASON
 from wedgeline.registry.etcd import EtcdStore
-from wedgeline.registry.recovery import EPOCH_MARGIN
 from wedgeline.registry.verification import find_corruption
 
 

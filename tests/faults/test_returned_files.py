@@ -16,6 +16,7 @@ from tests.faults.test_whole_directories import release_run
 from tests.support import run_cli, wait_until
 from wedgeline.archive import earlier_archives
 from wedgeline.client.verification import verify_run
+from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
@@ -39,8 +40,9 @@ def test_earlier_archive_with_more_frames_than_the_sample_is_readable(client, st
     assert earlier_archives._verify_sample(run, location, BitMap([1]))
 
 
-@pytest.mark.timeout(600)
-def test_restore_keeps_repeats_that_only_an_earlier_archive_holds(cluster, client, archive, start_archiver, tmp_path):
+@pytest.fixture
+def forgotten_repeat(cluster, client, archive, start_archiver, tmp_path):
+    """Return a restored run, and the payload of its frame `WEDGE_SIZE`, which only an unmounted archive holds."""
     options, second = ("--release", "--keep", "hits"), tmp_path / "second"
     archiver = start_archiver(*options)
     release_run(client, run := commit_wedges(client, create_image_run(client, "run"), hit_frames=[1]))
@@ -55,9 +57,22 @@ def test_restore_keeps_repeats_that_only_an_earlier_archive_holds(cluster, clien
     start_archiver(*options)
     wait_until((archive / "run/run_earlier.json").exists)
     wait_until_archived(run)
-    unmounted = second.rename(tmp_path / "unmounted")
+    second.rename(tmp_path / "unmounted")
     run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
     wait_until(lambda: f"only in {second}/run" in (client.get_status().archive.error or ""), 180)
-    unmounted.rename(second)
+    return run, payload
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the registry lists the repeat as discarded")
+@pytest.mark.timeout(600)
+def test_read_of_a_forgotten_repeat_raises_while_its_archive_is_unmounted(forgotten_repeat):
+    with pytest.raises(UnavailableError):
+        list(forgotten_repeat[0].iter_frames(range(WEDGE_SIZE, WEDGE_SIZE + 1)))
+
+
+@pytest.mark.timeout(600)
+def test_restore_keeps_repeats_that_only_an_earlier_archive_holds(forgotten_repeat, tmp_path):
+    run, payload = forgotten_repeat
+    (tmp_path / "unmounted").rename(tmp_path / "second")
     wait_until(lambda: list(run.iter_frames(range(WEDGE_SIZE, WEDGE_SIZE + 1))), 180)
     assert run.read_frame(WEDGE_SIZE) == payload

@@ -5,11 +5,10 @@ import msgspec
 from tests.simulation.scheduler import Process
 from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.protocol.placement import ReceiverState
-from wedgeline.protocol.records import ID_COUNTER_BITS, Series, decode_bitmap
+from wedgeline.protocol.records import EPOCH_MARGIN, ID_COUNTER_BITS, Series, decode_bitmap
 from wedgeline.registry import schema
 from wedgeline.registry.election import create_first_head, decode_head
 from wedgeline.registry.model.copies import DISCARDED_BITMAP_ID, RELEASED_BITMAP_ID
-from wedgeline.registry.recovery import EPOCH_MARGIN
 from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage
 
 STORE_NAME = "store"

@@ -23,8 +23,9 @@ from wedgeline.cluster.guard_messages import RebuildQuorum
 from wedgeline.cluster.rejoin import set_log_aside
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import PreconditionError, UnavailableError
+from wedgeline.protocol.records import EPOCH_MARGIN
 from wedgeline.registry.etcd import EtcdStore
-from wedgeline.registry.recovery import EPOCH_MARGIN, raise_epoch, retry_until_available
+from wedgeline.registry.recovery import raise_epoch, retry_until_available
 from wedgeline.registry.store import Transaction
 from wedgeline.registry.verification import find_corruption
 from wedgeline.storage.files import sync_directory

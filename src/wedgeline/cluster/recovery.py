@@ -9,7 +9,7 @@ from wedgeline.cluster.etcd_member import EtcdMember, find_quorum, get_peer_url
 from wedgeline.cluster.quorum_rebuild import raise_epoch_past
 from wedgeline.config import ClusterConfig, NodeConfig, ReceiverConfig
 from wedgeline.errors import PreconditionError, UnavailableError
-from wedgeline.registry.recovery import EPOCH_MARGIN
+from wedgeline.protocol.records import EPOCH_MARGIN
 
 ELECTION_TIMEOUT = 3.0  # Seconds that a registry between two leaders gets to show that it has a quorum.
 

@@ -27,6 +27,7 @@ from pyroaring import AbstractBitMap, BitMap
 from wedgeline.errors import ProtocolError
 
 ID_COUNTER_BITS = 32
+EPOCH_MARGIN = 1000  # A recovery skips these epochs: far more takeovers than every surviving node can have missed.
 
 Identifier = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 Count = Identifier

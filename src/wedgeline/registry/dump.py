@@ -16,13 +16,14 @@ import xxhash
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError
 from wedgeline.protocol.messages import Position
+from wedgeline.protocol.records import EPOCH_MARGIN
 from wedgeline.registry import migration, schema
 from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, BATCH_SIZE_LIMIT
 from wedgeline.registry.damaged_records import DamagedRecords, LoadError
 from wedgeline.registry.digest import compute_digest
 from wedgeline.registry.election import RESTORE_HALT_REASON, create_first_head, decode_head
 from wedgeline.registry.etcd import EtcdStore
-from wedgeline.registry.recovery import EPOCH_MARGIN, retry_until_available
+from wedgeline.registry.recovery import retry_until_available
 from wedgeline.registry.store import Transaction
 from wedgeline.registry.verification import DIGEST_MISMATCH, describe_corrupt_value
 

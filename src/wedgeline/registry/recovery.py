@@ -16,7 +16,6 @@ from wedgeline.registry.store import Transaction
 
 RECOVERY_TIMEOUT = 30.0
 HALT_POLL_INTERVAL = 1.0
-EPOCH_MARGIN = 1000  # Far more takeovers than can have happened without any surviving node seeing them.
 
 _Result = TypeVar("_Result")
 

@@ -261,8 +261,21 @@ def test_repair_leaves_no_space_for_gaps_that_no_sender_will_fill(harness, admin
 
 @pytest.mark.parametrize(
     ("numbers", "partition_count", "single_copy_count"),
-    [(range(0, 400, 20), 1, 0), ([*range(5), *range(2000, 2005)], 1, 100), (range(0, 400, 20), 20, 100)],
-    ids=["regular skips", "one outage", "unstarted partitions"],
+    [
+        (range(0, 400, 20), 1, 0),
+        ([*range(5), *range(2000, 2005)], 1, 100),
+        (range(0, 400, 20), 20, 100),
+        pytest.param(
+            [start + offset for start in range(0, 10_000, 2500) for offset in range(5)],
+            1,
+            100,
+            marks=[
+                pytest.mark.xfail(strict=True, raises=AssertionError, reason="unsent frames count as skipped"),
+                pytest.mark.timeout(300),
+            ],
+        ),
+    ],
+    ids=["regular skips", "one outage", "unstarted partitions", "interleaved blocks"],
 )
 def test_repair_extrapolates_only_regular_skips(harness, admin, run, numbers, partition_count, single_copy_count):
     admin.save_frames(run, range(100))

@@ -9,12 +9,17 @@ from tests.unit.registry.test_retention import release_frames
 from wedgeline.protocol import control
 
 
-def test_nothing_is_released_into_a_file_that_lacks_released_stubs(harness, admin):
+def create_run_with_a_gap(admin):
     run = admin.create_run(on_gap="exclude")
     admin.save_frames(run, range(15))
     admin.finish_run(run, frame_count=20, stopped_early=True)
     commit_hits(admin, [1])
     commit_hits(admin, [])
+    return run
+
+
+def test_nothing_is_released_into_a_file_that_lacks_released_stubs(harness, admin):
+    run = create_run_with_a_gap(admin)
     archiver = release_frames(harness, keeps_only_hits=True)
     assert list_held_frames(harness) == []
     stub_rows = archiver.files.stub_rows[run.frame_set_id]
@@ -59,3 +64,19 @@ def test_lost_stubs_block_only_releases_that_a_returned_file_would_erase(
         harness.advance_time(10)
         release_frames(harness, keeps_only_hits=True, files=files)
     assert list_held_frames(harness) == ([] if is_released else numbers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeats end the wait for the lost file")
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("repeats", [range(10, 15), range(15, 20)], ids=["discarded frames", "new frames"])
+def test_repeats_permit_no_release_of_new_frames_into_a_lost_file(harness, admin, repeats):
+    run = create_run_with_a_gap(admin)
+    stub_rows = release_frames(harness, keeps_only_hits=True).files.stub_rows[run.frame_set_id]
+    for number in range(10, 15):
+        del stub_rows[number]
+    admin.save_frames(run, range(15, 20))
+    admin.save_frames(run, repeats)
+    for _ in range(3):
+        harness.advance_time(10)
+        release_frames(harness, keeps_only_hits=True)
+    assert set(range(15, 20)) <= set(list_held_frames(harness))

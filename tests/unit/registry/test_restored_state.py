@@ -210,6 +210,15 @@ def test_repeated_deletion_keeps_the_frames_if_a_receiver_missed_the_first(harne
     assert list_held_frames(harness) == list(range(10))
 
 
+def test_results_from_between_two_recoveries_rule_out_no_deletion(harness, admin):
+    run = restore_deleted_run(harness, admin, is_reprocessed=True, has_result=False, delay=5)
+    admin.complete_wedges()
+    restore_registry(harness, dict(harness.store.values), epoch=2000)
+    admin.wait_for_reply(control.DeleteRun(run.run_id, force=True))
+    harness.advance_time(REPAIR_DELAY)
+    assert list_held_frames(harness) == list(range(10))
+
+
 def test_first_deletion_of_a_restored_run_with_results_leaves_no_run(harness, admin, run):
     admin.save_frames(run, range(10))
     admin.complete_wedges()

@@ -17,7 +17,7 @@ from pyroaring import BitMap
 from wedgeline.errors import PreconditionError, UnavailableError
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol import control
-from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap, format_numbers
+from wedgeline.protocol.records import EPOCH_MARGIN, ID_COUNTER_BITS, decode_bitmap, format_numbers
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets.forgotten import add_placeholder, has_guessed_id, is_placeholder
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -173,8 +173,8 @@ class Deleter:
         """Whether a recovery may have undone a deletion of `run` that left its frames to another, forgotten run.
 
         Such a deletion removes the objects of `run`. It is ruled out only if the receivers still hold all those from
-        before the recovery, and there is at least one. Frames in the present archive need no run, and a lost frame
-        needs one while a receiver can return with it.
+        before the recovery, and one predates every recovery. Frames in the present archive need no run, and a lost
+        frame needs one while a receiver can return with it.
         """
         state, frame_set, locations = self._state, run.frame_set, self._state.locations
         if len(frame_set.run_ids) > 1 or run.run_id >> ID_COUNTER_BITS >= state.head.recovery_epoch:
@@ -191,7 +191,9 @@ class Deleter:
         series_list = [each for each in locations.list_series(run.run_id) if each.origin < state.head.recovery_epoch]
         for series in series_list:
             locations.assess_series(series)
-        return not series_list or any(series in locations.lost for series in series_list)
+        earliest_recovery_epoch = (run.run_id >> ID_COUNTER_BITS) + EPOCH_MARGIN
+        has_early_object = any(series.origin < earliest_recovery_epoch for series in series_list)
+        return not has_early_object or any(series in locations.lost for series in series_list)
 
     def delete_run(self, _: PendingCall, request: control.DeleteRun) -> control.Reply | Topic:
         state = self._state
