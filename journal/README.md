@@ -322,9 +322,11 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [restore-forgets-final-gap](bug-restore-forgets-final-gap.md): After a restore, the finish of an archived run dropped the gap at its end
 - [restore-forgets-released-frames](bug-restore-forgets-released-frames.md): A restore made released frames unreadable
 - [restore-forgets-uncertain-count](bug-restore-forgets-uncertain-count.md): A run that returned from the archive lost its uncertain frame count
+- [restore-ignores-later-disks](bug-restore-ignores-later-disks.md): A restore ignores disks that were mounted after the dump (partly open)
 - [restore-omits-accept-disks](bug-restore-omits-accept-disks.md): The restore procedure omitted `receiver accept-disks`
 - [restore-reactivates-receivers](bug-restore-reactivates-receivers.md): A restore returned retired receivers to service
 - [restore-rejects-replaced-archive](bug-restore-rejects-replaced-archive.md): A restore rejected an archive whose file system was replaced after the dump
+- [restore-reuses-membership-version](bug-restore-reuses-membership-version.md): An idle client kept an outdated list of receivers after a restore
 - [restore-revived-closed-sender](bug-restore-revived-closed-sender.md): A restore revived a closed sender, which blocked the finish
 - [restore-skips-damaged-description](bug-restore-skips-damaged-description.md): A restore skipped a run with a damaged `RUN_run.json`, or adopted wrong settings
 - [restore-truncates-archived-results](bug-restore-truncates-archived-results.md): After a restore, the results file of a deleted run lost most of its results

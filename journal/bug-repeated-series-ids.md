@@ -15,3 +15,5 @@ connection, an image of the next series looks the same as a reordered one.
 
 **Tests.** `tests/unit/gateway/test_series_assignment.py::test_endpoints_with_any_delays_give_whole_series` and
 `test_round_robin_with_repeated_ids_and_any_delays_gives_whole_series`.
+
+**Open case.** `test_round_robin_with_repeated_ids_and_no_dates_gives_whole_series`, expected to fail.

@@ -23,3 +23,6 @@ but would block the finish after every recovery with one receiver down. Restarti
 
 **Tests.** `test_restore_awaits_receivers_that_were_added_after_the_dump`, `test_evidence_includes_receivers_that_the_cluster_file_omits`,
 and, expected to fail, `test_restore_awaits_added_receivers_that_no_running_receiver_knows`.
+
+**Members that never started.** A second tester (a model) showed that a finish now also waits for two receivers that were renamed before their first
+start. The wait stays, because the registry may have forgotten their first sync. The error names `drain --dead`.

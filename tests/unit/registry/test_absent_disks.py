@@ -328,3 +328,34 @@ def test_forgotten_run_is_not_reported_as_deleted_before_its_frames_are_assessed
     harness.advance_time(1)
     with pytest.raises(PreconditionError, match="names no run yet"):
         admin.wait_for_reply(control.FinishRun(run.run_id, None, frame_set_id=run.frame_set_id))
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize(
+    "is_known",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dump lacks the disks")
+        ),
+    ],
+    ids=["returned", "added"],
+)
+def test_restore_awaits_disks_that_were_mounted_after_the_dump(harness, admin, run, is_known):
+    for index in (0, 1) if is_known else ():
+        add_and_remove_disk(harness, index)
+    harness.advance_time(70)
+    dump = dict(harness.store.values)
+    for index in (0, 1):
+        add_and_remove_disk(harness, index)
+    restore_registry(harness, dump)
+    assert request_finish(harness, run).reply is None
+    assert "accept-disks" in format_findings(harness.create_client(), run)
+
+
+def test_restore_reuses_no_membership_version(harness, admin):
+    dump = dict(harness.store.values)
+    add_and_remove_disk(harness)
+    version = admin.call(control.GetMembership()).membership.version
+    restore_registry(harness, dump)
+    assert harness.create_client().wait_for_reply(control.GetMembership()).membership.version > version

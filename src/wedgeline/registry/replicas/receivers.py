@@ -10,7 +10,7 @@ from wedgeline.errors import InvalidRequestError, PreconditionError, Unavailable
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import RecordSet, Series
+from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.frame_sets.conflicts import compare_frames, list_frames_to_compare
@@ -62,6 +62,21 @@ class Receivers:
     def finish_restore(self) -> None:
         """A recovered registry may have forgotten the first sync of any configured receiver, and so awaits each."""
         self._add_receivers(self._state.settings.receivers)
+        if self._state.membership.version < (first_version := self._state.head.recovery_epoch << ID_COUNTER_BITS):
+            self._reset_membership(first_version)
+
+    def _reset_membership(self, first_version: int) -> None:
+        """Each load after a recovery repeats this, until the membership is next saved.
+
+        A client can have cached a forgotten version, so none is reused. An abandoned disk can have returned and taken
+        frames since. With two failure domains, those can be both copies.
+        """
+        state = self._state
+        receivers = [receiver for receiver in self._locations.receivers.values() if receiver.abandoned_disk_ids]
+        if len({receiver.info.failure_domain for receiver in receivers}) > 1:
+            for receiver in receivers:
+                receiver.abandoned_disk_ids = set()
+        state.membership = Membership(first_version, state.membership.receivers)
 
     def _add_receivers(self, infos: Iterable[ReceiverInfo]) -> None:
         """Add `infos` to a new or a recovered registry.
