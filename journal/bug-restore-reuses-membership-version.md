@@ -4,6 +4,9 @@
 
 **Cause.** The restored registry issued a membership version again that the client had cached with other receivers.
 
-**Fix.** Versions continue from the recovery's epoch, as ids do. Each load derives that version, so it needs no write.
+**Fix.** New versions continue from the recovery's epoch, as ids do.
+
+**Changed test.** With the new versions, seed 1001039653 of the simulation keeps every promise, but no longer reaches its race. Its test now keeps
+that seed until the restore, and runs seeded continuations until one reaches the race.
 
 **Test.** `test_restore_reuses_no_membership_version`.

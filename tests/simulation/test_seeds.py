@@ -10,6 +10,7 @@ import pytest
 
 from tests.simulation.finishing import FINISH_SEEDS
 from tests.simulation.restore import Operator
+from tests.simulation.scheduler import Process
 from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.worker import Reader
 from tests.simulation.world import World
@@ -98,7 +99,13 @@ def test_runs_end_only_on_evidence():
 
 
 def test_stage_that_returns_from_the_archive_first_is_blocked_by_a_gap_of_its_parent():
-    assert "check: stage blocked by its restored parent" in World(1001039653).run()
+    def run_continuation(seed):
+        """A restore has forgotten both runs after 4.86 s. About one continuation in seven then reaches the race."""
+        world = World(1001039653)
+        Process(world, "reseeder").call_later(4.86, world.scheduler.random.seed, seed)
+        return world.run()
+
+    assert any("check: stage blocked by its restored parent" in run_continuation(seed) for seed in range(100))
 
 
 def test_stage_drains_although_a_gap_that_only_it_excludes_blocks_its_parent():

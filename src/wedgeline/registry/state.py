@@ -296,7 +296,9 @@ class State:
 
     def save_membership(self) -> None:
         receivers = self.locations.receivers.values()
-        self.membership = Membership(self.membership.version + 1, [receiver.info for receiver in receivers])
+        # A client can have cached a version that a recovery has forgotten, so none is reused.
+        version = max(self.membership.version, self.head.recovery_epoch << ID_COUNTER_BITS) + 1
+        self.membership = Membership(version, [receiver.info for receiver in receivers])
         self._put_membership_record()
 
     def raise_deleted_id_bound(self, collection_id: int) -> None:

@@ -358,4 +358,6 @@ def test_restore_reuses_no_membership_version(harness, admin):
     add_and_remove_disk(harness)
     version = admin.call(control.GetMembership()).membership.version
     restore_registry(harness, dump)
+    harness.advance_time(5)
+    restart_with_disks(harness, {"second": "/nvme1"}, index=1)
     assert harness.create_client().wait_for_reply(control.GetMembership()).membership.version > version

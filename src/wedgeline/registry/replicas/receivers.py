@@ -61,22 +61,16 @@ class Receivers:
 
     def finish_restore(self) -> None:
         """A recovered registry may have forgotten the first sync of any configured receiver, and so awaits each."""
+        if self._state.membership.version >> ID_COUNTER_BITS < self._state.head.recovery_epoch:
+            self._await_abandoned_disks()
         self._add_receivers(self._state.settings.receivers)
-        if self._state.membership.version < (first_version := self._state.head.recovery_epoch << ID_COUNTER_BITS):
-            self._reset_membership(first_version)
 
-    def _reset_membership(self, first_version: int) -> None:
-        """Each load after a recovery repeats this, until the membership is next saved.
-
-        A client can have cached a forgotten version, so none is reused. An abandoned disk can have returned and taken
-        frames since. With two failure domains, those can be both copies.
-        """
-        state = self._state
+    def _await_abandoned_disks(self) -> None:
+        """A recovery may have forgotten their return. Those of two failure domains can have both copies of a frame."""
         receivers = [receiver for receiver in self._locations.receivers.values() if receiver.abandoned_disk_ids]
         if len({receiver.info.failure_domain for receiver in receivers}) > 1:
             for receiver in receivers:
                 receiver.abandoned_disk_ids = set()
-        state.membership = Membership(first_version, state.membership.receivers)
 
     def _add_receivers(self, infos: Iterable[ReceiverInfo]) -> None:
         """Add `infos` to a new or a recovered registry.
