@@ -1,11 +1,12 @@
-# The manual did not say that the DIALS archives of groups need separate directories
+# The DIALS files of one group replaced those of another
 
-**Found by** an independent tester (a model), with DIALS.
+**Found by** an independent tester (a model). The archives from `export results --group` of two groups were extracted into one directory.
+The second replaced the first one's crystals without an error.
 
-**Symptom.** Extracting the archives of light and dark into the export's directory left 2 of 4 crystals. The archives were intact.
+**Cause.** A selection kept the file names of the whole wedge.
 
-**Cause.** A group's archive keeps the names of each wedge's files.
+**Fix.** Each name has the group's letters and digits, and a checksum of the group, before its suffix. `*_integrated.*` still matches.
 
-**Decision.** The names stay, and `docs/groups.md` says to use a directory for each group. Distinct names would be worse: a merge of
-`*integrated.expt` in that one directory would then mix light and dark, and count each crystal twice beside the whole run's files.
-A subdirectory inside the archive would break the relative image paths. No code changed, so there is no test.
+**Cost.** A script that names one file of a group exactly needs the new name.
+
+**Test.** `test_dials_archives_of_groups_share_no_file_name`.

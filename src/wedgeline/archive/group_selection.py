@@ -41,4 +41,4 @@ def select_group(run: RunInfo, entry: AcceptedResult, payload: bytes, group: str
     frames = groups.get(group, BitMap())
     if result_format == "crystfel":
         return select_chunks(payload, frames, BitMap().union(*groups.values()))
-    return select_experiments(payload, frames, run.file_wedge_size)
+    return select_experiments(payload, frames, run.file_wedge_size, group)

@@ -3,6 +3,7 @@
 import io
 import re
 import tarfile
+import zlib
 from typing import Any
 
 import msgspec
@@ -14,6 +15,7 @@ from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
 
 _SERIAL_NUMBER = re.compile(rb"\nImage serial number: (\d{1,10})\n")
 _WEDGE_FILE_NAME = re.compile(r".*_data_(\d+)\.h5")
+_MAX_GROUP_LABEL_LENGTH = 32
 _SHOEBOX_TYPE = "Shoebox<>"  # Its rows differ in size. Scaling and merging do not read it.
 
 
@@ -33,7 +35,7 @@ def select_chunks(payload: bytes, frames: BitMap, wedge_frames: BitMap) -> bytes
     return b"".join(texts)
 
 
-def select_experiments(payload: bytes, frames: BitMap, file_wedge_size: int) -> bytes:
+def select_experiments(payload: bytes, frames: BitMap, file_wedge_size: int, group: str) -> bytes:
     """Return an archive with the outcomes of `frames`, and their integrated experiments and reflections."""
     dials.validate_archive(payload)
     selected_files = {}
@@ -58,7 +60,15 @@ def select_experiments(payload: bytes, frames: BitMap, file_wedge_size: int) -> 
                     selected_files[table_name] = _select_reflections(files[table_name], indexes)
     except (msgspec.DecodeError, LookupError, TypeError, ValueError) as error:
         raise dials.InvalidDialsOutputError(f"it is not output of `worker --format dials`: {error!r:.200}") from None
-    return dials.create_archive(selected_files)
+    return dials.create_archive({_format_file_name(name, group): content for name, content in selected_files.items()})
+
+
+def _format_file_name(name: str, group: str) -> str:
+    """Insert `group` before the suffix of `name`. The checksum distinguishes groups whose labels are equal."""
+    stem, _, suffix = name.rpartition("_")
+    label = re.sub(r"[^A-Za-z0-9]", "-", group)[:_MAX_GROUP_LABEL_LENGTH]
+    checksum = zlib.crc32(group.encode(errors="backslashreplace"))
+    return f"{stem}_{label}-{checksum:08x}_{suffix}"
 
 
 def _get_frame_number(image_set: dict[str, Any], file_wedge_size: int) -> int:

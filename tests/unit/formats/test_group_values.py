@@ -2,13 +2,16 @@
 
 import io
 import json
+import re
 import tarfile
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
 from pyroaring import BitMap
 
+from wedgeline.archive.group_selection import select_group
 from wedgeline.client.grouping import find_metadata_value
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.dials import InvalidDialsOutputError, create_archive, validate_archive
@@ -58,10 +61,11 @@ def test_dials_selection_renumbers_experiments_and_reflections():
         "run_integrated.expt": json.dumps(document).encode(),
         "run_integrated.refl": msgspec.msgpack.encode(["table", 1, table]),
     }
-    selection = select_experiments(create_archive(files), BitMap([7]), 5)
+    selection = select_experiments(create_archive(files), BitMap([7]), 5, "light")
     validate_archive(selection)
     with tarfile.open(fileobj=io.BytesIO(selection)) as archive:
-        outcomes, experiments, reflections = (archive.extractfile(name).read() for name in files)
+        names = [name.replace("run_", "run_light-6b1a5cf7_") for name in files]
+        outcomes, experiments, reflections = (archive.extractfile(name).read() for name in names)
     assert json.loads(outcomes) == {"7": "integrate_ok"}
     assert json.loads(experiments) == {
         "experiment": [{"imageset": 0, "crystal": 0}, {"imageset": 0, "crystal": 1}],
@@ -77,4 +81,19 @@ def test_dials_selection_renumbers_experiments_and_reflections():
         },
     }
     with pytest.raises(InvalidDialsOutputError):
-        select_experiments(create_archive(files | {"run_integrated.refl": b"\x90"}), BitMap([7]), 5)
+        select_experiments(create_archive(files | {"run_integrated.refl": b"\x90"}), BitMap([7]), 5, "light")
+
+
+def test_dials_archives_of_groups_share_no_file_name():
+    names = ["light", "Light", "5 ps", "5/ps", "../é", "é" * 64, "é" * 63 + "a"]
+    outcomes = dict.fromkeys(range(len(names)), "indexing_failed")
+    payload = create_archive({"run_frames.json": json.dumps(outcomes).encode()})
+    entry = SimpleNamespace(groups={name: BitMap([index]).serialize() for index, name in enumerate(names)})
+    file_names = ["run_frames.json"]
+    for name in names:
+        selection = select_group(SimpleNamespace(file_wedge_size=10), entry, payload, name, "dials")
+        with tarfile.open(fileobj=io.BytesIO(selection)) as archive:
+            file_names += archive.getnames()
+    assert len({name.lower() for name in file_names}) == len(names) + 1
+    for name in file_names:
+        assert re.fullmatch(r"run[\w-]{,50}_frames\.json", name, re.ASCII)
