@@ -1,4 +1,4 @@
-# A program that does not close its client can crash at exit (open)
+# A program that does not close its client could crash at exit
 
 **Found by** an independent tester (a model). 2 of 542 such programs died of SIGSEGV after all their frames were saved, and 0 of 549
 that closed the client.
@@ -12,4 +12,9 @@ and its calls then fail with "the client is closed". `test_exit_handler_can_use_
 call. An independent tester (a model) gave a program ten threads that parse JSON, and killed the coordinator: every probe exceeded its
 2 s, and `finish` failed in 3 of 3 runs, against 0 of 10 with uvloop. Pings and renewals have similar timeouts, so the change was undone.
 
-**Test.** `test_no_uvloop_thread_runs_during_finalization`, expected to fail. It checks the cause, because the crash is rare.
+**Fix.** CPython releases the arguments of exit handlers after the last handler and before finalization. The `__del__` of such an
+argument blocks each loop's thread on a Python lock, where it is as safe as any daemon thread. It does not close the client, because the
+calls of the program's daemon threads would then raise and print during finalization.
+
+**Test.** `test_no_uvloop_thread_runs_during_finalization` forces the crash: a reply arrives while an exit handler of the C library sleeps.
+Its first version required the thread to be gone during Python's exit handlers, which still need it.

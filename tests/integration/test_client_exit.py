@@ -12,6 +12,19 @@ import wedgeline
 client = wedgeline.connect(sys.argv[1])
 client.get_status()
 """
+# The C library's exit handler sleeps for 2 s after the interpreter's finalization, and the reply arrives in that time.
+LATE_REPLY_PROGRAM = """
+import atexit, ctypes, secrets, sys, time
+libc = ctypes.CDLL(None)
+libc.__cxa_atexit(libc.sleep, ctypes.c_void_p(2), None)
+def start_call():
+    from wedgeline import connect
+    from wedgeline.protocol import control
+    request = control.ClaimWedge(secrets.token_hex(16), "worker", "no-such-processor", "v1", 10, 1)
+    connect(sys.argv[1]).registry.start_call(request)
+    time.sleep(0.3)  # A thread that is still in Python code would end at finalization without a crash.
+{statement}
+"""
 
 
 def evaluate_at_exit(cluster, expression):
@@ -19,11 +32,14 @@ def evaluate_at_exit(cluster, expression):
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=100, check=False).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing stops the uvloop thread before finalization")
 @pytest.mark.timeout(300)
-def test_no_uvloop_thread_runs_during_finalization(shared_cluster):
-    expression = "'uvloop' in sys.modules and 'wedgeline-registry' in [each.name for each in threading.enumerate()]"
-    assert evaluate_at_exit(shared_cluster, expression) == "False\n"
+@pytest.mark.parametrize(
+    "statement", ["start_call()", "atexit.register(start_call)", "atexit.register(start_call); start_call()"]
+)
+def test_no_uvloop_thread_runs_during_finalization(shared_cluster, statement):
+    command = [sys.executable, "-c", LATE_REPLY_PROGRAM.format(statement=statement), shared_cluster.config_path]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=100, check=False)
+    assert (process.returncode, process.stderr) == (0, "")
 
 
 def test_exit_handler_can_use_the_client(shared_cluster):

@@ -78,6 +78,29 @@ def test_interrupt_anywhere_in_a_conflicting_send_keeps_the_first_frame(client, 
     assert event_index > 10
 
 
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("operation", ["call", "read", "write"])
+def test_interrupt_anywhere_in_a_request_is_raised_and_blocks_no_later_request(client, operation):
+    run = client.create_run(f"interrupt-{operation}", processor=None, attachments={"cell": b"content"})
+    pointer, primaries = run.info.attachments["cell"], run.info.primaries
+    request, expected = {
+        "call": (lambda: client.get_run(run.name).name, run.name),
+        "read": (lambda: client.records.read_object(pointer, primaries), b"content"),
+        "write": (
+            lambda: client.records.write_object(pointer.collection_id, pointer.object_id, b"content", primaries),
+            pointer,
+        ),
+    }[operation]
+    interruptions = []
+    for event_index in range(600):
+        interruptions.append(call_with_interrupt(event_index, request))
+        assert request() == expected
+        if not any(interruptions[-20:]):
+            break
+    assert interruptions[0]
+    assert not any(interruptions[-20:])
+
+
 def test_callback_that_exits_does_not_stop_the_sender(client):
     sender = client.create_run("exiting-callback", processor="exiting-callback").open_sender()
     sender_thread = threading.current_thread()

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from wedgeline.client.archive_reader import get_layout, is_mounted
 from wedgeline.protocol import control
+from wedgeline.rpc.futures import InterruptSafeFuture, start_thread
 
 PROBE_TIMEOUT = 5.0  # A file system that hangs for this long counts as unreadable.
 PROBE_INTERVAL = 2.0
@@ -22,8 +23,8 @@ class MountProbe:
     def __init__(self, locations: list[control.FrameLocation]) -> None:
         self.locations = locations
         self.start_time = time.monotonic()
-        self.outcome: Future[control.FrameLocation | None] = Future()
-        threading.Thread(target=self._run_probe, name="archive-probe", daemon=True).start()
+        self.outcome: Future[control.FrameLocation | None] = InterruptSafeFuture()
+        start_thread(threading.Thread(target=self._run_probe, name="archive-probe", daemon=True))
 
     def _run_probe(self) -> None:
         self.outcome.set_result(next(filter(is_mounted, self.locations), None))

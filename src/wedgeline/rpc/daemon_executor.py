@@ -6,9 +6,11 @@
 import threading
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Executor, Future
+from concurrent.futures import Executor
 from functools import partial
 from typing import Any, TypeVar
+
+from wedgeline.rpc.futures import InterruptSafeFuture, start_thread
 
 _Value = TypeVar("_Value")
 
@@ -20,16 +22,18 @@ class DaemonExecutor(Executor):
         self._thread_name = thread_name
         self._condition = threading.Condition(lock := threading.Lock())
         self._lock = lock  # Unlike the condition, it is entered in C, so `KeyboardInterrupt` cannot leave it held.
-        self._tasks: deque[tuple[Future[Any], Callable[[], Any]]] = deque()
+        self._tasks: deque[tuple[InterruptSafeFuture[Any], Callable[[], Any]]] = deque()
         self._is_shut_down = False
 
-    def submit(self, function: Callable[..., _Value], /, *arguments: Any, **options: Any) -> Future[_Value]:
-        future: Future[_Value] = Future()
+    def submit(
+        self, function: Callable[..., _Value], /, *arguments: Any, **options: Any
+    ) -> InterruptSafeFuture[_Value]:
+        future: InterruptSafeFuture[_Value] = InterruptSafeFuture()
         with self._lock:
             if self._is_shut_down:
                 raise RuntimeError("the executor is shut down")
             if len(self._tasks) >= self._idle_thread_count and self._unstarted_thread_count:
-                threading.Thread(target=self._run_tasks, name=self._thread_name, daemon=True).start()
+                start_thread(threading.Thread(target=self._run_tasks, name=self._thread_name, daemon=True))
                 self._unstarted_thread_count -= 1
             self._tasks.append((future, partial(function, *arguments, **options)))
             self._condition.notify()

@@ -5,7 +5,7 @@ import operator
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from concurrent.futures import Future
 from functools import partial
 from typing import TypeVar
 
@@ -36,6 +36,7 @@ from wedgeline.protocol.records import (
 )
 from wedgeline.rpc.connection_pool import ConnectionPool, QueueTimeoutError, receive_reply
 from wedgeline.rpc.daemon_executor import DaemonExecutor
+from wedgeline.rpc.futures import InterruptSafeFuture, wait_for_any
 from wedgeline.rpc.read_blocks import Block, split_into_blocks
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
@@ -135,7 +136,7 @@ class RecordClient:
         self.connections.close()
         self._executor.shutdown(wait=False)
 
-    def _submit_task(self, function: Callable[..., _Value], *arguments: object) -> Future[_Value]:
+    def _submit_task(self, function: Callable[..., _Value], *arguments: object) -> InterruptSafeFuture[_Value]:
         try:
             return self._executor.submit(function, *arguments)
         except RuntimeError:
@@ -243,8 +244,8 @@ class RecordClient:
         candidates = self._sort_by_health(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
         exchange = partial(_write_object, request, payload)
         hedge_delay = OBJECT_HEDGE_DELAY + pointer.size / 100e6
-        running: dict[Future[None], ReceiverInfo] = {}
-        late: set[Future[None]] = set()
+        running: dict[InterruptSafeFuture[None], ReceiverInfo] = {}
+        late: set[InterruptSafeFuture[None]] = set()
         stored_domains: set[str] = set()
         while len(stored_domains) < 2:
             domains = stored_domains | {running[future].failure_domain for future in running.keys() - late}
@@ -260,7 +261,7 @@ class RecordClient:
                     confirmed_domains.clear()
                     confirmed_domains.update(stored_domains)
                 return False
-            done, _ = wait(running, hedge_delay, FIRST_COMPLETED)
+            done = wait_for_any(running, hedge_delay)
             for future in done or running.keys() - late:
                 receiver = running.pop(future) if done else running[future]
                 error = future.exception() if done else TimeoutError()

@@ -1,6 +1,7 @@
 """The blocking registry client. Calls from any thread go to a `ControlDriver` on one background thread."""
 
 import asyncio
+import atexit
 import contextlib
 import threading
 import time
@@ -20,12 +21,14 @@ from wedgeline.protocol.messages import Failure, Position, unwrap_reply
 from wedgeline.protocol.placement import Membership
 from wedgeline.rpc.control_channel import OutgoingCall
 from wedgeline.rpc.control_driver import CLOSED_MESSAGE, ControlDriver
+from wedgeline.rpc.futures import InterruptSafeFuture, start_thread
 from wedgeline.transport.connection import Endpoint, block_sigpipe
 
 DEFAULT_TIMEOUT = 30.0
 MAX_WAIT_SECONDS = 60.0  # A longer wait is a sequence of parked requests.
 MEMBERSHIP_REFRESH_TIMEOUT = 1.0
 CLOSE_TIMEOUT = 1.0
+SUSPEND_TIMEOUT = 5.0
 
 _Reply = TypeVar("_Reply")
 
@@ -49,7 +52,8 @@ class RegistryClient:
         self._loop = uvloop.new_event_loop()
         self._task = self._loop.create_task(self._driver.run_forever())
         self._thread = threading.Thread(target=self._run_loop, name="wedgeline-registry", daemon=True)
-        self._thread.start()
+        _clients[self._thread] = self
+        start_thread(self._thread)
 
     @property
     def registry_id(self) -> str | None:
@@ -92,7 +96,7 @@ class RegistryClient:
 
         An error, and the close of the client, give a `Failure` as the result. Callbacks of the future must not block.
         """
-        future: Future[control.Reply] = Future()
+        future: Future[control.Reply] = InterruptSafeFuture()
 
         def set_result(reply: control.Reply) -> None:
             if future.set_running_or_notify_cancel():
@@ -132,6 +136,19 @@ class RegistryClient:
         if threading.current_thread() is not self._thread:
             self._thread.join(CLOSE_TIMEOUT)
 
+    def suspend_loop(self) -> None:
+        """Block the background thread for ever. After `close`, the calls of daemon threads would raise instead."""
+        is_suspended = threading.Event()
+
+        def block_thread() -> None:
+            is_suspended.set()
+            threading.Event().wait()
+
+        if self._call_on_loop(block_thread):
+            is_suspended.wait(SUSPEND_TIMEOUT)
+        else:
+            self._thread.join(SUSPEND_TIMEOUT)
+
     def _call_on_loop(self, function: Callable[..., object], *arguments: object) -> bool:
         """Return False if the client is closed."""
         with self._lock:
@@ -143,3 +160,21 @@ class RegistryClient:
         block_sigpipe()
         with contextlib.closing(self._loop), contextlib.suppress(asyncio.CancelledError):
             self._loop.run_until_complete(self._task)
+
+
+class _FinalizationGuard:
+    """Suspends every event loop after the last exit handler, and before the interpreter's finalization.
+
+    uvloop calls `PyGILState_Ensure` for each event, which is a segmentation fault after finalization. An exit handler
+    would suspend the loop too early, because one that the program registered earlier runs later and may use a client.
+    `atexit` releases the arguments of its handlers only when all have run, and holds the only reference to this object.
+    """
+
+    def __del__(self) -> None:
+        for thread in threading.enumerate():  # After `fork`, this omits the threads of the parent.
+            if client := _clients.get(thread):
+                client.suspend_loop()
+
+
+_clients = weakref.WeakValueDictionary[threading.Thread, RegistryClient]()
+atexit.register(lambda _guard: None, _FinalizationGuard())

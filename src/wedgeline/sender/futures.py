@@ -11,7 +11,6 @@ A thread waits on a `Waiter`, never on a `threading.Event`: that takes its lock 
 `KeyboardInterrupt` leaves the lock held. `SimpleQueue.get` ignores a timeout that expires inside a signal handler.
 """
 
-import contextlib
 import functools
 import itertools
 import logging
@@ -24,39 +23,11 @@ from concurrent.futures import Future
 from typing import Any
 
 from wedgeline.errors import WedgelineError
+from wedgeline.rpc.futures import Waiter as Waiter
 
 logger = logging.getLogger(__name__)
 
 DoneCallback = Callable[[Future[None]], object]
-SIGNAL_CHECK_INTERVAL = 0.2
-
-
-class Waiter:
-    """A semaphore that one thread waits on, and that a signal handler or `KeyboardInterrupt` cannot block."""
-
-    def __init__(self) -> None:
-        self._notifications: list[None] = []
-        self._lock = threading.Lock()  # `notify` releases it.
-        self._lock.acquire()
-
-    def notify(self) -> None:
-        self._notifications.append(None)
-        with contextlib.suppress(RuntimeError):  # An earlier call has released it.
-            self._lock.release()
-
-    def wait_for_notification(self, deadline: float = math.inf) -> bool:
-        """Consume one notification, or return False at `deadline`.
-
-        Each `acquire` is short, because a signal that arrives just before it blocks, or on another thread, is handled
-        only when it returns.
-        """
-        while not self._notifications:
-            timeout = min(deadline - time.monotonic(), SIGNAL_CHECK_INTERVAL)
-            if timeout <= 0:
-                return False
-            self._lock.acquire(timeout=timeout)
-        self._notifications.pop()
-        return True
 
 
 def _complete_future(future: Future[None], error: WedgelineError | None) -> None:

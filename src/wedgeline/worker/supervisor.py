@@ -15,8 +15,8 @@ from wedgeline.config import load_config
 from wedgeline.errors import ConfigurationError, UnavailableError
 from wedgeline.observability import configure_logging, start_metrics_server
 from wedgeline.protocol import control
+from wedgeline.rpc.futures import Waiter
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
-from wedgeline.sender.futures import Waiter
 from wedgeline.worker.interruption import TERMINATING_SIGNALS
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import WorkerSettings

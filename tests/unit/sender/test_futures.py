@@ -8,7 +8,8 @@ import pytest
 
 from tests.support import wait_until
 from wedgeline.errors import FrameRefusedError
-from wedgeline.sender.futures import SIGNAL_CHECK_INTERVAL, BatchOutcome, FrameFuture, FutureList
+from wedgeline.rpc.futures import SIGNAL_CHECK_INTERVAL
+from wedgeline.sender.futures import BatchOutcome, FrameFuture, FutureList
 
 
 def create_futures(count):
