@@ -1,5 +1,6 @@
 """The files that a command line reads and writes: those in the digest, and a standard output that must be a file."""
 
+import contextlib
 import dataclasses
 import io
 import shlex
@@ -325,10 +326,52 @@ def test_seek_error_that_a_file_does_not_cure_keeps_the_pipe():
 
 
 @pytest.mark.timeout(30)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each open with O_TRUNC empties the file")
-def test_reopening_the_standard_output_truncates_nothing():
-    script = "for line in first last; do echo $line | dd status=none of=/dev/stdout; done"
-    assert run_script(script)[0] == b"first\nlast\n"
+@pytest.mark.parametrize("traces_signals", [True, False])
+@pytest.mark.parametrize(
+    "script",
+    [
+        "for line in first last; do echo $line | dd status=none of=/dev/stdout; done",
+        f"{PYTHON} -c \"for line in 'ab': open('/dev/stdout', 'w').write(line)\"",
+    ],
+    ids=["processes", "one process"],
+)
+def test_result_is_refused_if_reopening_the_standard_output_truncates_it(script, traces_signals):
+    with pytest.raises(CommandError, match="reopened its standard output and truncated"):
+        run_script(script, traces_signals)
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [
+        ("open(path, 'w').close(); open(path, 'w').write('a')", b"a"),
+        ("for _ in range(2000): open(path, 'a').write('a')", b"a" * 2000),
+        ("os.write(1, b'a'); open(path).read(); os.write(1, b'b')", b"ab"),
+        ("file = open(path, 'wb', 0); file.write(b'ab'); file.truncate(1)", b"a"),
+        ("open(path, 'w').write('a'); file = open(path, 'r+'); file.read(); file.truncate(2)", b"a\0"),
+        ("os.write(1, b'a'); open(os.path.realpath(path), 'a').write('b')", b"ab"),
+        ("open('new', 'w').write('a'); os.rename('new', os.path.realpath(path))", b"a"),
+    ],
+    ids=["empty", "append", "read", "ftruncate", "extend", "realpath", "rename"],
+)
+def test_reopening_the_standard_output_without_data_loss_is_accepted(source, expected):
+    Path("write.py").write_text(f"import os, sys\npath = sys.argv[1]\n{source}\n")
+    assert run_script(f"{PYTHON} write.py /dev/stdout")[0] == expected
+
+
+@pytest.mark.timeout(30)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the events are those of an update in place")
+@pytest.mark.parametrize(
+    "script",
+    [
+        "test -f /dev/stdout; path=$(realpath /proc/$$/fd/1); echo first > $path; echo last > $path",
+        "path=/dev/stdout; exec 3> $path; echo first; echo last >&3",
+    ],
+    ids=["realpath", "two offsets"],
+)
+def test_overwritten_standard_output_is_not_accepted(script):
+    with contextlib.suppress(CommandError):
+        assert run_script(script)[0] == b"first\nlast\n"
 
 
 @pytest.mark.timeout(30)
@@ -386,3 +429,27 @@ def test_tmpdir_is_short_for_any_host_name(monkeypatch, tmp_path):
     with create_scratch_directory(tmp_path) as directory:
         path = create_command_processor("printenv TMPDIR", None, directory)(create_wedge()).strip()
     assert len(path.removeprefix(bytes(tmp_path))) <= 37
+
+
+@pytest.mark.timeout(120)
+def test_multiprocessing_works_with_a_long_scratch_path(tmp_path):
+    (directory := tmp_path / ("d" * 120)).mkdir()
+    Path("manager.py").write_text(
+        "import multiprocessing, os, sys\n"
+        "if __name__ == '__main__':\n"
+        "    print(file=open('starts', 'a'))\n"
+        "    assert os.path.samefile(os.environ['TMPDIR'], sys.argv[1])\n"
+        "    print(multiprocessing.Manager().list([os.environ['TMPDIR']])[0], end='')\n"
+    )
+    processor = create_command_processor(f"{PYTHON} manager.py {{scratch}}", None, directory)
+    for expected_start_count in (2, 3):
+        link = Path(processor(create_wedge()).decode())
+        assert not link.parent.exists()
+        assert len(Path("starts").read_text()) <= expected_start_count
+
+
+@pytest.mark.timeout(30)
+def test_socket_path_error_that_a_short_tmpdir_does_not_cure_is_reported():
+    with pytest.raises(CommandError, match="status 1; stderr: AF_UNIX path too long"):
+        run_script("echo >> starts; echo AF_UNIX path too long >&2; exit 1")
+    assert Path("starts").read_text() == "\n\n"

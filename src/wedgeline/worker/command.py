@@ -31,10 +31,13 @@ from wedgeline.worker.program_run import (
     CommandError,
     OutputMode,
     ProgramStreams,
+    SocketPathError,
+    TruncatedOutputError,
     UnseekableOutputError,
     UntraceableProgramError,
     run_program,
 )
+from wedgeline.worker.scratch import create_short_link
 from wedgeline.worker.signal_tracer import can_call_ptrace
 from wedgeline.worker.transform import Transform, describe_transformed_images, iter_transformed_frames
 from wedgeline.worker.wedge import Processor, Wedge
@@ -105,6 +108,7 @@ class _Command:
     transform: Transform | None
     is_traced: bool
     needs_stdout_file: bool
+    needs_short_tmpdir: bool = False  # Not the default: a container or another host may not see the link in /tmp.
 
     def __call__(self, wedge: Wedge) -> bytes:
         """A program can truncate a file by opening it again, so a file replaces the pipe only if the program fails
@@ -112,17 +116,27 @@ class _Command:
         """
         with contextlib.suppress(UnseekableOutputError):
             return self._compute_result(wedge, self.needs_stdout_file)
-        file_result = self._compute_result(wedge, uses_stdout_file=True)
+        try:
+            file_result = self._compute_result(wedge, uses_stdout_file=True)
+        except TruncatedOutputError:
+            with contextlib.suppress(UnseekableOutputError):
+                return self._compute_result(wedge, uses_stdout_file=False)
+            raise
         with contextlib.suppress(UnseekableOutputError):
             return self._compute_result(wedge, uses_stdout_file=False)
         self.needs_stdout_file = True
         return file_result
 
     def _compute_result(self, wedge: Wedge, uses_stdout_file: bool) -> bytes:
-        with contextlib.suppress(UntraceableProgramError):
-            return self._run_attempt(wedge, uses_stdout_file)
-        self.is_traced = False
-        return self._run_attempt(wedge, uses_stdout_file)
+        while True:
+            try:
+                return self._run_attempt(wedge, uses_stdout_file)
+            except UntraceableProgramError:
+                self.is_traced = False
+            except SocketPathError:
+                if self.needs_short_tmpdir:
+                    raise
+                self.needs_short_tmpdir = True
 
     def _run_attempt(self, wedge: Wedge, uses_stdout_file: bool) -> bytes:
         placeholders = _list_placeholders(self.template)
@@ -143,7 +157,9 @@ class _Command:
             keeps_stdout = not is_dials and "output" not in placeholders
             stdout_path = directory.resolve() / "output" if keeps_stdout and uses_stdout_file else None
             mode = OutputMode(keeps_stdout, not keeps_stdout or "report" in placeholders, is_dials, stdout_path)
-            streams = run_program(arguments, directory, mode, self.is_traced)
+            scratch = directory / "scratch"
+            with create_short_link(scratch) if self.needs_short_tmpdir else contextlib.nullcontext(scratch) as tmpdir:
+                streams = run_program(arguments, directory, mode, self.is_traced, tmpdir)
             try:
                 result = self._read_result(wedge, input_path, streams, uses_stdout_file)
                 if "report" in placeholders:

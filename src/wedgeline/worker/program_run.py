@@ -7,7 +7,7 @@ Rules:
 - Files are read only after the end of both pipes, which a background process inherits unless it is a daemon. A result
   on the standard output needs only the end of that.
 - A program that needs a regular file as its standard output, as HDF5 does, gets one. That file is read like any other,
-  and only when no process of the slot has it open.
+  and only when no process of the slot has it open. It is refused if the program has reopened and truncated it.
 """
 
 import contextlib
@@ -27,6 +27,7 @@ from wedgeline.protocol.limits import MAX_OBJECT_SIZE
 from wedgeline.worker.process_tree import find_process_tree
 from wedgeline.worker.shared_memory import SharedMemoryTracker, remove_shared_memory
 from wedgeline.worker.signal_tracer import SignalTracer
+from wedgeline.worker.stdout_file import StdoutFile, create_stdout_file
 
 TRACKING_INTERVAL = 0.1  # Seconds between two checks of the program's shared memory and of the free space.
 EXIT_POLL_INTERVAL = 0.002
@@ -36,6 +37,7 @@ STDERR_TAIL_SIZE = 800  # The history of a wedge keeps 1,000 characters of a fai
 MIN_FREE_BYTES = 64 << 10
 STDOUT_PATH_PATTERN = re.compile(r"/dev/stdout\b|/(?:dev|proc/self)/fd/1\b")
 PIPE_ERROR_PATTERN = re.compile(rf"seek|espipe|real path|{STDOUT_PATH_PATTERN.pattern}", re.IGNORECASE)
+SOCKET_PATH_ERROR = b"AF_UNIX path too long"
 
 
 class CommandError(WedgelineError):
@@ -50,6 +52,14 @@ class UnseekableOutputError(Exception):
     """The program failed with an error that a pipe as its standard output may have caused."""
 
 
+class TruncatedOutputError(CommandError):
+    """The program reopened its standard output, a file, and truncated it."""
+
+
+class SocketPathError(CommandError):
+    """The program failed after it reported that the path of a Unix socket is too long."""
+
+
 @dataclass(frozen=True)
 class OutputMode:
     keeps_stdout: bool  # The standard output is the result.
@@ -59,21 +69,29 @@ class OutputMode:
 
 
 class ProgramStreams:
-    def __init__(self, process: "subprocess.Popen[bytes]", mode: OutputMode) -> None:
+    def __init__(self, process: "subprocess.Popen[bytes]", mode: OutputMode, stdout_file: StdoutFile | None) -> None:
         self._mode = mode
+        self._stdout_file = stdout_file
         self._stdout = process.stdout
         self._stderr = process.stderr or process.stdout
         self._pipes = {pipe.fileno(): pipe for pipe in (process.stdout, process.stderr) if pipe}
         self.stdout = bytearray()
         self._stderr_tail = b""
+        self.has_socket_path_error = False  # Later tracebacks often displace it from the tail.
 
     def read_available(self, timeout: float) -> None:
         poller = select.poll()
         for descriptor in self._pipes:
             poller.register(descriptor, select.POLLIN)
+        if self._stdout_file:
+            poller.register(self._stdout_file.event_descriptor, select.POLLIN)
         for descriptor, _ in poller.poll(1000 * (timeout if self._pipes else min(timeout, EXIT_POLL_INTERVAL))):
+            if self._stdout_file and descriptor == self._stdout_file.event_descriptor:
+                self._stdout_file.read_events()
+                continue
             data, pipe = os.read(descriptor, READ_SIZE), self._pipes[descriptor]
             if pipe is self._stderr:
+                self.has_socket_path_error |= SOCKET_PATH_ERROR in self._stderr_tail + data
                 self._stderr_tail = (self._stderr_tail + data)[-STDERR_TAIL_SIZE:]
             elif self._mode.keeps_stdout:
                 self.stdout += data
@@ -81,8 +99,8 @@ class ProgramStreams:
                 self._pipes.pop(descriptor).close()
 
     def has_ended(self) -> bool:
-        if self._mode.stdout_path:
-            return not self._pipes and not _is_file_open(self._mode.stdout_path)
+        if self._stdout_file:
+            return not self._pipes and not _is_file_open(self._stdout_file.link_targets)
         return not any(self._mode.writes_files or pipe is self._stdout for pipe in self._pipes.values())
 
     def format_tail(self) -> str:
@@ -91,29 +109,32 @@ class ProgramStreams:
         return text and f"; stderr: {text}"
 
 
-def run_program(arguments: list[str], directory: Path, mode: OutputMode, is_traced: bool) -> ProgramStreams:
-    environment = os.environ | {"TMPDIR": str(directory / "scratch")}
+def run_program(
+    arguments: list[str], directory: Path, mode: OutputMode, is_traced: bool, temporary_directory: Path
+) -> ProgramStreams:
+    environment = os.environ | {"TMPDIR": str(temporary_directory)}
     tracker, program = SharedMemoryTracker(directory), arguments[0]
     with (
         contextlib.closing(SignalTracer()) if is_traced else contextlib.nullcontext() as tracer,
-        mode.stdout_path.open("ab") if mode.stdout_path else contextlib.nullcontext() as stdout_file,
+        create_stdout_file(mode.stdout_path) if mode.stdout_path else contextlib.nullcontext() as stdout_file,
         subprocess.Popen(
             arguments,
             stdin=subprocess.DEVNULL,
-            stdout=stdout_file or subprocess.PIPE,
+            stdout=stdout_file.file if stdout_file else subprocess.PIPE,
             stderr=subprocess.STDOUT if mode.merges_streams else subprocess.PIPE,
             env=environment,
             preexec_fn=tracer.wait_until_attached if tracer else None,
         ) as process,
     ):
         if stdout_file:
-            stdout_file.close()
-        streams = ProgramStreams(process, mode)
+            stdout_file.file.close()
+        streams = ProgramStreams(process, mode, stdout_file)
         try:
             was_disk_full = _wait_for_end(process, tracer, streams, tracker, directory)
         finally:
             if _poll_status(process, tracer) is None:
                 os.kill(process.pid, signal.SIGKILL)
+        was_truncated = stdout_file and process.returncode == 0 and stdout_file.was_truncated()
     status, tail = process.returncode, streams.format_tail()
     if status != 0 or (tracer and (tracer.needs_privileges or tracer.interruption)):
         remove_shared_memory(directory)
@@ -125,7 +146,8 @@ def run_program(arguments: list[str], directory: Path, mode: OutputMode, is_trac
     if status != 0 and mode.keeps_stdout and not mode.stdout_path and PIPE_ERROR_PATTERN.search(tail):
         raise UnseekableOutputError
     if status > 0:
-        raise CommandError(f"{program} exited with status {status}{tail}")
+        error_type = SocketPathError if streams.has_socket_path_error else CommandError
+        raise error_type(f"{program} exited with status {status}{tail}")
     if status < 0:
         raise CommandError(f"{program} was ended by signal {-status} ({signal.strsignal(-status)}){tail}")
     if tracer and tracer.interruption:
@@ -135,6 +157,16 @@ def run_program(arguments: list[str], directory: Path, mode: OutputMode, is_trac
         )
     if was_disk_full:
         raise CommandError(f"{directory} was full while {program} ran, so its result may be partial and is discarded")
+    if was_truncated:
+        raise TruncatedOutputError(
+            f"{program} reopened its standard output and truncated what it had written, so its result may be partial "
+            "and is discarded; append with `>>`, or write the result to {output}"
+        )
+    if stdout_file and stdout_file.has_lost_events:
+        raise CommandError(
+            f"the standard output of {program} caused more events than fs.inotify.max_queued_events, so a truncation "
+            "may have been missed and the result is discarded; write it to {output}"
+        )
     return streams
 
 
@@ -173,11 +205,11 @@ def _poll_status(process: "subprocess.Popen[bytes]", tracer: SignalTracer | None
     return process.returncode
 
 
-def _is_file_open(path: Path) -> bool:
+def _is_file_open(link_targets: set[str]) -> bool:
     for pid in find_process_tree(os.getsid(0)):
         for link in glob.glob(f"/proc/{pid}/fd/*"):
             with contextlib.suppress(OSError):  # The descriptor was closed.
-                if os.readlink(link) == str(path):
+                if os.readlink(link) in link_targets:
                     return True
     return False
 

@@ -19,6 +19,8 @@ from pathlib import Path
 from wedgeline.errors import ConfigurationError
 from wedgeline.worker.shared_memory import remove_shared_memory
 
+LINK_PARENT_DIRECTORY = Path("/tmp")
+
 
 @contextlib.contextmanager
 def create_scratch_directory(parent_directory: Path) -> Iterator[Path]:
@@ -40,6 +42,13 @@ def create_scratch_directory(parent_directory: Path) -> Iterator[Path]:
             ) from None
         stack.callback(_remove_directory, directory)
         yield directory
+
+
+@contextlib.contextmanager
+def create_short_link(target: Path) -> Iterator[Path]:
+    with create_scratch_directory(LINK_PARENT_DIRECTORY) as directory:
+        (link := directory / "scratch").symlink_to(target)
+        yield link
 
 
 def _remove_directory(directory: Path) -> None:
