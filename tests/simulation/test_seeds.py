@@ -124,11 +124,18 @@ def test_run_is_archived_if_its_wedge_file_has_more_frames_than_that_of_the_olde
     assert "archiver: files merged" in World(1661).run()
 
 
-@pytest.mark.parametrize("seed", [1149, 7041046])
-def test_job_of_a_deleted_run_loses_its_lease_before_it_links(seed):
-    details = []
-    World(seed, write_trace=lambda _time, _name, _event, detail: details.append(str(detail))).run()
-    assert any("its run no longer owns the wedge" in detail for detail in details)
+@pytest.mark.parametrize(("seed", "continuation_count"), [(1149, 100), (7041046, 0)], ids=["1149", "7041046"])
+def test_job_of_a_deleted_run_loses_its_lease_before_it_links(seed, continuation_count):
+    def is_job_refused(continuation_seed):
+        """Seed 1149 deletes its run after 7.9 s. About one continuation in seven then reaches the race."""
+        details = []
+        world = World(seed, write_trace=lambda _time, _name, _event, detail: details.append(str(detail)))
+        if continuation_seed is not None:
+            Process(world, "reseeder").call_later(7.9, world.scheduler.random.seed, continuation_seed)
+        world.run()
+        return any("its run no longer owns the wedge" in detail for detail in details)
+
+    assert any(map(is_job_refused, [None, *range(continuation_count)]))
 
 
 def test_repair_whose_source_is_quarantined_drops_no_repeat():

@@ -172,7 +172,8 @@ def test_two_absent_domains_block_reads_only_until_a_repeat_is_restored(
 
 @pytest.mark.timeout(60)
 @pytest.mark.parametrize("has_takeover", [False, True])
-def test_stale_copies_of_a_sealed_session_block_no_read(harness, admin, run, has_takeover):
+@pytest.mark.parametrize("fails_after_release", [False, True])
+def test_stale_copies_of_a_sealed_session_block_no_read(harness, admin, run, has_takeover, fails_after_release):
     sender = harness.create_client()
     session_id = sender.open_session(run)
     harness.store_frames(run, session_id, range(10))
@@ -181,8 +182,12 @@ def test_stale_copies_of_a_sealed_session_block_no_read(harness, admin, run, has
     harness.advance_time(30)
     commit_hits(admin, [7])
     harness.receivers[2].accepts_repair = False
-    harness.receivers[0].stop()
+    if fails_after_release:
+        harness.receivers[0]._drop_rows = lambda *_: harness.receivers[0].stop()
+    else:
+        harness.receivers[0].stop()
     release_frames(harness, keeps_only_hits=True)
+    assert not harness.receivers[0].is_running
     for receiver in harness.receivers[1:]:
         receiver.stop()
     if has_takeover:

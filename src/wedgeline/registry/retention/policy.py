@@ -335,11 +335,11 @@ class Retention:
             self._release_frames(frame_set, self._select_idle_frames(frame_set, removable_frames, grace_seconds))
 
     def _release_frames(self, frame_set: FrameSet, frames: BitMap) -> None:
-        """Release `frames`, and then record which discarded ones were required in a sealed session.
+        """Release `frames`, and then store which discarded ones were required in a sealed session.
 
         No write of a sealed session is confirmed in two failure domains, unless a forced finish has ended its seal. A
         copy of such a frame in that series therefore predates the release, and is no repeat, whenever its receiver
-        returns. A takeover before that is stored only leaves those copies as possible repeats.
+        returns. A takeover between the two writes only leaves those copies as possible repeats.
         """
         state, locations = self._state, self._state.locations
         copies = state.copies.get_frame_copies(frame_set.frame_set_id)
@@ -352,9 +352,8 @@ class Retention:
         }
         state.release_frames(frame_set, frames)
         for series, numbers in frames_by_series.items():
+            copies.get_bitmap(series.origin).update_numbers(state.batches, numbers)
             bitmaps.add_numbers(locations.released_after_seal, series, numbers)
-            if numbers and locations.list_absent_receivers():  # The others get their `Drop` with the next directive.
-                copies.get_bitmap(series.origin).update_numbers(state.batches, locations.released_after_seal[series])
 
     def release_objects(self, run: Run, verified_objects: list[RecordSet]) -> None:
         """Release the results and attachments of `run` that were just read back from the archive."""
