@@ -140,6 +140,19 @@ def test_add_receiver_never_edits_only_the_copy_of_a_role(directory):
     assert len(load_config(path).receivers) == 3
 
 
+@pytest.mark.parametrize("target", ["cluster.toml", "roles/sender/cluster.toml"])
+@pytest.mark.parametrize("is_target_a_link", [False, True])
+def test_add_receiver_through_a_symbolic_link_updates_every_role(directory, tmp_path, target, is_target_a_link):
+    if is_target_a_link:
+        (directory / target).symlink_to((directory / target).rename(tmp_path / "versioned.toml"))
+    link_path = tmp_path / "production.toml"
+    link_path.symlink_to(Path(directory.name, target))
+    run_cli("cluster", "add-receiver", "daq3:/c", cluster=link_path)
+    for path in (link_path, directory / "cluster.toml", *directory.glob("roles/*/cluster.toml")):
+        assert load_config(path).get_receiver("receiver-2").host == "daq3"
+    assert "receiver-2" in (directory / "receiver-names").read_text()
+
+
 def test_add_receiver_never_reuses_the_name_of_a_removed_one(directory):
     path = directory / "cluster.toml"
     run_cli("cluster", "add-receiver", "daq3:/c", cluster=path)

@@ -1,5 +1,6 @@
 """A directory for each role, with only the files and secrets that its hosts need."""
 
+from collections.abc import Iterator
 from pathlib import Path
 
 from wedgeline.cluster import layout
@@ -29,18 +30,28 @@ def is_cluster_directory(directory: Path) -> bool:
     return all((directory / name).exists() for name in (*_ADMIN_FILES, *_TLS_FILES, *_ROLE_FILES["worker"]))
 
 
+def _iter_link_chain(path: Path) -> Iterator[Path]:
+    """Yield `path`, and then each target of the chain of symbolic links that starts there."""
+    yield path
+    if path.is_symlink() and path.exists():  # `exists` is False for a cycle of links.
+        yield from _iter_link_chain(path.parent / path.readlink())
+
+
 def resolve_original_config(config_path: Path) -> Path:
-    """Return the cluster file of which `config_path` is a role's copy, or `config_path` if it is no such copy."""
-    role_directory = config_path.resolve().parent
-    directory, role = role_directory.parent.parent, role_directory.name
-    if config_path.name not in _ROLE_FILES.get(role, ()) or role_directory != get_role_directory(directory, role):
-        return config_path
-    if not is_cluster_directory(directory):
-        raise ConfigurationError(
-            f"{config_path} is the copy of the {role} role; run this on the host of the directory that "
-            "`wedgeline cluster init` wrote"
-        )
-    return directory / config_path.name
+    """Return the cluster directory's file that `config_path` links to or is a role's copy of, or else `config_path`."""
+    for path in _iter_link_chain(config_path):
+        parent = path.parent.resolve()
+        if path.name == layout.CONFIG_FILE and is_cluster_directory(parent):
+            return path if path == config_path else parent / path.name
+        directory, role = parent.parent.parent, parent.name
+        if path.name in _ROLE_FILES.get(role, ()) and parent == get_role_directory(directory, role):
+            if not is_cluster_directory(directory):
+                raise ConfigurationError(
+                    f"{config_path} is the copy of the {role} role; run this on the host of the directory that "
+                    "`wedgeline cluster init` wrote"
+                )
+            return directory / path.name
+    return config_path
 
 
 def write_role_directories(directory: Path) -> None:
