@@ -1,14 +1,19 @@
-# A recovered run exports without its mask and geometry (open)
+# A recovered run was exported without its mask and geometry
 
-Suspected by an independent tester (a model), and reproduced. The start message returns with the run, but as `attachment-N`, because
-names are stored only in the registry. An export looks for `start.cbor`, and warns that it is absent. A run that the archive has is not affected.
+**Found by** an independent tester (a model). The start message returned with the run, but as `attachment-N`. An export looks for `start.cbor`,
+and warned that it was absent. A run that the archive has was not affected.
 
-Recognizing the message in the client was considered, and not built: the registry's retention, the archiver and the export audit
-also decide by that name, and would disagree with it. A fix must store the name with the object, or let the coordinator read the attachments.
-Until then, a reprocessed run that attaches the same bytes as `start.cbor` has the format.
+**Cause.** Attachment names are stored only in the registry.
 
-Reading the attachments would be a guess too. A run with a start message as `start.cbor`, and one with the same bytes as `reference.cbor`, leave the same
-records on the receivers, and the second would get a geometry that it never had. So no exact fix exists for stored runs. For new runs it needs the names on
-the receivers, which changes the stored format and was not built.
+**Fix.** A reservation gives the start message the run's own id as its object id. No version has issued that id to another object, so a restored
+registry reads the name from a receiver's inventory. No stored format changes. An earlier client or coordinator omits or ignores
+`start_attachment_index`, and the message gets an ordinary id.
 
-Test, expected to fail: `test_recovered_run_keeps_its_image_format`.
+**Rejected.** Recognizing the message in the client: retention, the archiver and the export audit also decide by the name, and would disagree.
+Parsing the attachments: a run with the same bytes as `reference.cbor` would get a geometry that it never had. In runs of 0.3.1 or earlier the two
+leave the same records, so no exact fix exists for those.
+
+**Still open.** A gateway's continuation keeps the ordinary id on purpose. A restore loses its `first_image_id` with the metadata, so its export would
+silently have the angles and times of the first part. `test_recovered_continuation_keeps_its_image_format` is expected to fail.
+
+**Tests.** `test_recovered_run_keeps_its_image_format` and `test_recovered_run_gets_only_a_start_message_that_describes_its_frames`.

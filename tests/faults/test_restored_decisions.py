@@ -3,6 +3,8 @@
 import contextlib
 import signal
 
+import h5py
+import numpy as np
 import pytest
 
 import wedgeline
@@ -13,6 +15,7 @@ from wedgeline.archive.destination import open_archive
 from wedgeline.cluster import probes
 from wedgeline.cluster.backup import dump_registry, restore_registry
 from wedgeline.cluster.preflight import check_cluster
+from wedgeline.formats.image_format import ImageEncoder
 from wedgeline.merging import Merger, follow_runs
 from wedgeline.storage.segment import SEGMENT_SUFFIX
 
@@ -115,21 +118,54 @@ def test_iterator_raises_only_if_a_restore_forgot_a_result_that_it_has_yielded(c
             assert [(result.wedge_index, result.payload) for result in results] == [(1, b"after")]
 
 
-@pytest.mark.timeout(180)
-@pytest.mark.xfail(strict=True, reason="attachment names are stored only in the registry")
-def test_recovered_run_keeps_its_image_format(cluster, tmp_path):
-    path = tmp_path / "registry.dump"
-    dump_registry(cluster.config, path, force=False)
+IMAGE_FORMAT = wedgeline.ImageFormat((4, 4), "uint16", pixel_mask=np.eye(4, dtype=bool))
+CONTINUATION_METADATA = {"source": "stream-v2", "first_image_id": 5}
+
+
+def create_recovered_run(cluster, client, tmp_path, **arguments):
+    dump_registry(cluster.config, path := tmp_path / "registry.dump", force=False)
+    with client.create_run("run", "processor", **arguments).open_sender() as sender:
+        sender.send_frame(0, ImageEncoder(IMAGE_FORMAT).encode_image(0, np.ones((4, 4), "uint16")))
+    restore_registry(cluster.config, path, force=True)
+    (run,) = wait_until(lambda: client.list_runs(timeout=60))
+    return run
+
+
+@pytest.mark.parametrize("stages", [[], [wedgeline.Stage("index", "indexer")]], ids=["plain", "stage"])
+def test_recovered_run_keeps_its_image_format(cluster, tmp_path, stages):
     with wedgeline.connect(cluster.config_path) as client:
-        with client.create_run(
-            "run", None, image_format=wedgeline.ImageFormat((4, 4), "uint16")
-        ).open_sender() as sender:
-            sender.send_frame(0, b"frame")
-        restore_registry(cluster.config, path, force=True)
-        (run,) = wait_until(lambda: client.list_runs(timeout=60))
-        start_attachment = {"start.cbor": run.attachments["attachment-1"]}
-        assert run.reprocess("again", "processor", attachments=start_attachment).image_format is not None
-        assert run.image_format is not None
+        run = create_recovered_run(cluster, client, tmp_path, image_format=IMAGE_FORMAT, stages=stages)
+        assert run.image_format == run.reprocess("again", "processor").image_format == IMAGE_FORMAT
+        run.finish()
+    run_cli("export", "frames", run.name, tmp_path / "export", cluster=cluster)
+    with h5py.File(tmp_path / f"export/{run.name}_master.h5") as file:
+        np.testing.assert_array_equal(file["/entry/instrument/detector/pixel_mask"], IMAGE_FORMAT.pixel_mask)
+
+
+@pytest.mark.parametrize(
+    ("name", "metadata", "expected_names"),
+    [
+        ("start.cbor", {}, ["attachment-1", "start.cbor", "attachment-2"]),
+        ("reference.cbor", {}, ["attachment-1", "attachment-2", "attachment-3"]),
+        ("start.cbor", CONTINUATION_METADATA, ["attachment-1", "attachment-2", "attachment-3"]),
+    ],
+    ids=["start message", "other name", "continuation"],
+)
+def test_recovered_run_gets_only_a_start_message_that_describes_its_frames(
+    cluster, tmp_path, name, metadata, expected_names
+):
+    attachments = {"geometry": b"geometry", name: IMAGE_FORMAT.encode_start(), "cell": b"cell"}
+    with wedgeline.connect(cluster.config_path) as client:
+        run = create_recovered_run(cluster, client, tmp_path, attachments=attachments, metadata=metadata)
+        assert dict(run.attachments) == dict(zip(expected_names, attachments.values(), strict=True))
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="first_image_id is stored only in the registry")
+def test_recovered_continuation_keeps_its_image_format(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = create_recovered_run(cluster, client, tmp_path, image_format=IMAGE_FORMAT, metadata=CONTINUATION_METADATA)
+        assert run.image_format == IMAGE_FORMAT
 
 
 def test_saved_cursor_is_refused_after_a_restore_that_forgot_its_result(cluster, tmp_path):

@@ -14,7 +14,7 @@ from wedgeline.protocol.codec import convert_number
 from wedgeline.protocol.groups import validate_group_key
 from wedgeline.protocol.limits import convert_timeout, validate_name, validate_range
 from wedgeline.protocol.payloads import get_byte_view
-from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum
+from wedgeline.protocol.records import START_ATTACHMENT, ObjectPointer, Payload, compute_checksum
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 
@@ -89,6 +89,15 @@ def _validate_attachments(attachments: Mapping[str, Payload]) -> dict[str, memor
     return views
 
 
+def _find_start_attachment_index(attachment_names: list[str], metadata_json: bytes) -> int | None:
+    """Return None for a continuation: a restore loses `first_image_id`, without which angles and times are wrong."""
+    if START_ATTACHMENT not in attachment_names:
+        return None
+    from wedgeline.formats.continuation import get_first_image_id  # Imports NumPy, which opaque frames do not need.
+
+    return None if get_first_image_id(metadata_json) else attachment_names.index(START_ATTACHMENT)
+
+
 def register_run(
     registry: RegistryClient,
     records: RecordClient,
@@ -103,7 +112,13 @@ def register_run(
     """
 
     def reserve_run(name: str, payloads: Mapping[str, Payload], has_stages: bool = False) -> control.RunReservation:
-        reservation = control.ReserveRun(name, len(payloads), has_stages, reserves_frame_set_id=bool(payloads))
+        reservation = control.ReserveRun(
+            name,
+            len(payloads),
+            has_stages,
+            reserves_frame_set_id=bool(payloads),
+            start_attachment_index=_find_start_attachment_index(list(payloads), request.metadata_json),
+        )
         return registry.call(reservation, control.RunReservation, timeout)
 
     def store_attachments(ids: control.RunReservation, payloads: Mapping[str, Payload]) -> dict[str, ObjectPointer]:
@@ -150,8 +165,6 @@ def require_same_parameters(
     checksums = {key: (len(view), compute_checksum(view)) for key, view in _validate_attachments(attachments).items()}
     stored_checksums = {key: pointer.row[1:] for key, pointer in run.info.attachments.items()}
     if image_format is not None:  # Its attachment has its creation time, so the format is compared instead.
-        from wedgeline.formats.stream_v2 import START_ATTACHMENT  # Imports NumPy, which opaque frames do not need.
-
         stored_checksums.pop(START_ATTACHMENT, None)
         checksums.pop(START_ATTACHMENT, None)
     for parameter, is_equal in (

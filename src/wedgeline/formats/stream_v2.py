@@ -18,12 +18,12 @@ from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.cbor import MAX_DEPTH, Tag, convert_to_builtins, decode_cbor
 from wedgeline.formats.geometry import Finite, Module, Positive, Unsigned, Vector, resolve_modules
 from wedgeline.formats.pixels import PixelData, is_unsigned, parse_pixel_data, parse_typed_array
+from wedgeline.protocol.records import START_ATTACHMENT as START_ATTACHMENT
 from wedgeline.protocol.records import Payload
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
-START_ATTACHMENT = "start.cbor"
 MAX_UNIQUE_ID_LENGTH = 1024
 SELF_DESCRIBED_TAG = 55799
 ARRAY_FIELDS = ("pixel_mask", "flatfield", "countrate_correction_lookup_table")

@@ -143,6 +143,7 @@ class ReserveRun(Message, frozen=True):
     reserves_frame_set_id: bool = (
         False  # Its id then follows the attachments', which shows a restored registry their run.
     )
+    start_attachment_index: Count | None = None  # It gets the run id, which shows a restored registry its name.
 
 
 class RunReservation(Message, frozen=True):

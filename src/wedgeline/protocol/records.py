@@ -10,7 +10,7 @@ Frames and objects (results, attachments, packed runs) are all records. A record
 
 The registry draws every id (run, frame set, session, token, object) from one sequence, `epoch << 32 | counter`,
 with epochs from 1. A frame's origin is therefore at least 2**32, and an object's origin is below that.
-A result's object id is the token of its lease.
+A result's object id is the token of its lease. Only a run's `START_ATTACHMENT` can have the run id as its object id.
 
 Because an address fixes the content, a bitmap of numbers per (collection_id, origin) is an exact inventory.
 """
@@ -26,6 +26,7 @@ from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline.errors import ProtocolError
 
+START_ATTACHMENT = "start.cbor"
 ID_COUNTER_BITS = 32
 EPOCH_MARGIN = 1000  # A recovery skips these epochs: far more takeovers than every surviving node can have missed.
 

@@ -161,10 +161,11 @@ def test_forgotten_runs_return_with_their_frames_and_attachments_and_can_be_dele
 
 
 @pytest.mark.parametrize("is_interleaved", [False, True])
-def test_forgotten_run_does_not_get_the_attachment_of_another(harness, admin, run, is_interleaved):
+@pytest.mark.parametrize("start_index", [None, 0])
+def test_forgotten_run_does_not_get_the_attachment_of_another(harness, admin, run, is_interleaved, start_index):
     snapshot = dict(harness.store.values)
     run_id = is_interleaved and admin.call(control.ReserveRun("dark", 0)).run_id
-    ids = admin.call(control.ReserveRun("corrected", 1, reserves_frame_set_id=True))
+    ids = admin.call(control.ReserveRun("corrected", 1, reserves_frame_set_id=True, start_attachment_index=start_index))
     pointer = ObjectPointer.create(ids.run_id, ids.object_ids[0], b"geometry")
     harness.store_object(pointer)
     fields = {"source_run_id": run.run_id, "reserved_frame_set_id": ids.frame_set_id}

@@ -6,7 +6,8 @@ and results are lost, but a user can read, export, reprocess and delete it.
 The nearest forgotten collection below the frame set is taken to be the run, which is a guess. Attachments are not
 guessed. One reservation issues the id of a run, those of its attachments, and then one for its frame set, even if it
 will need none. So if each id between a collection and the frame set is an object of that collection, all are from one
-reservation. Otherwise the run gets no attachments.
+reservation. Otherwise the run gets no attachments. Their names are lost, except that of the start message: no other
+object has the id of its own collection.
 """
 
 from typing import Any
@@ -19,6 +20,7 @@ from wedgeline.protocol.control import CreateRun, GetFrameTable, OpenSession, Ru
 from wedgeline.protocol.limits import MAX_ATTACHMENT_COUNT
 from wedgeline.protocol.records import (
     ID_COUNTER_BITS,
+    START_ATTACHMENT,
     ObjectPointer,
     RecordTable,
     Series,
@@ -162,8 +164,9 @@ class ForgottenRuns:
         locations = self._state.locations
         if any(series.holds_frames for series in locations.list_unclaimed_series(collection_id)):
             return False
-        origin, number = split_object_id(collection_id + 1)
-        has_attachment = number in locations.unclaimed.get(Series(collection_id, origin), ())
+        origin, number = split_object_id(collection_id)
+        numbers = locations.unclaimed.get(Series(collection_id, origin), ())
+        has_attachment = number in numbers or number + 1 in numbers
         are_all_up = all(receiver.is_up or receiver.is_retired for receiver in locations.receivers.values())
         return has_attachment or (are_all_up and locations.count_unlisted_domains() <= 1)
 
@@ -182,11 +185,16 @@ class ForgottenRuns:
         )
         if not numbers <= held_numbers:
             numbers = BitMap()
+        elif is_adjacent and run_number in held_numbers:
+            numbers.add(run_number)
         if undescribed := numbers - BitMap(self._attachments.get(series, ())):
             self.undescribed_attachments[series] = undescribed
             return
         pointers = self._attachments.pop(series, {})
-        attachments = {f"attachment-{number - run_number}": pointers[number] for number in numbers}
+        attachments = {
+            START_ATTACHMENT if number == run_number else f"attachment-{number - run_number}": pointers[number]
+            for number in numbers
+        }
         record = FrameSetRecord(frame_set_id, state.list_active_receivers())
         state.add_frame_set(record)
         state.batches.put_record(record)

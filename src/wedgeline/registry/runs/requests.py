@@ -32,7 +32,11 @@ class RunRequests:
     def reserve_run(self, _: PendingCall, request: control.ReserveRun) -> control.Reply:
         self._validate_new_name(request.name)
         limits.validate_range("attachment count", request.attachment_count, 0, limits.MAX_ATTACHMENT_COUNT)
-        run_id, *object_ids = [self._state.allocate_id() for _ in range(1 + request.attachment_count)]
+        run_id = self._state.allocate_id()
+        object_ids = [
+            run_id if index == request.start_attachment_index else self._state.allocate_id()
+            for index in range(request.attachment_count)
+        ]
         frame_set_id = self._state.allocate_id() if request.has_stages or request.reserves_frame_set_id else None
         return control.RunReservation(run_id, object_ids, self._state.list_active_receivers(), frame_set_id)
 
