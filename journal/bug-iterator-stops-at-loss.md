@@ -14,7 +14,8 @@ resumes at its last cursor then misses 128 of 400 intact results for good, so th
 down proves nothing, because it can lack the newest results: repair, or a worker's failover, may have written a copy there just before the
 crash. The registry and the reachable receivers are in the same state whether or not that happened. If it did, yielding a later result gives
 the caller a cursor past one that will return. So only a placement record that is durable before each write could decide, at the price of a registry
-write for every copy. Expected to fail:
+write for every copy. Yielding later results with the cursor from before the loss would skip nothing, but a caller that resumes would get
+them twice, and out of commit order. Expected to fail:
 `test_results_after_a_lost_one_are_yielded_while_an_unrelated_receiver_is_down`.
 
 **Test.** `tests/faults/test_lost_records.py::test_iterator_that_finds_a_loss_yields_the_intact_records_first`.

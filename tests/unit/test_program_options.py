@@ -1,7 +1,9 @@
 """`--format dials`, `--transform`, {report}, and the files that results name."""
 
+import copy
 import io
 import json
+import pickle
 import shlex
 import subprocess
 import sys
@@ -245,11 +247,62 @@ def test_transform_keeps_the_invalid_pixels_of_each_channel_that_it_reads(channe
         cache = {frame: sum(frame.to_array(name).astype("float32") for name in channels)}  # A frame is hashable.
         return cache[frame]
 
+    np.testing.assert_array_equal(transform_two_channels(add_channels), [expected_pixels])
+
+
+def transform_two_channels(transform):
     data = {
         name: cbor2.CBORTag(40, [[1, 2], cbor2.CBORTag(69, np.array(pixels, "<u2").tobytes())])
         for name, pixels in {"low": [1, 1], "high": [1, 0xFFFF]}.items()
     }
     payload = cbor2.dumps({"type": "image", "series_id": 1, "series_unique_id": "a", "image_id": 0, "data": data})
     wedge = Wedge(run_name="run", wedge_index=0, frame_numbers=[0], iter_frames=lambda: iter([Frame(0, payload)]))
-    (frame,) = iter_transformed_frames(add_channels, wedge)
-    np.testing.assert_array_equal(frame.to_array(), [expected_pixels])
+    (frame,) = iter_transformed_frames(transform, wedge)
+    return frame.to_array()
+
+
+@pytest.mark.timeout(30)
+@pytest.mark.parametrize(
+    "read_pixels",
+    [
+        lambda frame, _: frame.to_array() * pickle.loads(pickle.dumps(frame)).to_array("high"),
+        lambda frame, _: frame.to_array() * copy.deepcopy(frame).to_array("high"),
+        lambda _, wedge: next(wedge.iter_frames()).to_array("high"),
+        lambda frame, wedge: frame.to_array() * next(wedge.iter_frames()).to_array("high"),
+        lambda frame, _: Frame(0, frame.payload).to_array("high"),
+        pytest.param(
+            lambda frame, _: frame.to_array() * Frame(0, frame.payload).to_array("high"),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first read is recorded"),
+        ),
+    ],
+    ids=["pickle", "deepcopy", "other object", "both objects", "untracked", "partly tracked"],
+)
+def test_transform_keeps_the_invalid_pixels_that_it_reads_from_a_copy(read_pixels):
+    image = transform_two_channels(lambda frame, wedge: read_pixels(frame, wedge).astype("float32"))
+    np.testing.assert_array_equal(image, [[1, np.nan]])
+
+
+def test_argument_of_a_transform_equals_the_frame_of_its_wedge():
+    def compare_frames(frame, wedge):
+        (other,) = wedge.iter_frames()
+        assert [frame == other, other == frame, frame != other, other != frame] == [True, True, False, False]
+        assert frame in {other}
+        return other.to_array()
+
+    np.testing.assert_array_equal(transform_two_channels(compare_frames), [[1, 1]])
+
+
+def test_restarted_program_counts_each_frame_once(tmp_path):
+    def count_frame(frame, wedge):
+        wedge.counters["corrected"] += 1
+        wedge.crystal_counts[frame.number] += 1
+        return frame.to_array()
+
+    (script := tmp_path / "seek.sh").write_text(
+        """test -f /dev/stdout || { echo seek >&2; exit 1; }; echo '{"hit_frames": [0]}' > $1"""
+    )
+    encoder = ImageEncoder(FORMAT)
+    frame = Frame(0, encoder.create_message(encoder.encode_header(0, None), IMAGE))
+    wedge = Wedge(run_name="run", wedge_index=0, frame_numbers=[0], iter_frames=lambda: iter([frame]))
+    create_command_processor(shlex.join(["sh", str(script), "{report}"]), None, tmp_path, count_frame)(wedge)
+    assert (wedge.counters, wedge.crystal_counts, wedge.hit_frames) == ({"corrected": 1}, {0: 1}, {0})

@@ -7,8 +7,10 @@ import contextlib
 import re
 import shutil
 import tempfile
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -57,6 +59,7 @@ PLACEHOLDER_NAMES = (
 )
 ATTACHMENT_PREFIX = "attachment:"
 GEOMETRY_REMEDY = "; correct it with the options of `run reprocess`, or with `reprocess(geometry=...)`"
+_STATISTICS_FIELDS = ("counters", "hit_frames", "processed_frames", "crystal_counts", "indexed_frames")
 # Group 1 is a literal, written {{word}}. Group 2 is a placeholder. ${word} is neither.
 _PLACEHOLDER = re.compile(r"\{(\{[A-Za-z_][\w:.+-]*\})\}|(?<!\$)\{([A-Za-z_][\w:.+-]*)\}")
 _REDIRECTION = re.compile(r">\s*/\S+")  # Each `> /dev/stdout` of a shell would truncate a file, but not a pipe.
@@ -130,7 +133,8 @@ class _Command:
     def _compute_result(self, wedge: Wedge, uses_stdout_file: bool) -> bytes:
         while True:
             try:
-                return self._run_attempt(wedge, uses_stdout_file)
+                with _isolate_statistics(wedge) as wedge_copy:
+                    return self._run_attempt(wedge_copy, uses_stdout_file)
             except UntraceableProgramError:
                 self.is_traced = False
             except SocketPathError:
@@ -186,6 +190,14 @@ class _Command:
             raise CommandError(f"{program} exited with status 0 but did not write {{{name}}}{streams.format_tail()}")
         validate_range(f"the size of the {name} of {program}", path.stat().st_size, 0, MAX_OBJECT_SIZE)
         return path.read_bytes()
+
+
+@contextlib.contextmanager
+def _isolate_statistics(wedge: Wedge) -> Iterator[Wedge]:
+    """Yield a copy of `wedge` with empty counters and marks, which replace those of `wedge` unless the block raises."""
+    statistics: dict[str, Any] = {name: type(getattr(wedge, name))() for name in _STATISTICS_FIELDS}
+    yield replace(wedge, **statistics)
+    vars(wedge).update(statistics)
 
 
 def _write_attachments(wedge: Wedge, placeholders: set[str], directory: Path) -> dict[str, object]:

@@ -1,5 +1,6 @@
 """`worker --transform`: a function that replaces each image before the wedge file is written."""
 
+import dataclasses
 import functools
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -20,15 +21,25 @@ Transform = Callable[[Frame, Wedge], NDArray[Any]]
 class _TrackedFrame(Frame, frozen=True):
     """Records the channels that a transform reads, whose invalid pixels reach its result."""
 
-    read_channels: set[str]
+    read_channels: set[str | None]
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Frame) and (self.number, self.payload) == (other.number, other.payload)
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
 
     def __hash__(self) -> int:
-        return hash(self.number)
+        return hash(Frame(self.number, self.payload))
+
+    def __reduce__(self) -> tuple[type[Frame], tuple[int, bytes]]:
+        """Reads of a pickled or deep copy cannot be recorded, so every channel counts as read."""
+        self.read_channels.update(parse_image(self.payload).channels)
+        return Frame, (self.number, self.payload)
 
     def to_array(self, channel: str | None = None) -> NDArray[Any]:
         image = super().to_array(channel)
-        if channel is not None:
-            self.read_channels.add(channel)
+        self.read_channels.add(channel)
         return image
 
 
@@ -41,13 +52,26 @@ def describe_transformed_images(start: StartMessage | None) -> StartMessage:
 
 
 def iter_transformed_frames(transform: Transform, wedge: Wedge) -> Iterator[Frame]:
-    """A pixel is invalid if it was in the first channel or one that `transform` reads, or is masked or not finite."""
+    """A pixel is invalid if it was in the first channel or one that `transform` reads, or is masked or not finite.
+
+    For a call that reads no channel, as with a cache, those of the earlier calls in `wedge` count, or else all.
+    """
+    read_channels: set[str | None] = set()
+    wedge_channels: set[str | None] = set()
+
+    def track_frame(frame: Frame) -> Frame:
+        return _TrackedFrame(frame.number, frame.payload, read_channels)
+
+    tracked_wedge = dataclasses.replace(wedge, iter_frames=lambda: (track_frame(each) for each in wedge.iter_frames()))
     encoder = None
     for frame in wedge.iter_frames():
         is_valid = wedge.find_valid_pixels(frame.to_array())
-        tracked_frame, message = _TrackedFrame(frame.number, frame.payload, set()), parse_image(frame.payload)
-        result = transform(tracked_frame, wedge)
-        for channel in tracked_frame.read_channels - {message.default_channel}:
+        message = parse_image(frame.payload)
+        read_channels.clear()
+        result = transform(track_frame(frame), tracked_wedge)
+        wedge_channels |= read_channels
+        other_channels = set(message.channels) - {message.default_channel}
+        for channel in other_channels.intersection(read_channels or wedge_channels or other_channels):
             if (pixels := frame.to_array(channel)).shape == is_valid.shape:
                 is_valid &= wedge.find_valid_pixels(pixels, channel)
         try:
