@@ -1,17 +1,25 @@
-# An unreported repeat in the session of its original is discarded
+# An unreported repeat in the session of its original was discarded
 
-**Open.** Found by a developer (a model), while fixing [the repeats of other sessions](bug-release-drops-crashed-senders-repeat.md). Shown on the registry's model only.
+**Found by** a developer (a model), while fixing [the repeats of other sessions](bug-release-drops-crashed-senders-repeat.md).
 
-**Symptom.** Under `--keep hits --release`, a sender repeats an unreleased non-hit that it has itself saved, and crashes between the
-acknowledgment and its next report. A release over 10 s later removes the frame. By the code, a pause or a cut-off of that length has the same effect.
+**Symptom.** Under `--keep hits --release`, a sender repeated an unreleased non-hit that it had itself saved, and was killed between the
+acknowledgment and its next report. A release over 10 s later removed the frame.
 
-**Cause.** The repeat has the address of the original, so no inventory changes. Only the receivers' memory holds it, for 10 s after their next sync.
+**Cause.** The repeat has the address of the original, so no inventory changes. Only the receivers' memory held it, for 10 s after their next sync.
 
-| Option | Verdict |
+**Fix.** The sender reports the frame's row a second time, and sends the repeat only after the receipt. The registry already protected a frame
+that is reported twice, and now also does if one report has both rows. No message or stored format changes.
+
+| Other option | Why not |
 |---|---|
-| Protect every frame of a session without a final report | Rejected. One crash would archive a whole run |
-| A release waits for a report | Rejected. A paused sender would stop releases, and a crashed one never reports |
-| Receivers list their repeats in `SyncReceiver`, and the registry retains them | Not built yet, and the next thing to try. A retry after a timeout looks the same, and a receiver's restart forgets the list |
-| The sender opens a new session for a repeat | Not built. It is complete, but interrupts the sender's other frames |
+| Protect every frame of a session without a final report | One crash would archive a whole run |
+| A release waits for a report | A paused sender would stop releases, and a crashed one never reports |
+| Store the repeat first, and acknowledge it after its report | During a pause between the two, a release can drop it, and the receipt does not say so |
+| Receivers list their repeats | A retry after a timeout looks the same, and a receiver's restart forgets the list |
+| The sender opens a new session for a repeat | It interrupts the sender's other frames |
 
-**Test.** `test_unreported_repeat_in_the_session_of_the_original_is_archived_whole`, expected to fail.
+**Cost.** Such a repeat takes one more registry call, and waits during a registry outage. New frames do not wait. The sender must be upgraded.
+A duplicate that is submitted before the acknowledgment of its original is not announced, and is protected only by its report.
+
+**Tests.** `test_unreported_repeat_in_the_session_of_the_original_is_archived_whole` kills a real sender. Its earlier version modelled the sender,
+and is now `test_announced_repeat_of_a_crashed_sender_is_archived_whole`.

@@ -5,14 +5,17 @@ Rules:
 - A frame is acknowledged only when two failure domains have just confirmed it under the open session. A repeat of a
   saved frame is no exception: nothing that the sender or the registry knows proves that the earlier copies still exist.
 - A frame is sent only after it has been compared with the row that is pinned for its number, if there is one.
+- A repeat of a frame that the open session has saved is *announced*: it is sent only after the registry has confirmed
+  a second report of its row, which prevents a discard. It has the address of the original, so no inventory would show
+  it if the sender crashed. If the frame is released by then, the repeat is a copy that the release did not drop.
 - While no session is open, frames are suspended. They are compared again under the next session, because they may have
   been adopted, or written by another sender, in between.
 - New frames never wait for the registry while the session is open.
 - The registry awaits a sender whose session it has sealed. That sender always answers: it requests the next session,
   even without frames, or states that it has closed. So does one that aborts.
 
-A batch is in exactly one of `_suspended`, `_unchecked` (until the registry returns its pinned rows), `queue`,
-`_in_flight` and `_parked` (while the holder of its remote payload is unavailable).
+A batch is in exactly one of `_suspended`, `_unchecked` (until the registry returns its pinned rows), `_unannounced`,
+`queue`, `_in_flight` and `_parked` (while the holder of its remote payload is unavailable).
 """
 
 import contextlib
@@ -75,6 +78,7 @@ TRANSITIONS = {
 
 class _Verdict(enum.Enum):
     SEND = enum.auto()
+    ANNOUNCE = enum.auto()
     CONFLICT = enum.auto()
 
 
@@ -120,6 +124,7 @@ class SenderCore:
         self._unresolved: OrderedDict[int, list[FrameBatch]] = OrderedDict()  # By sequence.
         self._suspended: list[FrameBatch] = []
         self._unchecked: dict[int, list[FrameBatch]] = {}  # By page index.
+        self._unannounced: dict[FrameBatch, int] = {}  # With the change count that the registry must confirm.
         self._in_flight: dict[int, _SentBatch] = {}  # By batch id.
         self._parked: dict[PayloadHolder, list[FrameBatch]] = {}
         self._active_holders: set[PayloadHolder] = set()  # Those that may owe an answer.
@@ -219,6 +224,8 @@ class SenderCore:
             return "the sender session was sealed, and the registry has not opened a new one yet"
         if self._unchecked and not self._pending_numbers:
             return "saved frames were sent again, and the registry has not returned their checksums yet"
+        if self._unannounced and not self._pending_numbers:
+            return "saved frames were sent again, and the registry has not confirmed their report yet"
         if self._parked and not self._in_flight and self.failover.has_enough_domains(self._now):
             return "the process that holds the frames does not answer, or cannot reach two receivers"
         return self.failover.describe_problems(self._now)
@@ -278,13 +285,18 @@ class SenderCore:
             if (pinned_row := pinned_rows.get(row[0])) is None:
                 keys.append(row[0] // PAGE_FRAME_COUNT)
             else:
-                keys.append(_Verdict.SEND if row == pinned_row else _Verdict.CONFLICT)
+                verdict = _Verdict.ANNOUNCE if ledger.is_saved_in_session(row[0]) else _Verdict.SEND
+                keys.append(verdict if row == pinned_row else _Verdict.CONFLICT)
         for key, part in self._split_batch(batch, keys).items():
-            if key is _Verdict.SEND:
+            if key is _Verdict.SEND or key is _Verdict.ANNOUNCE:
                 occurrences: defaultdict[int, Iterator[int]] = defaultdict(itertools.count)
                 # A receiver takes no batch that holds one number twice.
                 for unique_part in self._split_batch(part, [next(occurrences[n]) for n in part.numbers]).values():
-                    self._enqueue_batch(unique_part)
+                    if key is _Verdict.SEND:
+                        self._enqueue_batch(unique_part)
+                    else:
+                        ledger.add_unreported_rows(unique_part.get_table())
+                        self._unannounced[unique_part], self._is_report_urgent = ledger.change_count, True
             elif key is _Verdict.CONFLICT:
                 for number, frame in self._split_batch(part, part.numbers).items():
                     message = f"frame {number} of run {self._run.name} was already sent with different bytes"
@@ -299,6 +311,12 @@ class SenderCore:
         self.stripe_size = self.stripe_size or choose_stripe_size(len(batch.remote_payload or batch.payloads[0]))
         self._pending_numbers |= batch.number_set
         self.queue.add_batch(batch)
+
+    def _enqueue_announced_batches(self) -> None:
+        for batch, change_count in list(self._unannounced.items()):
+            if change_count <= self.ledger.reported_change_count:
+                del self._unannounced[batch]
+                self._enqueue_batch(batch)
 
     def _record_missing_frames(self, numbers: AbstractBitMap) -> None:
         if self._settings.is_shedding:
@@ -420,6 +438,7 @@ class SenderCore:
         self.queue.remove_batches(lambda _: True)
         self._in_flight = {}
         self._unchecked = {}
+        self._unannounced = {}
         self._parked = {}
         self._suspended = []
         self._pending_numbers.clear()
@@ -475,7 +494,9 @@ class SenderCore:
                 expired += [batch for batch in batches if batch.arrival_time < limit]
                 batches[:] = [batch for batch in batches if batch.arrival_time >= limit]
             self._unchecked = {page_index: batches for page_index, batches in self._unchecked.items() if batches}
+            expired += [batch for batch in self._unannounced if batch.arrival_time < limit]
         for batch in expired:
+            self._unannounced.pop(batch, None)
             self._resolve_batch(batch, error)
 
     # The session
@@ -591,6 +612,7 @@ class SenderCore:
             self._change_state(State.CLOSED)
         elif isinstance(request, control.ReportFrames) and isinstance(reply, control.ReportReceipt):
             self.ledger.confirm_report(request, reply)
+            self._enqueue_announced_batches()
             self._is_report_awaited = reply.is_report_awaited
             if reply.failed_frames and self._settings.is_shedding:
                 frames = decode_bitmap(reply.failed_frames) - self._pending_numbers - self.ledger.saved_frames

@@ -41,6 +41,7 @@ class FrameLedger:
 
     def start_session(self, opened: control.SessionOpened) -> None:
         self.saved_frames = decode_bitmap(opened.saved_frames)
+        self._earlier_frames = self.saved_frames.copy()  # Saved by other sessions.
         self.frame_count = opened.frame_count
         self._gap_frames |= decode_bitmap(opened.failed_frames) if opened.failed_frames else BitMap()
         self._pinned_rows: dict[int, Row] = {}  # Of frames that are not saved.
@@ -65,6 +66,9 @@ class FrameLedger:
     def has_pinned_frame(self, numbers: AbstractBitMap) -> bool:
         return numbers.intersect(self.saved_frames) or numbers.intersect(self._pinned_numbers)
 
+    def is_saved_in_session(self, number: int) -> bool:
+        return number in self.saved_frames and number not in self._earlier_frames
+
     def pin_rows(self, rows: Iterable[Row]) -> None:
         for row in rows:
             if row[0] not in self.saved_frames:
@@ -84,6 +88,11 @@ class FrameLedger:
         self.saved_frames -= BitMap(number for number, size, _ in rows.values() if not size)
         self._pages[page_index] = bytearray(pack_rows(row for row in rows.values() if row[1]))
 
+    def add_unreported_rows(self, table: bytes) -> None:
+        """Each frame of `table` must have been acknowledged in this session."""
+        self._unreported_table += table
+        self.change_count += 1
+
     def record_acknowledgment(self, numbers: AbstractBitMap, table: bytes) -> None:
         new_frame_count = len(numbers) - numbers.intersection_cardinality(self.saved_frames)
         page_index = numbers.min() // PAGE_FRAME_COUNT
@@ -95,8 +104,7 @@ class FrameLedger:
                     self._pages.setdefault(row[0] // PAGE_FRAME_COUNT, bytearray()).extend(ROW.pack(*row))
         self.acknowledged_frame_count += new_frame_count
         self.saved_frames |= numbers
-        self._unreported_table += table
-        self.change_count += 1
+        self.add_unreported_rows(table)
         if self._failed_repeats:
             self._failed_repeats -= numbers
         if self._pinned_rows:

@@ -69,13 +69,13 @@ def test_repeat_of_a_crashed_sender_is_archived_whole_after_its_trim(harness, ad
     assert_repeat_is_archived(harness, admin, run)
 
 
-@pytest.mark.timeout(60)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeat has the address of the original")
-def test_unreported_repeat_in_the_session_of_the_original_is_archived_whole(harness, admin, run):
+@pytest.mark.parametrize("reports", [[range(10), [3]], [[*range(10), 3]]], ids=["two reports", "one report"])
+def test_announced_repeat_of_a_crashed_sender_is_archived_whole(harness, admin, run, reports):
     sender = harness.create_client()
     session_id = sender.open_session(run)
     harness.store_frames(run, session_id, range(10))
-    sender.report_frames(session_id, range(10))
+    for numbers in reports:
+        sender.report_frames(session_id, numbers)
     harness.advance_time(1)
     harness.store_frames(run, session_id, [3])
     sender.disconnect()

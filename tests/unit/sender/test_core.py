@@ -96,6 +96,47 @@ def test_repeat_of_a_saved_frame_is_compared_and_then_stored():
     assert repeat.result(0) is None
 
 
+def create_sender_with_a_repeat():
+    """The report of the original is in flight."""
+    harness = Harness()
+    harness.send_frame(0, b"zero")
+    harness.confirm_batches()
+    harness.advance_time(0.1)
+    repeat = harness.intake.add_frame(0, b"zero")
+    harness.send_frame(1, b"one")
+    assert (harness.confirm_batch().numbers, harness.sends) == ([1], [])
+    return harness, repeat
+
+
+def test_repeat_in_the_session_of_the_original_is_sent_after_a_second_report():
+    harness, repeat = create_sender_with_a_repeat()
+    for expected_payloads in ({0: b"zero"}, {0: b"zero", 1: b"one"}):
+        assert harness.sends == []
+        assert harness.answer_call(RECEIPT).table == create_table(expected_payloads).table
+    assert (harness.confirm_batch().numbers, repeat.result(0)) == ([0], None)
+
+
+def test_unannounced_repeat_is_sent_once_in_the_next_session():
+    harness, repeat = create_sender_with_a_repeat()
+    harness.answer_call(SEALED)
+    harness.answer_call(describe_session(2 << 32, [0, 1]))
+    harness.answer_call(RECEIPT)
+    harness.answer_call(create_table({0: b"zero", 1: b"one"}))
+    assert (harness.confirm_batch().numbers, repeat.result(0)) == ([0], None)
+    harness.advance_time(0.1)
+    harness.answer_call(RECEIPT)
+    assert harness.sends == []
+
+
+def test_unannounced_repeat_times_out():
+    harness, repeat = create_sender_with_a_repeat()
+    harness.advance_time(601)
+    assert "the registry has not confirmed their report" in str(repeat.exception(0))
+    while harness.requests:
+        harness.answer_call(RECEIPT)
+    assert harness.sends == []
+
+
 def test_first_of_two_frames_with_one_number_in_a_batch_wins():
     harness = Harness()
     futures = [harness.intake.add_frame(5, payload) for payload in (b"first", b"second", b"first")]

@@ -414,7 +414,8 @@ class Sessions:
         if len(rows) < len(reported_rows):
             repeats = bitmaps.convert_to_bitmap(np.setdiff1d(reported_rows["number"], rows["number"]))
             self._state.locations.record_rewrite(session.series, repeats, self._state.batches.position)
-            self._state.retain_frames(session.frame_set, repeats)
+            numbers, row_counts = np.unique(reported_rows["number"], return_counts=True)
+            self._state.retain_frames(session.frame_set, repeats | bitmaps.convert_to_bitmap(numbers[row_counts > 1]))
         if len(rows) or failures:
             self._state.save_frames(session.frame_set, record.session_id, rows, failures)
         session.contact_time = self._state.clock.service
