@@ -6,8 +6,9 @@ read reported that. The late report of the first `verify` made status show no lo
 **Cause.** The registry applied `ReportFiles` in the order of arrival, and not in that of the reads.
 
 **Fix.** The report names the registry position from before its read. It does not clear frames or objects whose loss was reported later.
+The first version ordered only the reports of readers, so it still cleared a loss that an archiver's job had recorded. Those now count too.
 
 **Cost.** One optional field. The last 1,024 loss reports are only in memory, so a `verify` that spans a takeover or more reports than that clears
-nothing, and must be repeated. Losses that an archiver's job records directly are not ordered in this way.
+nothing, and must be repeated.
 
-**Test.** `test_slow_verify_clears_no_newer_loss`.
+**Tests.** `test_slow_verify_clears_no_newer_loss`, `test_slow_verify_clears_no_loss_that_a_job_has_recorded`.

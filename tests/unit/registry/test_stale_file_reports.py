@@ -3,7 +3,9 @@
 import pytest
 from pyroaring import BitMap
 
+from tests.unit.registry.harness import Harness
 from tests.unit.registry.model_archiver import ModelArchiver
+from tests.unit.registry.test_archiving import commit_hits
 from tests.unit.registry.test_retention import release_frames
 from wedgeline.protocol import control
 
@@ -45,3 +47,35 @@ def test_verified_objects_do_not_make_a_forgotten_archive_current(harness, admin
     admin.call(control.ReportFiles(*arguments, verified_objects=[]))
     status = admin.get_status(run)
     assert (status.lacks_archived_objects, status.is_archived) == (False, False)
+
+
+@pytest.mark.parametrize("is_stub", [False, True])
+def test_slow_verify_clears_no_loss_that_a_job_has_recorded(is_stub):
+    def has_recorded_loss():
+        status = admin.get_status(run)
+        return status.lacks_archived_objects if is_stub else status.lost_frame_count > 0
+
+    def create_report():
+        frames, stubs = BitMap([7]).serialize(), BitMap(range(10)).serialize()
+        fields = {"verified_objects": [], "verified_stubs": stubs, "read_position": admin.seen_position}
+        return control.ReportFiles(run.run_id, location.directory_id, frames, control.EMPTY_BITMAP, **fields)
+
+    harness = Harness(scrub_interval=5.0)
+    run = (admin := harness.create_client()).create_run()
+    admin.save_frames(run, range(10))
+    admin.finish_run(run)
+    commit_hits(admin, [7])
+    archiver = release_frames(harness, keeps_only_hits=True)
+    (location,) = admin.call(control.GetExports(run.run_id)).frame_locations
+    stale_report = create_report()
+    (archiver.files.stub_rows if is_stub else archiver.files.rows).clear()
+    for _ in range(200):
+        if has_recorded_loss():
+            break
+        if job := archiver.claim_job():
+            archiver.commit_job(job)
+    assert has_recorded_loss()
+    admin.call(stale_report)
+    assert has_recorded_loss()
+    admin.call(create_report())
+    assert not has_recorded_loss()

@@ -149,12 +149,19 @@ class Destinations:
         state, frame_set = self._state, self._state.frame_sets[directory.frame_set_id]
         copies = state.copies.get_frame_copies(frame_set.frame_set_id)
         copies.get_bitmap(directory.directory_id).update_numbers(state.batches, frames & frame_set.saved, absent_frames)
+        lost_frames = ((absent_frames - frames) & copies.released.numbers) - copies.discarded.numbers
+        if lost_frames and directory.archive_id:
+            self._loss_reports.append(_LossReport(state.batches.position, directory, lost_frames, False))
         state.changed_run_ids.update(frame_set.run_ids)
         # An export into a directory of the archive verifies the same files. It cannot know that the archive is mounted.
         for other in copies.list_archive_directories() if directory.export_path and frames else ():
             paths = [location.directory.path for location in copies.locate_directory(other)]
             if directory.export_path and directory.export_path.path in paths and other.data_name == directory.data_name:
                 self.record_frames(other, frames)
+
+    def record_object_loss(self, directory: schema.DirectoryRecord) -> None:
+        """Keep every read that has already begun from clearing `lacks_objects` of the run of `directory`."""
+        self._loss_reports.append(_LossReport(self._state.batches.position, directory, NO_FRAMES, True))
 
     def report_files(self, _: PendingCall, request: control.ReportFiles) -> control.Reply:
         """A report can be wrong, since any credential may send one. It releases nothing, and archivers check it."""
@@ -171,9 +178,8 @@ class Destinations:
             may_clear_objects = reports is not None and not any(
                 report.lacks_objects and report.directory.run_id == run.run_id for report in reports
             )
-            if (lost_frames := absent_frames & copies.released.numbers) or request.lacks_objects:
-                position = self._state.batches.position
-                self._loss_reports.append(_LossReport(position, directory, lost_frames, request.lacks_objects))
+            if request.lacks_objects:
+                self.record_object_loss(directory)
             found_frames = NO_FRAMES if reports is None else frames & copies.released.numbers
             self.record_frames(directory, found_frames, absent_frames)
             if request.lacks_objects and directory.run_id == run.run_id:

@@ -279,6 +279,8 @@ class Jobs:
             numbers - verified.get(series, BitMap()) for series, numbers in released.items()
         )
         for other in self._state.copies.get_frame_copies(run.info.frame_set_id).list_archive_directories():
+            if other.run_id == run.run_id and lacks_objects:
+                self._destinations.record_object_loss(other)
             if other.run_id == run.run_id and other.lacks_objects != lacks_objects:
                 other.lacks_objects = lacks_objects
                 self._state.batches.put_record(other)
