@@ -63,11 +63,11 @@ def forgotten_repeat(cluster, client, archive, start_archiver, tmp_path):
     return run, payload
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the registry lists the repeat as discarded")
 @pytest.mark.timeout(600)
 def test_read_of_a_forgotten_repeat_raises_while_its_archive_is_unmounted(forgotten_repeat):
     with pytest.raises(UnavailableError):
         list(forgotten_repeat[0].iter_frames(range(WEDGE_SIZE, WEDGE_SIZE + 1)))
+    assert forgotten_repeat[0].get_status().awaits_adoption
 
 
 @pytest.mark.timeout(600)

@@ -4,7 +4,7 @@ import pytest
 
 from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archiving import commit_hits, get_counts, list_held_frames
-from tests.unit.registry.test_retention import overfill_receivers, release_frames
+from tests.unit.registry.test_retention import overfill_receivers, release_frames, restore_registry
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Series, decode_bitmap
 
@@ -82,3 +82,23 @@ def test_announced_repeat_of_a_crashed_sender_is_archived_whole(harness, admin, 
     harness.advance_time(15)
     commit_hits(admin, [7])
     assert_repeat_is_archived(harness, admin, run)
+
+
+def test_read_of_a_forgotten_repeat_waits_for_its_wedge_job(harness, admin, run):
+    admin.save_frames(run, range(10))
+    commit_hits(admin, [7])
+    release_frames(harness, keeps_only_hits=True)
+    dump = dict(harness.store.values)
+    admin.save_frames(run, [3])
+    assert_repeat_is_archived(harness, admin, run)
+    restore_registry(harness, dump)
+    harness.advance_time(10)
+    outcome = (reader := harness.create_client()).send(control.GetFrameTable(run.run_id, 0, 10))
+    assert reader.wait_for_reply(control.GetFrameTable(run.run_id, 7, 1)).table
+    job = (archiver := ModelArchiver(harness, keeps_only_hits=True)).claim_wedge()
+    harness.advance_time(2)
+    assert outcome.reply is None
+    archiver.commit_job(job)
+    harness.advance_time(10)
+    archiver.complete_jobs()
+    assert list(decode_bitmap(outcome.get_reply().archived.discarded_frames)) == [0, 1, 2, 4, 5, 6, 8, 9]

@@ -256,14 +256,16 @@ class Jobs:
         # A wedge job must first compare each withheld frame with its file. A damaged one may never be verified,
         # so a lost frame does not delay the adoption. It stays withheld, because a receiver's copy can return.
         uncompared_frames = frames & self._state.find_withheld_frames(frame_set)
-        if frames <= frame_set.saved and uncompared_frames <= self._adopter.find_lost_frames(frame_set):
+        unrecorded_frames = frames - copies.get_frames(directory)
+        # A discarded frame that a file lists as whole is a forgotten repeat. Its wedge job cancels the discard.
+        has_forgotten_frames = not frames <= frame_set.saved or unrecorded_frames.intersect(copies.discarded.numbers)
+        if not has_forgotten_frames and uncompared_frames <= self._adopter.find_lost_frames(frame_set):
             if not job.key.export_id:
                 copies.uncompared.update_numbers(self._state.batches, uncompared_frames)
             directory.adopted_epoch = self._state.head.recovery_epoch
         self._state.batches.put_record(directory)
         if job.key.export_id:
             return True
-        unrecorded_frames = frames - copies.get_frames(directory)
         self._planner.add_suspects(run, unrecorded_frames | corrupt_frames)
         return not unrecorded_frames - frame_set.saved
 

@@ -180,6 +180,8 @@ class Sealer:
         """Park `call` while a discarded frame among `numbers` may have an acknowledged repeat that is not saved."""
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         frames = numbers & copies.discarded.numbers & copies.released.numbers
+        if frames and self._state.awaits_adoption(frame_set):  # Only an archive file may show a forgotten repeat.
+            raise NotReadyError(Topic(TopicKind.REPORT, frame_set.frame_set_id))
         late_sessions = request_frame_reports(call, frame_set, frames)
         for record in late_sessions if self._sessions.has_two_absent_domains() else ():
             elapsed = self._state.clock.service - self._sessions.active[record.session_id].contact_time
