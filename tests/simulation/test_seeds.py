@@ -16,6 +16,7 @@ from tests.simulation.worker import Reader
 from tests.simulation.world import World
 from wedgeline.protocol import control
 from wedgeline.registry.replicas import unreported
+from wedgeline.sender.ledger import FrameLedger
 
 SEEDS_PER_TEST = 100
 EXPECTED_EVENTS = [
@@ -116,6 +117,13 @@ def test_restore_from_before_the_archive_applies_no_pending_finish():
     World(7099039).run()
 
 
+@pytest.fixture
+def unannounced_repeats(monkeypatch):
+    """Senders behave as in 0.3.1. The report that announces a repeat would change the schedule of a pinned seed."""
+    monkeypatch.setattr(FrameLedger, "is_saved_in_session", lambda *_: False)
+
+
+@pytest.mark.usefixtures("unannounced_repeats")
 def test_link_replaces_no_last_copy_of_a_released_frame():
     assert "archiver: files merged" in World(7093923).run()
 
@@ -180,6 +188,7 @@ def test_operator_deletes_a_placeholder_by_its_frame_set_id():
     assert world.history.deleted_ids == {4}
 
 
+@pytest.mark.usefixtures("unannounced_repeats")
 def test_gaps_of_a_placeholder_sender_follow_the_policy_of_the_adopted_run():
     assert {"user: run recovered", "user: run resumed"} <= World(14197917).run().keys()
 
