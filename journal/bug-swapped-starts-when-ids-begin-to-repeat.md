@@ -9,6 +9,6 @@ one of which lagged. Each run got the other's start message.
 
 **Rejected.** Comparing the delivered images with the armed count still swaps the messages if the first series is aborted or shorter.
 
-**Cost.** The split is open again.
+**Cost.** The split returned, until its decision was deferred.
 
 **Test.** `test_series_whose_ids_begin_to_repeat_keep_their_start_messages`.

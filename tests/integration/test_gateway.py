@@ -6,6 +6,7 @@ import secrets
 import signal
 import time
 import urllib.request
+from datetime import timedelta
 
 import cbor2
 import numpy as np
@@ -324,6 +325,21 @@ def test_exclude_gaps_acts_during_the_series_and_spares_a_lagging_connection(sta
     status = run.get_status()
     assert not status.is_finished and "the detector skipped" in status.gaps[0].reason
     assert run.get_result(0).excluded_frames == [2]
+
+
+def test_reordered_start_with_a_later_arm_date_gives_one_run(start_gateway, detector, client):
+    series = create_series(6, series_unique_id=secrets.token_hex(8))
+    arm_date = series.date + timedelta(seconds=0.2)
+    start = create_series(6, series_unique_id=series.series_unique_id, date=arm_date).encode_start()
+    with Detector() as other:
+        gateway = start_gateway(other.endpoint, "--reorder-timeout", "1s")
+        detector.send_messages(*map(series.encode_image, (0, 2)), start, series.encode_image(4), series.encode_end())
+        detector.send_messages(create_series(1, series_id=series.series_id + 1).encode_start())
+        gateway.wait_for_events("run_created", 2)
+        other.send_images(series, [1, 3, 5])
+        run = gateway.wait_for_finished_runs(client, 1)[str(series.series_id)]
+    assert_images(run, series, range(6))
+    assert run.attachments[START_ATTACHMENT] == start
 
 
 def test_group_by_applies_to_each_series(start_gateway, detector, client):

@@ -8,6 +8,10 @@ Rules:
 - An image is never refused for its order. Without an open series it opens one, which waits for a start message.
   Whether that series continues an earlier run is decided by its writer. A start message on a lagging connection still
   joins a series that has stopped waiting.
+- A start message that follows images with its ids on its connection, and is dated just after them, is either theirs or
+  that of the next series. While another connection may hold theirs, it is *deferred*, as if its own connection lagged.
+  That ends when the series stops waiting, or with a message on its connection that does not continue the series.
+  It then joins the series if no other is dated as near, and an image of it has followed or no connection still lags.
 - After an end message, or a start message of another series on its connection, a series stays open until it has been
   silent for `reorder_timeout`.
 - A series holds each image id once. A repeated id opens a separate series.
@@ -27,8 +31,9 @@ endpoint in turn, so only one of them gets the start message, and one the end me
 that has ended carries no series.
 """
 
+import contextlib
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
 
@@ -109,6 +114,15 @@ class DetectorSeries:
         return self.next_ids.get(connection, 0 if connection in self.started_connections else -1)
 
 
+@dataclass(slots=True)
+class _DeferredStart:
+    series: DetectorSeries  # The series that it may start.
+    start: StartMessage
+    payload: Payload
+    has_later_image: bool = False  # An image of `series` has followed it on its connection.
+    has_end: bool = False  # An end message with its ids has followed it.
+
+
 class SeriesTracker:
     """Calls `on_ready` once for each series. The `add_*` methods raise `ProtocolError` for a message that is lost."""
 
@@ -123,6 +137,8 @@ class SeriesTracker:
         self._interruption_times: dict[int, float] = {}  # By connection, until its next image or start message.
         self._open: dict[SeriesKey, list[DetectorSeries]] = {}
         self._latest_series: dict[int, DetectorSeries] = {}  # By connection: the series of its latest message.
+        self._deferred_starts: dict[int, _DeferredStart] = {}  # By connection.
+        self.deferred_errors: list[tuple[int, str]] = []  # Connection and error of lost messages. The caller clears it.
         self.series_count = 0  # The caller decrements it when a series is saved.
         self.received_frame_count = self.received_bytes = self.orphan_frame_count = 0
         self.refused_frame_count = 0  # Images for which no series could be opened.
@@ -140,6 +156,7 @@ class SeriesTracker:
 
     def record_interruption(self, connection: int, now: float) -> None:
         """Call when messages that follow the latest one of `connection` may have been lost."""
+        self._apply_deferred_starts(now)
         self._interruption_times[connection] = now
         for series in self.list_open_series():
             if connection in self._list_carriers(series):
@@ -155,6 +172,13 @@ class SeriesTracker:
         self, connection: int, key: SeriesKey, batch: ImageBatch, now: float, date: str | None = None
     ) -> None:
         """`date` is the `series_date` of every image of `batch`."""
+        if deferred := self._deferred_starts.get(connection):
+            # Two series can have the same date, and the next one would begin with a lower id.
+            min_image_id = max(deferred.series.get_position(connection), len(self.endpoints))
+            if key == deferred.series.key and deferred.series.date.matches(date) and min(batch.numbers) >= min_image_id:
+                deferred.has_later_image = True
+            else:
+                self._apply_deferred_start(connection, now, date if key == deferred.series.key else None)
         image_ids, candidates = BitMap(batch.numbers), self._open.get(key, [])
         if len(candidates) == 1 and connection in (series := candidates[0]).connections:
             is_new = len(image_ids) == len(batch.numbers) and not series.received_ids.intersect(image_ids)
@@ -174,9 +198,48 @@ class SeriesTracker:
             raise ProtocolError(refusal)
 
     def add_start(self, connection: int, start: StartMessage, payload: Payload, now: float) -> None:
+        self._apply_deferred_start(connection, now)
         self._interruption_times.pop(connection, None)
-        candidates = self._open.get(start.series, ())
-        series = next((other for other in candidates if self._is_start_of_series(other, connection, start, now)), None)
+        series = self._find_series_of_start(connection, start, now)
+        for other in () if series else self._open.get(start.series, ()):
+            if self._may_be_reordered_start(other, connection, start):
+                self._deferred_starts[connection] = _DeferredStart(other, start, payload)
+                return
+        self._store_start(connection, series, start, payload, now)
+        self._apply_deferred_starts(now, lambda deferred: deferred.series.is_ready)
+
+    def _apply_deferred_starts(self, now: float, is_due: Callable[[_DeferredStart], bool] = lambda _: True) -> None:
+        for connection, deferred in list(self._deferred_starts.items()):
+            if is_due(deferred):
+                self._apply_deferred_start(connection, now)
+
+    def _apply_deferred_start(self, connection: int, now: float, next_date: str | None = None) -> None:
+        """`next_date` is that of an image with the same ids, which begins another series on `connection`."""
+        if (deferred := self._deferred_starts.pop(connection, None)) is None:
+            return
+        candidate, start = deferred.series, deferred.start
+        other_dates = [other.date.text for other in self._open.get(start.series, ()) if other is not candidate]
+        series: DetectorSeries | None = candidate
+        if not candidate.date.is_nearest(start, [*other_dates, next_date]):
+            series = self._find_series_of_start(connection, start, now, excluded_series=candidate)
+        elif candidate.is_ready or not deferred.has_later_image:
+            series = self._find_series_of_start(connection, start, now)
+        with self._defer_error(connection):
+            self._store_start(connection, series, start, deferred.payload, now)
+        if deferred.has_end:
+            with self._defer_error(connection):
+                self.add_end(connection, start.series, now)
+
+    @contextlib.contextmanager
+    def _defer_error(self, connection: int) -> Iterator[None]:
+        try:
+            yield
+        except ProtocolError as error:
+            self.deferred_errors.append((connection, str(error)))
+
+    def _store_start(
+        self, connection: int, series: DetectorSeries | None, start: StartMessage, payload: Payload, now: float
+    ) -> None:
         series = series or self._create_series(start.series, now)
         for other in self.list_open_series():
             if other is series or connection not in other.connections or other is series.successor:
@@ -205,6 +268,10 @@ class SeriesTracker:
             raise ProtocolError(f"the start message of {len(payload)} bytes does not fit; {remedy}")
 
     def add_end(self, connection: int, key: SeriesKey, now: float) -> None:
+        if (deferred := self._deferred_starts.get(connection)) and key == deferred.series.key and not deferred.has_end:
+            deferred.has_end = True
+            return
+        self._apply_deferred_start(connection, now)
         candidates = self._list_candidates(connection, key)
         unended = [series for series in candidates if series.awaits_end(connection)]
         latest = self._latest_series.get(connection)
@@ -221,7 +288,10 @@ class SeriesTracker:
 
     def expire_timers(self, now: float, silent_connections: Collection[int] = ()) -> None:
         settings, self._silent_connections = self._settings, silent_connections
+        self._apply_deferred_starts(now, lambda deferred: self._is_deferral_over(deferred, now))
         for series in self.list_open_series():
+            if any(deferred.series is series for deferred in self._deferred_starts.values()):
+                continue
             if not series.is_ready and (
                 now - series.first_message_time >= self._get_start_timeout(series) or self._fills_buffer(series)
             ):
@@ -248,6 +318,7 @@ class SeriesTracker:
                 self._close_series(series, f"no message arrived for {format_duration(settings.silence_timeout)}")
 
     def close_all(self) -> None:
+        self._apply_deferred_starts(max((series.last_message_time for series in self.list_open_series()), default=0.0))
         for series in self.list_open_series():
             self._close_series(series, series.ending_reason or STOP_REASON)
 
@@ -286,6 +357,11 @@ class SeriesTracker:
     def _get_start_timeout(self, series: DetectorSeries) -> float:
         return self._settings.reorder_timeout + (LAGGING_START_TIMEOUT if self._awaits_start(series) else 0.0)
 
+    def _is_deferral_over(self, deferred: _DeferredStart, now: float) -> bool:
+        series, is_continued = deferred.series, deferred.has_later_image or deferred.has_end
+        timeout = self._get_start_timeout(series) if is_continued else LAGGING_START_TIMEOUT
+        return series.is_ready or now - series.first_message_time >= timeout or self._fills_buffer(series)
+
     def _fills_buffer(self, series: DetectorSeries) -> bool:
         is_large = series.received_bytes > self._buffer.capacity // 4
         return is_large and self._buffer.get_occupancy() > MAX_START_WAIT_OCCUPANCY
@@ -305,6 +381,16 @@ class SeriesTracker:
             return False
         end_position = min(map(series.get_position, series.ended_connections))
         return any(series.get_position(connection) <= end_position for connection in carriers)
+
+    def _find_series_of_start(
+        self, connection: int, start: StartMessage, now: float, excluded_series: DetectorSeries | None = None
+    ) -> DetectorSeries | None:
+        candidates = (series for series in self._open.get(start.series, ()) if series is not excluded_series)
+        return next((series for series in candidates if self._is_start_of_series(series, connection, start, now)), None)
+
+    def _may_be_reordered_start(self, series: DetectorSeries, connection: int, start: StartMessage) -> bool:
+        follows_images = connection in series.connections - series.ended_connections - series.departed_connections
+        return follows_images and not series.is_ready and not series.date.precedes(start, MAX_ARM_DELAY)
 
     def _is_start_of_series(self, series: DetectorSeries, connection: int, start: StartMessage, now: float) -> bool:
         """Tell whether `start` is the one that `series` lacks, or its copy from another connection."""

@@ -3,6 +3,8 @@
 Some detector software omits the field, or sets it to the time of each image.
 """
 
+import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import datetime
 
@@ -37,9 +39,19 @@ class SeriesDate:
 
     def precedes(self, start: StartMessage, max_arm_delay: float) -> bool:
         """Tell whether the series began before the detector was armed for `start`."""
-        if self.text is None or start.arm_date is None:
-            return False
-        try:
-            return (start.arm_date - datetime.fromisoformat(self.text)).total_seconds() > max_arm_delay
-        except (TypeError, ValueError):  # It has no time zone, or is no date.
-            return False
+        return _compute_arm_delay(self.text, start) > max_arm_delay
+
+    def is_nearest(self, start: StartMessage, other_dates: Iterable[str | None]) -> bool:
+        """Tell whether `start.arm_date` is nearer to this date than to each valid one of `other_dates`."""
+        distance = abs(_compute_arm_delay(self.text, start))
+        return not any(abs(_compute_arm_delay(date, start)) <= distance for date in other_dates)
+
+
+def _compute_arm_delay(date: str | None, start: StartMessage) -> float:
+    """Return the seconds from `date` to `start.arm_date`, or NaN if either is unknown."""
+    if date is None or start.arm_date is None:
+        return math.nan
+    try:
+        return (start.arm_date - datetime.fromisoformat(date)).total_seconds()
+    except (TypeError, ValueError):  # It has no time zone, or is no date.
+        return math.nan

@@ -164,6 +164,9 @@ class Gateway:
         with self._lock:
             silent_connections = [index for index, source in self._get_sources().items() if source.is_silent]
             self._tracker.expire_timers(self._advance_clock(), silent_connections)
+            while self._tracker.deferred_errors:
+                connection, error = self._tracker.deferred_errors.pop()
+                self._record_rejection(connection, MessageRejected(None, error))
             self._remove_ended_writers()
             self._wake_writers()
         for source in self._sources:

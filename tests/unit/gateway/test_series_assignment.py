@@ -121,8 +121,6 @@ def test_series_whose_ids_begin_to_repeat_keep_their_start_messages(first_image_
     }
 
 
-@pytest.mark.timeout(60)
-@pytest.mark.xfail(strict=True, reason="it looks like the start message of a next series with the same ids")
 @pytest.mark.parametrize(
     ("has_earlier_series", "early_ids"), [(False, [0, 2]), (True, [0, 2]), (True, [0, 2, 4, 6, 8])]
 )
@@ -141,6 +139,73 @@ def test_reordered_start_with_an_approximate_arm_date_joins_its_series(has_earli
     tracker.close_all()
     contents = [(series.start, list(series.received_ids)) for series in ready_series if series.key == start.series]
     assert contents == [(start, list(range(10)))]
+
+
+def create_ambiguous_start(capacity=1 << 30, payload=b"start"):
+    """Connection 0 has delivered images 0 and 2, and then a start message that is dated 0.2 s after them."""
+    tracker, ready_series, _ = create_tracker(capacity, endpoints="aa")
+    image_source, start = create_starts(6, "xx", timedelta(seconds=0.2))
+    for image_id in (0, 2):
+        deliver_message(tracker, 0, image_source, image_id, 0)
+    tracker.add_start(0, start, payload, 0)
+    return tracker, ready_series, image_source, start
+
+
+@pytest.mark.parametrize("end_connection", [0, 1])
+@pytest.mark.parametrize("lag", [0, int(LAGGING_START_TIMEOUT) - 1])
+def test_reordered_start_waits_for_a_lagging_connection(end_connection, lag):
+    tracker, ready_series, image_source, start = create_ambiguous_start()
+    for connection, image_ids, now in ((0, [4], 0), (1, [1, 3, 5], lag)):
+        run_timers(tracker, 0, now)
+        for message in image_ids + ["end"] * (connection == end_connection):
+            deliver_message(tracker, connection, image_source, message, now)
+    run_timers(tracker, lag, lag + 3)
+    assert [(series.start, list(series.received_ids), series.close_reason) for series in ready_series] == [
+        (start, list(range(6)), END_REASON)
+    ]
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lagging connection may hold the real start message")
+def test_reordered_start_joins_its_series_although_a_connection_lags_past_the_timeout():
+    tracker, ready_series, image_source, start = create_ambiguous_start()
+    run_timers(tracker, 0, now := int(LAGGING_START_TIMEOUT) + 2)
+    deliver_message(tracker, 1, image_source, 1, now)
+    tracker.close_all()
+    assert [series.start for series in ready_series] == [start]
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_series_whose_start_message_is_lost_does_not_get_a_deferred_one(is_interrupted):
+    tracker, ready_series, image_source, start = create_ambiguous_start()
+    if is_interrupted:
+        tracker.record_interruption(1, 0)
+    deliver_message(tracker, 1, image_source, 1, 0)
+    if not is_interrupted:
+        deliver_message(tracker, 0, start, 1, 0)
+    tracker.close_all()
+    assert [list(series.received_ids) for series in ready_series if series.start is None] == [[0, 1, 2]]
+
+
+def test_start_that_overtakes_the_last_image_of_the_previous_series_joins_its_own():
+    tracker, ready_series, first_start, second_start = create_ambiguous_start()
+    for connection, start, messages in (
+        (0, first_start, [4]),
+        (0, second_start, [1, 3, 5]),
+        (1, first_start, ["start", 1, 3, 5, "end"]),
+        (1, second_start, [0, 2, 4, "end"]),
+    ):
+        for message in messages:
+            deliver_message(tracker, connection, start, message, 0)
+    run_timers(tracker, 0, 3)
+    assert_whole_series(ready_series, [first_start, second_start], 6)
+
+
+def test_deferred_start_that_does_not_fit_is_reported_and_costs_no_image():
+    tracker, _, _, start = create_ambiguous_start(capacity=1 << 20, payload=bytes(2 << 20))
+    deliver_message(tracker, 0, start, 1, 0)
+    assert [(connection, "does not fit" in error) for connection, error in tracker.deferred_errors] == [(0, True)]
+    assert tracker.received_frame_count == 3
 
 
 def deliver_aborted_series(tracker, connection, series_id, now):
