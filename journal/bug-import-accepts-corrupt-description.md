@@ -14,7 +14,11 @@ A separate checksum file was rejected, because two files cannot be replaced in o
 With an unreadable description the command imported nothing, or, in an export of two runs, the other run. It now takes the run's names and
 wedge size from the master file, imports the frames and attachments, and exits with 1.
 
-**Still open.** A wrong value passes in a file of 0.3.0 or earlier that was never written again. It holds nothing to compare the value with.
+**Still open.** A wrong value passes in a file of 0.3.0 or earlier that was never written again. No fix is possible.
+Take two runs of 0.3.0 without gaps that differ only in `on_gap`. That version stores the value once, in the description, and no other file depends on it.
+So the first run's directory with that value changed is, byte for byte, the intact directory of the second. An import has no other input, since it needs no
+registry that knows the run. It must report the one and accept the other. A refusal, or exit status 1, would therefore apply to every intact directory of
+0.3.0 or earlier, and those must open whole.
 
 **Tests.** `test_import_reports_a_corrupt_description` in `tests/integration/test_archive_directories.py`. The two tests after it cover older
 and unreadable files. `test_import_reports_a_corrupt_description_of_0_3` is expected to fail.

@@ -13,6 +13,18 @@ varies within the series. The parser takes the date from the layout, so no furth
 **Limit.** With repeated ids on several connections to one endpoint, and either no constant `series_date` or fewer than two images for each
 connection, an image of the next series looks the same as a reordered one.
 
+**No fix is possible for that limit.** The gateway observes only the messages of each connection, in their order. A PUSH socket skips a connection whose
+queue is full, so their positions prove nothing.
+
+1. Two series have the same ids and no dates. One connection delivers `start, 0, end, start, 0, end`, and the other delivers image 1. Either the first series
+   had two images and the second was stopped after one, or the reverse. Every message is the same in both cases, however long the gateway waits.
+2. With whole series, as in the test, one connection delivers `start, 2, 5, 8, 11, 0` while the others lag. Image 0 begins the next series, whose start message
+   is on a lagging connection. A detector with unique ids that has reordered image 0 delivers the same, and that image must join its run.
+
+A refusal would have to come before the image is saved, because a saved frame cannot change its run. In both cases the image can arrive before any sign that
+the ids repeat, and in the first it is not even out of order. So the gateway would have to hold back every undated image while any other connection lags,
+also with unique ids. One paused reader would then fill the buffer and cost the images of all connections, which replaces a rare wrong run with lost frames.
+
 **Tests.** `tests/unit/gateway/test_series_assignment.py::test_endpoints_with_any_delays_give_whole_series` and
 `test_round_robin_with_repeated_ids_and_any_delays_gives_whole_series`.
 

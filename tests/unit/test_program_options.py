@@ -23,6 +23,8 @@ from wedgeline.formats.crystfel import parse_stream
 from wedgeline.formats.dials import InvalidDialsOutputError, validate_archive
 from wedgeline.formats.frame_metadata import read_metadata
 from wedgeline.formats.image_format import ImageEncoder
+from wedgeline.formats.wedge_file import write_wedge_file
+from wedgeline.synthetic.stream_v2 import SyntheticSeries
 from wedgeline.worker.command import CommandError, create_command_processor
 from wedgeline.worker.transform import iter_transformed_frames
 from wedgeline.worker.wedge import Wedge
@@ -248,6 +250,16 @@ def test_transform_keeps_the_invalid_pixels_of_each_channel_that_it_reads(channe
         return cache[frame]
 
     np.testing.assert_array_equal(transform_two_channels(add_channels), [expected_pixels])
+
+
+def test_transformed_images_keep_their_times_in_the_rows_of_the_index(tmp_path):
+    frames = [Frame(number, SyntheticSeries(4, (32, 48)).encode_image(number)) for number in (1, 3)]
+    wedge = Wedge(run_name="run", wedge_index=0, frame_numbers=[1, 3], iter_frames=lambda: iter(frames))
+    results = iter_transformed_frames(lambda frame, _: frame.to_array(), wedge)
+    write_wedge_file(tmp_path / "wedge.h5", "run", range(4), [(each.number, each.payload) for each in results], None)
+    with h5py.File(tmp_path / "wedge.h5") as file:
+        group = file["/entry/frames"]
+        assert dict(zip(group["index"]["number"], group["start_time"], strict=True)) == {1: 0.001, 3: 0.003}
 
 
 def transform_two_channels(transform):

@@ -180,9 +180,9 @@ class ImageEncoder:
             validate_range("the size of metadata", len(cbor2.dumps(user_data)), 0, MAX_METADATA_SIZE)
         return self.encode_unvalidated_header(frame_number, user_data)
 
-    def encode_unvalidated_header(self, frame_number: int, user_data: object) -> bytes:
+    def encode_unvalidated_header(self, frame_number: int, user_data: object, **times: tuple[int, int]) -> bytes:
         """The `user_data` of a detector's image has no limits, so the header may exceed `MAX_HEADER_SIZE`."""
-        fields: dict[str, Any] = {"type": "image", "image_id": frame_number}
+        fields: dict[str, Any] = {"type": "image", "image_id": frame_number, **times}
         if user_data is not None:
             fields["user_data"] = user_data
         return cbor2.dumps(fields | {"data": self._empty_data})[:-1] + _BYTES_HEAD

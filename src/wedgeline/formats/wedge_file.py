@@ -193,7 +193,7 @@ def write_wedge_file(
             cuts = _write_image(datasets, channels, image_index, frame, omits_payloads)
             rows.append((number, len(payload), compute_checksum(payload), appender.size, cuts is not None))
             chunk_offsets.append([cut.start for cut in cuts or ()])
-            times.append([_get_seconds(image, name) for name in TIME_FIELDS])
+            times.append(_get_seconds(image))
             if image is not None:
                 collector.add_row(image_index, image.metadata if legacy_contents is None else image.raw_metadata)
             position = 0
@@ -511,8 +511,16 @@ def _create_images(file: h5py.File, channel_index: int, channel: Channel, frame_
     )
 
 
-def _get_seconds(image: ImageMessage | None, field_name: str) -> float:
-    match image and image.fields.get(field_name):
-        case [int(numerator), int(denominator)] if denominator:
-            return numerator / denominator
-    return math.nan
+def get_image_times(image: ImageMessage | None) -> dict[str, tuple[int, int]]:
+    """Return the numerator and the denominator of each valid one of `TIME_FIELDS`."""
+    times = {}
+    for name in TIME_FIELDS:
+        match image and image.fields.get(name):
+            case [int(numerator), int(denominator)] if denominator:
+                times[name] = numerator, denominator
+    return times
+
+
+def _get_seconds(image: ImageMessage | None) -> list[float]:
+    times = get_image_times(image)
+    return [times[name][0] / times[name][1] if name in times else math.nan for name in TIME_FIELDS]

@@ -13,6 +13,7 @@ from wedgeline.client.lease import Frame
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
 from wedgeline.formats.stream_v2 import StartMessage, parse_image
+from wedgeline.formats.wedge_file import get_image_times
 from wedgeline.worker.wedge import Wedge
 
 Transform = Callable[[Frame, Wedge], NDArray[Any]]
@@ -77,7 +78,7 @@ def iter_transformed_frames(transform: Transform, wedge: Wedge) -> Iterator[Fram
         try:
             image = _mark_invalid_pixels(result, is_valid)
             encoder = encoder or ImageEncoder(ImageFormat(image.shape, image.dtype))
-            header = encoder.encode_unvalidated_header(frame.number, message.raw_metadata)
+            header = encoder.encode_unvalidated_header(frame.number, message.raw_metadata, **get_image_times(message))
             payload = encoder.create_message(header, encoder.validate_array(image))
         except InvalidRequestError as error:
             raise InvalidRequestError(
