@@ -17,12 +17,20 @@ neither retired, which needs a registry, nor omitted from the cluster file.
 
 **Cost.** One optional field in `metadata`, `SyncReceiver` and `ReceiverReport`, of about 100 bytes for each receiver.
 
-**Still open.** If every running receiver was down from before the addition until the registry was lost, no running node knows the
-added ones. With one other known failure domain down, a finish does not wait. Waiting for any one absent receiver would cover that,
-but would block the finish after every recovery with one receiver down. Restarting the registry nodes with the present cluster file avoids it.
+**Second fix.** If every running receiver was down from before the addition until the restore, none knows the added ones. The restore
+now adds to the dump's membership the receivers of the registry that it replaces, with their known disks, and those of its own cluster file.
+It writes that record in its first transaction, so the repetition of an interrupted restore still finds it. The cost is that a
+receiver which only that cluster file names is awaited too, even if it never started.
+
+**Still open.** If the registry's disks are lost as well, and the restore and the registry nodes have an old cluster file, nothing that is
+asked knows the added receivers. Waiting for any one absent receiver would cover the tested case, but would block the finish after every
+recovery with one receiver down. It would still miss two receivers that were added while all the others were down.
 
 **Tests.** `test_restore_awaits_receivers_that_were_added_after_the_dump`, `test_evidence_includes_receivers_that_the_cluster_file_omits`,
-and, expected to fail, `test_restore_awaits_added_receivers_that_no_running_receiver_knows`.
+`test_restore_awaits_added_receivers_that_no_running_receiver_knows` and `test_restore_on_empty_disks_awaits_added_receivers`, whose case
+`old cluster file` is expected to fail.
 
-**Members that never started.** A second tester (a model) showed that a finish now also waits for two receivers that were renamed before their first
-start. The wait stays, because the registry may have forgotten their first sync. The error names `drain --dead`.
+**Members that never started (open).** A second tester (a model) showed that a finish now also waits for two receivers that were renamed before their first
+start. The error names `drain --dead`. The wait stays, because no source proves that a receiver never synced: the dump and the other
+receivers may predate its first sync, and the replaced registry may have been rolled back. Ending the wait on their word would bring the loss above back.
+`test_finish_after_a_restore_ignores_receivers_that_never_started` is expected to fail.

@@ -9,10 +9,13 @@ import pytest
 
 import wedgeline
 from tests.support import run_cli, wait_until
+from tests.support.etcd import EtcdMembers
 from wedgeline.cluster import backup, layout, probes
 from wedgeline.cluster.backup import dump_registry
 from wedgeline.cluster.recovery import collect_seen_epoch
 from wedgeline.storage.directory import METADATA_NAME
+
+JOURNAL_PATH = "journal/bug-restore-forgets-added-receivers.md"
 
 
 @pytest.mark.parametrize("receiver_state", ["down", "empty"])
@@ -86,21 +89,83 @@ def test_evidence_includes_receivers_that_the_cluster_file_omits(create_cluster)
     wait_until(lambda: collect_seen_epoch(old_config).registry_ids.keys() == {"receiver-0", "receiver-1"})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-restore-forgets-added-receivers.md")
-@pytest.mark.timeout(180)
-def test_restore_awaits_added_receivers_that_no_running_receiver_knows(create_cluster, tmp_path):
+def dump_and_write_to_unknown_receivers(cluster, client, path):
+    """Return a run whose only frame is on stopped receivers, of which the dump and receiver-0 know only receiver-1."""
+    run = client.create_run("run", None)
+    dump_registry(cluster.config, path, force=False)
+    cluster.signal_node("receiver-0", signal.SIGKILL)
+    added_names = [cluster.add_receiver(), cluster.add_receiver()]
+    with run.open_sender() as sender:
+        sender.send_frame(0, b"frame")
+    for name in ("receiver-1", *added_names):
+        cluster.signal_node(name, signal.SIGKILL)
+    return run
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_restore_awaits_added_receivers_that_no_running_receiver_knows(
+    create_cluster, tmp_path, monkeypatch, is_interrupted
+):
     cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
-    old_config = cluster.config
+    config = msgspec.structs.replace(cluster.config, receivers=[])
     with wedgeline.connect(cluster.config_path) as client:
-        run = client.create_run("run", None)
-        dump_registry(old_config, path, force=False)
-        cluster.signal_node("receiver-0", signal.SIGKILL)
-        added_names = [cluster.add_receiver(), cluster.add_receiver()]
-        with run.open_sender() as sender:
-            sender.send_frame(0, b"frame")
-        for name in ("receiver-1", *added_names):
-            cluster.signal_node(name, signal.SIGKILL)
-        backup.restore_registry(msgspec.structs.replace(old_config, receivers=[]), path, force=True)
+        run = dump_and_write_to_unknown_receivers(cluster, client, path)
+        if is_interrupted:
+            with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+                patch.setattr("wedgeline.registry.dump._write_records", lambda *_: 1 / 0)
+                backup.restore_registry(config, path, force=True)
+        backup.restore_registry(config, path, force=True)
         cluster.start_node("receiver-0")
         with pytest.raises(wedgeline.UnavailableError):
             run.finish(timeout=30)
+        for receiver in cluster.config.receivers[1:]:
+            cluster.start_node(receiver.name)
+        run.finish(timeout=120)
+        assert (run.get_status().frame_count, run.read_frame(0)) == (1, b"frame")
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize(
+    "is_configured",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=JOURNAL_PATH)),
+    ],
+    ids=["present cluster file", "old cluster file"],
+)
+def test_restore_on_empty_disks_awaits_added_receivers(create_cluster, tmp_path, is_configured):
+    cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
+    members = EtcdMembers(cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        run = dump_and_write_to_unknown_receivers(cluster, client, path)
+        members.kill(0, 1, 2)
+        for index in range(3):
+            members.wipe(index)
+        members.start(0, 1, 2)
+        receivers = cluster.config.receivers[-1:] if is_configured else []  # Two silent ones would be refused.
+        backup.restore_registry(msgspec.structs.replace(cluster.config, receivers=receivers), path, force=False)
+        cluster.start_node("receiver-0")
+        wait_until(lambda: client.get_status(120).receivers[0].is_up)
+        with pytest.raises(wedgeline.UnavailableError):
+            run.finish(timeout=30)
+
+
+@pytest.mark.xfail(strict=True, raises=wedgeline.UnavailableError, reason=JOURNAL_PATH)
+@pytest.mark.timeout(300)
+def test_finish_after_a_restore_ignores_receivers_that_never_started(create_cluster, tmp_path, monkeypatch):
+    cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
+    old_config = cluster.config
+    with monkeypatch.context() as patch:
+        patch.setattr(cluster, "start_node", lambda _: None)
+        for _ in range(2):
+            cluster.add_receiver()
+    for index in range(3):
+        cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
+    cluster.start_node("coordinator-0")
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        dump_registry(old_config, path, force=False)
+        backup.restore_registry(old_config, path, force=True)
+        run.finish(timeout=15)
+        assert run.get_status().frame_count == 0

@@ -106,7 +106,7 @@ def collect_conclusive_evidence(config: ClusterConfig) -> Evidence:
         raise PreconditionError(
             f"{', '.join(receiver.name for receiver in evidence.silent_receivers)} do not answer or have only empty "
             "data directories, so the ids that were issued last are unknown; start them with their disks mounted, or "
-            "pass --cluster with a copy of the cluster file that omits those that are retired, new or lost for good"
+            "pass --cluster with a copy of the cluster file that omits those that are retired, unused or lost for good"
         )
     return evidence
 

@@ -14,13 +14,14 @@ import msgspec
 import xxhash
 
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError
+from wedgeline.errors import InvalidRequestError, PreconditionError, RegistryMismatchError, UnavailableError
 from wedgeline.protocol.messages import Position
+from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import EPOCH_MARGIN
 from wedgeline.registry import migration, schema
 from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, BATCH_SIZE_LIMIT
 from wedgeline.registry.damaged_records import DamagedRecords, LoadError
-from wedgeline.registry.digest import compute_digest
+from wedgeline.registry.digest import DIGEST_MODULUS, compute_digest, hash_record
 from wedgeline.registry.election import RESTORE_HALT_REASON, create_first_head, decode_head
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.recovery import retry_until_available
@@ -29,6 +30,7 @@ from wedgeline.registry.verification import DIGEST_MISMATCH, describe_corrupt_va
 
 MAGIC = b"wedgeline registry dump 1\n"
 KEY_PREFIX = b"wedgeline/"
+MEMBERSHIP_KEY = schema.MembershipRecord.format_key()
 _HEADER_SIZE = len(MAGIC) + 16
 
 Dump = dict[bytes, bytes]
@@ -162,11 +164,55 @@ async def restore_dump(config: ClusterConfig, dump: Dump, seen_epoch: int, force
     """Replace the registry, and return its epoch. `seen_epoch` is the highest that any other node reported."""
     dumped_head = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head)
     async with EtcdStore(config) as store:
-        head = await _mark_head(store, dumped_head, max(seen_epoch, dumped_head.position.epoch), force)
+        stored = await retry_until_available(store.read_prefix, MEMBERSHIP_KEY)
+        previous = decode_head((await retry_until_available(store.read_head)).value)
+        is_same_registry = previous is not None and previous.registry_id == dumped_head.registry_id
+        dump = _add_members(dump, stored if is_same_registry else {}, config)
+        dumped_head = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head)
+        # The membership is written with the mark, so that the repetition of an interrupted restore finds it.
+        membership_writes = dict.fromkeys(stored) | {MEMBERSHIP_KEY: dump.get(MEMBERSHIP_KEY)}
+        seen_epoch = max(seen_epoch, dumped_head.position.epoch)
+        head = await _mark_head(store, dumped_head, seen_epoch, force, membership_writes)
         *first_writes, last_writes = _split_writes(dump)
         for writes in first_writes:
             head = await _write_records(store, head, writes, RESTORE_HALT_REASON)
         return (await _write_records(store, head, last_writes, None)).position.epoch
+
+
+def _decode_membership(records: Dump) -> schema.MembershipRecord | None:
+    """Return an empty record if `records` has none, and None if its record is damaged or has a later format."""
+    if MEMBERSHIP_KEY not in records:
+        return schema.MembershipRecord(0, [])
+    try:
+        return schema.decode_stored(records[MEMBERSHIP_KEY], schema.MembershipRecord)
+    except (msgspec.DecodeError, RegistryMismatchError, IndexError):
+        return None
+
+
+def _add_members(dump: Dump, replaced_records: Dump, config: ClusterConfig) -> Dump:
+    """Return `dump` with the receivers that only the replaced registry or `config` knows, so that they are awaited."""
+    if (record := _decode_membership(dump)) is None:
+        return dump
+    replaced = _decode_membership(replaced_records) or schema.MembershipRecord(0, [])
+    entries = {entry[0].name: entry for entry in record.receivers}
+    for info, disk_ids in replaced.receivers:
+        is_unknown = info.name not in entries or entries[info.name][1] is None
+        if is_unknown and (disk_ids is not None or info.state == ReceiverState.RETIRED):
+            entries[info.name] = info, disk_ids
+            if info.name in replaced.identities:
+                record.identities[info.name] = replaced.identities[info.name]
+                record.abandoned_disk_ids[info.name] = replaced.abandoned_disk_ids.get(info.name, [])
+    for node in config.receivers:
+        entries.setdefault(node.name, (ReceiverInfo(node.name, node.host, node.port, node.domain), []))
+    if list(entries.values()) == record.receivers:
+        return dump
+    record.receivers, record.version = list(entries.values()), 0  # The first coordinator then issues a new version.
+    head, value = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head), schema.encode_stored(record)
+    if head.digest is not None:  # `update_digest` would also accept the damage of any other record.
+        old_hash = hash_record(MEMBERSHIP_KEY, dump[MEMBERSHIP_KEY]) if MEMBERSHIP_KEY in dump else 0
+        digest = (head.digest - old_hash + hash_record(MEMBERSHIP_KEY, value)) % DIGEST_MODULUS
+        head = msgspec.structs.replace(head, digest=digest)
+    return dump | {schema.HEAD_KEY: schema.encode_stored(head), MEMBERSHIP_KEY: value}
 
 
 def _create_marked_head(dumped_head: schema.Head, epoch: int) -> schema.Head:
@@ -175,8 +221,14 @@ def _create_marked_head(dumped_head: schema.Head, epoch: int) -> schema.Head:
     return msgspec.structs.replace(head, recovery_epoch=epoch, halt_reason=RESTORE_HALT_REASON)
 
 
-async def _mark_head(store: EtcdStore, dumped_head: schema.Head, seen_epoch: int, force: bool) -> schema.Head:
-    """Delete every record, and return the head that keeps coordinators from taking over."""
+async def _mark_head(
+    store: EtcdStore,
+    dumped_head: schema.Head,
+    seen_epoch: int,
+    force: bool,
+    membership_writes: dict[bytes, bytes | None],
+) -> schema.Head:
+    """Delete every record but the membership, and return the head that keeps coordinators from taking over."""
     value = (await retry_until_available(store.read_head)).value
     previous = decode_head(value)
     if not force and not (previous and previous.halt_reason == RESTORE_HALT_REASON):
@@ -187,11 +239,12 @@ async def _mark_head(store: EtcdStore, dumped_head: schema.Head, seen_epoch: int
                 "the dump; save it with `wedgeline registry dump`, then pass --force"
             )
     prefixes = [record_type.format_key() for record_type in migration.LOAD_ORDER]
+    prefixes.remove(MEMBERSHIP_KEY)
     while True:  # A transaction that is refused returns the present head.
         previous = decode_head(value)
         epoch = max(seen_epoch, previous.position.epoch if previous else 0) + EPOCH_MARGIN
         head = _create_marked_head(dumped_head, epoch)
-        transaction = Transaction(value, schema.encode_stored(head), deleted_prefixes=prefixes)
+        transaction = Transaction(value, schema.encode_stored(head), membership_writes, deleted_prefixes=prefixes)
         value = (await retry_until_available(store.commit_transaction, transaction)).value
         if value == transaction.new_head:
             return head
