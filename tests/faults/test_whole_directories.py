@@ -341,7 +341,8 @@ def test_forgotten_run_with_a_damaged_description_is_reported(
 
 
 @pytest.mark.timeout(400)
-def test_restored_run_keeps_the_gap_at_its_end(cluster, client, start_archiver, tmp_path):
+@pytest.mark.parametrize("restore_count", [1, 3])
+def test_restored_run_keeps_the_gap_at_its_end(cluster, client, start_archiver, tmp_path, restore_count):
     start_archiver()
     wait_until(lambda: client.get_status().archive)
     run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
@@ -350,8 +351,9 @@ def test_restored_run_keeps_the_gap_at_its_end(cluster, client, start_archiver, 
         sender.report_gaps(range(7, 10), "detector link failed")
     run.finish()
     wait_until_archived(run)
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-    (run,) = wait_until(lambda: [run for run in client.list_runs() if run.name == "run"], 180)
-    wait_until(lambda: not run.get_status().awaits_adoption, 180)
+    for _ in range(restore_count):
+        run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+        (run,) = wait_until(lambda: [run for run in client.list_runs() if run.name == "run"], 180)
+        wait_until(lambda: not run.get_status().awaits_adoption, 180)
     run.finish()
     assert [(gap.first_frame, gap.last_frame) for gap in run.get_status().gaps] == [(7, 9)]

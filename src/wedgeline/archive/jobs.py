@@ -196,7 +196,7 @@ class Slot:
             request = control.RenewArchiveJob(
                 token,
                 uncertain_generation=lists.generation if lists.is_frame_count_uncertain else 0,
-                master_extent=(lists.generation, lists.frame_count),
+                master_extent=(lists.generation, lists.minimum_frame_count),
             )
             self._client.registry.call(request, control.Done)
 

@@ -30,6 +30,7 @@ class FrameLists:
     expected_frame_count: int = 0  # 0 if the run has none.
     is_frame_count_uncertain: bool = False  # Frames past `frame_count` may be lost.
     wedge_size: int = 0
+    minimum_frame_count: int = 0  # For an open run, the highest `frame_count` of this file and those that it replaced.
 
 
 def read_frame_lists(path: Path) -> FrameLists | None:
@@ -53,6 +54,7 @@ def _read_group(group: h5py.Group) -> FrameLists:
             lists.unexported_frames.add_range(first_frame, last_frame + 1)
     lists.is_finished = bool(group["is_finished"][()])
     lists.is_frame_count_uncertain = bool(group.attrs.get("is_frame_count_uncertain"))
+    lists.minimum_frame_count = max(frame_count, int(group.attrs.get("minimum_frame_count", 0)))
     if "expected_frame_count" in group:
         lists.expected_frame_count = int(group["expected_frame_count"][()])
     is_version_0_1 = set(group) <= _VERSION_0_1_NAMES
