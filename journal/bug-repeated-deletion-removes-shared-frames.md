@@ -16,14 +16,20 @@ A first version required a lost object and a listed frame, so it missed a run wi
 The second took results from between a restore and a later recovery as evidence, as another tester (a model) showed. One object must now be
 from within `EPOCH_MARGIN` epochs of the run's creation: `test_results_from_between_two_recoveries_rule_out_no_deletion`.
 
-**Open.** A receiver that missed the first deletion can still have all the run's objects. `--force` then removes the frames. Evidence of
-that deletion would need tombstones on the receivers' disks, which is a format change.
+**A receiver that missed the first deletion** can still have all the run's objects. So the registry records the ids of deleted runs that left their
+frames to a later run, and each receiver stores them in its `metadata`. A restored registry takes them from the receivers and from the registry that it replaces.
+Only the 64 highest are kept, and a full list stands for every lower id too. The frames also stay while a receiver or a disk is absent, because it may have the id.
+The list is an optional field of `membership`, `metadata`, `SyncReceiver` and `ReceiverDirective`.
+
+**Limit.** A deletion leaves no evidence if no receiver learns of it and the registry's disks are then lost. The disks are then those of a cluster
+in which the run was never deleted.
 
 **Rejected.** A `recovered-*` run after every forced deletion of a run from before the restore:
 `--force` would free no space for any of them.
 
 **Cost.** Such a deletion needs an archiver, or `archive --forget`. A run from before a restore needs two forced deletions if the receivers
-hold none of its results and attachments, or have lost one. `run delete` names the run that remains.
+hold none of its results and attachments, have lost one, or are not all up. `run delete` names the run that remains.
 
 **Tests.** `test_forced_deletion_keeps_the_frames_of_a_forgotten_run_in_the_archive`, `test_repeated_deletion_keeps_the_frames_of_a_forgotten_run` and
-`test_repeated_deletion_keeps_the_frames_of_receivers_that_are_down`. `test_repeated_deletion_keeps_the_frames_if_a_receiver_missed_the_first` is expected to fail.
+`test_repeated_deletion_keeps_the_frames_of_receivers_that_are_down`. For the missed deletion, `test_repeated_deletion_keeps_the_frames_if_a_receiver_missed_the_first`
+and `test_repeated_deletion_learns_of_the_first`.

@@ -1,4 +1,4 @@
-# A restore ignores disks that were mounted after the dump (partly open)
+# A restore ignores disks that were mounted after the dump
 
 **Found by** an independent tester (a model). A disk of each of two receivers took frames after the dump, and was unmounted at the restore.
 `finish` did not wait. After an incomplete export, `run delete` without `--force` erased 32 of 120 frames.
@@ -9,6 +9,13 @@
 
 **Cost.** Such disks need `accept-disks` after each restore or recovery.
 
-**Open.** Disks that the dump does not know. Not tried: receivers would have to report their configured directories that are absent.
+**Disks that the dump does not know.** Each directive lists the receiver's known and abandoned disks. The receiver stores that list in the `metadata` of
+every directory before it takes a write, and reports it. If the list predates the recovery and one of its disks is absent, the registry merges it.
+Reporting the configured directories that are absent was rejected: it misses an empty mount point, and a directory that was taken out of the cluster file.
+The cost is one optional field in `metadata`, `SyncReceiver` and `ReceiverDirective`, and one synchronous save when the disks change.
 
-**Test.** `test_restore_awaits_disks_that_were_mounted_after_the_dump`. Its case `added` is expected to fail.
+**Limit.** A receiver reports no list if each of its directories is an empty mount point. That matters only if the receiver itself was added after
+the dump, the replaced registry is lost, and no mount configuration reveals the missing mounts.
+
+**Tests.** `test_restore_awaits_disks_that_were_mounted_after_the_dump`, `test_no_disk_replaces_an_absent_one_that_the_dump_lacks` and
+`test_restore_awaits_disks_that_only_the_metadata_of_other_disks_names`.

@@ -89,6 +89,14 @@ def test_evidence_includes_receivers_that_the_cluster_file_omits(create_cluster)
     wait_until(lambda: collect_seen_epoch(old_config).registry_ids.keys() == {"receiver-0", "receiver-1"})
 
 
+def wipe_registry(cluster):
+    members = EtcdMembers(cluster)
+    members.kill(0, 1, 2)
+    for index in range(3):
+        members.wipe(index)
+    members.start(0, 1, 2)
+
+
 def dump_and_write_to_unknown_receivers(cluster, client, path):
     """Return a run whose only frame is on stopped receivers, of which the dump and receiver-0 know only receiver-1."""
     run = client.create_run("run", None)
@@ -136,13 +144,9 @@ def test_restore_awaits_added_receivers_that_no_running_receiver_knows(
 )
 def test_restore_on_empty_disks_awaits_added_receivers(create_cluster, tmp_path, is_configured):
     cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
-    members = EtcdMembers(cluster)
     with wedgeline.connect(cluster.config_path) as client:
         run = dump_and_write_to_unknown_receivers(cluster, client, path)
-        members.kill(0, 1, 2)
-        for index in range(3):
-            members.wipe(index)
-        members.start(0, 1, 2)
+        wipe_registry(cluster)
         receivers = cluster.config.receivers[-1:] if is_configured else []  # Two silent ones would be refused.
         backup.restore_registry(msgspec.structs.replace(cluster.config, receivers=receivers), path, force=False)
         cluster.start_node("receiver-0")
@@ -169,3 +173,71 @@ def test_finish_after_a_restore_ignores_receivers_that_never_started(create_clus
         backup.restore_registry(old_config, path, force=True)
         run.finish(timeout=15)
         assert run.get_status().frame_count == 0
+
+
+def restart_receivers(cluster):
+    for receiver in cluster.config.receivers:
+        cluster.signal_node(receiver.name, signal.SIGKILL)
+    for receiver in cluster.config.receivers:
+        cluster.start_node(receiver.name)
+
+
+@pytest.mark.timeout(300)
+def test_restore_awaits_disks_that_only_the_metadata_of_other_disks_names(create_cluster, tmp_path):
+    cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
+    document, directories = tomllib.loads(cluster.config_path.read_text()), [tmp_path / "disk-0", tmp_path / "disk-1"]
+    with wedgeline.connect(cluster.config_path) as client:
+
+        def restart_with_disks(disk_count):
+            restart_receivers(cluster)
+            wait_until(
+                lambda: all(
+                    each.is_up and len(each.health.disk_ids) == disk_count for each in client.get_status(60).receivers
+                )
+            )
+
+        run = client.create_run("run", None)
+        dump_registry(cluster.config, path, force=False)
+        for entry, directory in zip(document["receiver"], directories, strict=True):
+            directory.mkdir(mode=0o700)
+            entry["data_directories"].append(str(directory))
+        cluster.config_path.write_text(layout.format_config(document))
+        restart_with_disks(2)
+        with run.open_sender() as sender:
+            sender.send_frames(0, payloads := [bytes([index]) * 1_100_000 for index in range(30)])
+        for directory in directories:
+            directory.rename(directory.with_suffix(".unmounted"))
+        restart_with_disks(1)
+        backup.restore_registry(cluster.config, path, force=True)
+        with pytest.raises(wedgeline.UnavailableError):
+            run.finish(timeout=20)
+        for directory in directories:
+            directory.with_suffix(".unmounted").rename(directory)
+        restart_with_disks(2)
+        run.finish(timeout=120)
+        assert [frame.payload for frame in run.iter_frames(range(len(payloads)))] == payloads
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("source", ["receiver", "replaced registry"])
+def test_repeated_deletion_learns_of_the_first(create_cluster, tmp_path, source):
+    cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
+    with wedgeline.connect(cluster.config_path) as client:
+        with (run := client.create_run("run", None, attachments={"geometry": b"clen"})).open_sender() as sender:
+            sender.send_frame(0, b"frame")
+        run.finish()
+        dump_registry(cluster.config, path, force=False)
+        run.reprocess("second", "processor")
+        for receiver in cluster.config.receivers[: 1 if source == "receiver" else 2]:
+            cluster.signal_node(receiver.name, signal.SIGSTOP)
+        run.delete(force=True)
+        if source == "receiver":
+            metadata_path = cluster.config.receivers[1].data_directories[0] / METADATA_NAME
+            wait_until(lambda: b"[%d]" % run.info.run_id in metadata_path.read_bytes())
+            cluster.signal_node("receiver-1", signal.SIGSTOP)
+            wipe_registry(cluster)
+        backup.restore_registry(msgspec.structs.replace(cluster.config, receivers=[]), path, force=True)
+        restart_receivers(cluster)
+        wait_until(lambda: all(receiver.is_up for receiver in client.get_status(120).receivers))
+        run.delete(force=True)
+        assert [recovered_run.read_frame(0) for recovered_run in client.list_runs()] == [b"frame"]

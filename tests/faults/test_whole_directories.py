@@ -354,6 +354,6 @@ def test_restored_run_keeps_the_gap_at_its_end(cluster, client, start_archiver, 
     for _ in range(restore_count):
         run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
         (run,) = wait_until(lambda: [run for run in client.list_runs() if run.name == "run"], 180)
-        wait_until(lambda: not run.get_status().awaits_adoption, 180)
+        wait_until(lambda run=run: not run.get_status().awaits_adoption, 180)
     run.finish()
     assert [(gap.first_frame, gap.last_frame) for gap in run.get_status().gaps] == [(7, 9)]

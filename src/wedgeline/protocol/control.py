@@ -25,6 +25,7 @@ from wedgeline.protocol.records import Count, Identifier, ObjectPointer, RecordS
 from wedgeline.protocol.status import ClusterStatus, FailingWedge, Gap, ReceiverHealth, RunStatus, WedgeEvent
 
 EMPTY_BITMAP = BitMap().serialize()
+MAX_SUPERSEDED_RUN_COUNT = 64
 
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
 Key = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
@@ -933,6 +934,14 @@ class HungRecords(msgspec.Struct, frozen=True):
     cached: list[RecordSet] | None  # All the others, which its cache serves. None until both sets are known.
 
 
+class KnownDisks(msgspec.Struct, frozen=True):
+    """The known disks of one receiver. It stores them, so that a restored registry awaits them."""
+
+    recovery_epoch: int = 0  # Of the registry that listed them.
+    mount_points: dict[str, str] = {}  # By disk id.
+    abandoned_disk_ids: list[str] = []
+
+
 class SyncReceiver(Message, frozen=True):
     """Reply: `ReceiverDirective`. A receiver has one in flight, and sends about five a second.
 
@@ -969,6 +978,8 @@ class SyncReceiver(Message, frozen=True):
     entry_overheads: dict[int, tuple[Count, Count]] = {}
     members: list[ReceiverInfo] = []  # With `sequence` 0: those that are not retired. A restored registry awaits them.
     unreadable_collection_ids: list[int] = []  # Each has a segment whose records are unknown, because of read errors.
+    known_disks: KnownDisks = KnownDisks()  # Of the last directive.
+    superseded_run_ids: list[int] = []  # With `sequence` 0: those of all its directives.
 
 
 class Copy(Message, frozen=True):
@@ -1010,6 +1021,13 @@ class ReceiverDirective(Message, frozen=True):
     disk_refusal: str | None = None  # Why the receiver must take no writes.
     archive: ArchiveRegistration | None = None  # To be stored before `tasks` start.
     recovery_epoch: int = 0  # When it changes, earlier tombstones may have been undone.
+    known_disks: KnownDisks = KnownDisks()  # To be stored before a write is accepted.
+    superseded_run_ids: list[int] = []  # Deleted runs that left their frames to a later run. To be stored.
+
+
+def merge_superseded_run_ids(first_ids: list[int], second_ids: list[int]) -> list[int]:
+    """Return the highest ids in ascending order. A full list may have dropped any id below its first."""
+    return sorted({*first_ids, *second_ids})[-MAX_SUPERSEDED_RUN_COUNT:]
 
 
 WorkerRequest = (

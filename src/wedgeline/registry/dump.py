@@ -15,6 +15,7 @@ import xxhash
 
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError, PreconditionError, RegistryMismatchError, UnavailableError
+from wedgeline.protocol.control import merge_superseded_run_ids
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import EPOCH_MARGIN
@@ -190,7 +191,10 @@ def _decode_membership(records: Dump) -> schema.MembershipRecord | None:
 
 
 def _add_members(dump: Dump, replaced_records: Dump, config: ClusterConfig) -> Dump:
-    """Return `dump` with the receivers that only the replaced registry or `config` knows, so that they are awaited."""
+    """Return `dump` with the receivers that only the replaced registry or `config` knows, so that they are awaited.
+
+    It also gets the `superseded_run_ids` of the replaced registry, which every receiver may have missed.
+    """
     if (record := _decode_membership(dump)) is None:
         return dump
     replaced = _decode_membership(replaced_records) or schema.MembershipRecord(0, [])
@@ -204,8 +208,10 @@ def _add_members(dump: Dump, replaced_records: Dump, config: ClusterConfig) -> D
                 record.abandoned_disk_ids[info.name] = replaced.abandoned_disk_ids.get(info.name, [])
     for node in config.receivers:
         entries.setdefault(node.name, (ReceiverInfo(node.name, node.host, node.port, node.domain), []))
-    if list(entries.values()) == record.receivers:
+    run_ids = merge_superseded_run_ids(record.superseded_run_ids, replaced.superseded_run_ids)
+    if (list(entries.values()), run_ids) == (record.receivers, record.superseded_run_ids):
         return dump
+    record.superseded_run_ids = run_ids
     record.receivers, record.version = list(entries.values()), 0  # The first coordinator then issues a new version.
     head, value = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head), schema.encode_stored(record)
     if head.digest is not None:  # `update_digest` would also accept the damage of any other record.

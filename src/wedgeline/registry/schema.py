@@ -101,6 +101,7 @@ class MembershipRecord(Record):
     identities: dict[str, tuple[str, dict[str, str]]] = {}  # The boot id and the known disks, by receiver name.
     deleted_id_bound: int = 0  # The highest id whose tombstone was removed, because no receiver held its records.
     abandoned_disk_ids: dict[str, list[str]] = {}  # The absent known disks for which nothing waits, by receiver name.
+    superseded_run_ids: list[int] = []  # As in `ReceiverDirective`.
 
 
 class TombstoneRecord(Record):

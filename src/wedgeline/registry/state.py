@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.errors import RunNotFoundError
-from wedgeline.protocol.control import FailedFrames, RunInfo
+from wedgeline.protocol.control import FailedFrames, RunInfo, merge_superseded_run_ids
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordTable, Series
 from wedgeline.registry import bitmaps
@@ -74,6 +74,7 @@ class State:
         self.frame_sets: dict[int, FrameSet] = {}
         self.tombstones: set[int] = set()
         self.deleted_id_bound = 0  # The highest id whose tombstone was removed.
+        self.superseded_run_ids: list[int] = []  # As in `ReceiverDirective`. A restore may have brought some back.
         self.damaged_records = DamagedRecords()
         self.membership = Membership(0, [])
         self.locations = Locations(head.recovery_epoch)
@@ -305,11 +306,19 @@ class State:
         self.deleted_id_bound = max(self.deleted_id_bound, collection_id)
         self._put_membership_record()
 
+    def add_superseded_runs(self, run_ids: list[int]) -> None:
+        merged_ids = merge_superseded_run_ids(self.superseded_run_ids, run_ids)
+        if merged_ids != self.superseded_run_ids:
+            self.superseded_run_ids = merged_ids
+            self._put_membership_record()
+
     def _put_membership_record(self) -> None:
         receivers = self.locations.receivers.values()
         entries = [(receiver.info, receiver.disk_ids) for receiver in receivers]
         identities = {receiver.info.name: (receiver.boot_id, receiver.known_disks) for receiver in receivers}
         disk_ids = {each.info.name: sorted(each.abandoned_disk_ids) for each in receivers if each.abandoned_disk_ids}
         self.batches.put_record(
-            MembershipRecord(self.membership.version, entries, identities, self.deleted_id_bound, disk_ids)
+            MembershipRecord(
+                self.membership.version, entries, identities, self.deleted_id_bound, disk_ids, self.superseded_run_ids
+            )
         )

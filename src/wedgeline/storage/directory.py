@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from wedgeline.errors import ConfigurationError
-from wedgeline.protocol.control import ArchiveRegistration
+from wedgeline.protocol.control import ArchiveRegistration, KnownDisks
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.storage import files, layout
@@ -42,6 +42,8 @@ class Metadata(msgspec.Struct, frozen=True):
     archive: ArchiveRegistration | None = None
     retired_names: list[str] = []
     members: list[ReceiverInfo] = []  # The receivers that are not retired.
+    known_disks: KnownDisks = KnownDisks()  # This and the next are as in `ReceiverDirective`.
+    superseded_run_ids: list[int] = []
 
 
 class DataDirectory:

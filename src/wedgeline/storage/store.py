@@ -102,6 +102,8 @@ class Store:
         self.archive = max(registrations, key=lambda registration: registration.position, default=None)
         self.retired_names = sorted({name for metadata in all_metadata for name in metadata.retired_names})
         self.members = list({info.name: info for metadata in all_metadata for info in metadata.members}.values())
+        newest_metadata = max(all_metadata, key=lambda metadata: metadata.seen_position)
+        self.known_disks, self.superseded_run_ids = newest_metadata.known_disks, newest_metadata.superseded_run_ids
 
     def _recover_segments(self, recovery: SegmentRecovery) -> Iterator[tuple[Segment, list[RecoveredPage]]]:
         for directory in self._directories:
@@ -174,7 +176,14 @@ class Store:
         try:
             directory.save_metadata(
                 Metadata(
-                    directory.metadata.disk_id, registry_id, position, self.archive, self.retired_names, self.members
+                    directory.metadata.disk_id,
+                    registry_id,
+                    position,
+                    self.archive,
+                    self.retired_names,
+                    self.members,
+                    self.known_disks,
+                    self.superseded_run_ids,
                 )
             )
         except OSError as error:

@@ -269,6 +269,13 @@ def test_membership_record_opens_with_and_without_abandoned_disks(encoded, expec
     assert msgspec.msgpack.decode(encoded, type=MembershipRecord).abandoned_disk_ids == expected
 
 
+@pytest.mark.parametrize(
+    ("encoded", "expected"), [(b"\x95\x01\x90\x80\x00\x80", []), (b"\x96\x01\x90\x80\x00\x80\x91\x07", [7])]
+)
+def test_membership_record_opens_with_and_without_superseded_runs(encoded, expected):
+    assert msgspec.msgpack.decode(encoded, type=MembershipRecord).superseded_run_ids == expected
+
+
 def restart_with_unreadable_segment(receiver):
     receiver.rows, receiver.unreadable_collection_ids = {}, [series.collection_id for series in receiver.rows]
     receiver.start()
@@ -331,16 +338,7 @@ def test_forgotten_run_is_not_reported_as_deleted_before_its_frames_are_assessed
 
 
 @pytest.mark.timeout(300)
-@pytest.mark.parametrize(
-    "is_known",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dump lacks the disks")
-        ),
-    ],
-    ids=["returned", "added"],
-)
+@pytest.mark.parametrize("is_known", [True, False], ids=["returned", "added"])
 def test_restore_awaits_disks_that_were_mounted_after_the_dump(harness, admin, run, is_known):
     for index in (0, 1) if is_known else ():
         add_and_remove_disk(harness, index)
@@ -351,6 +349,21 @@ def test_restore_awaits_disks_that_were_mounted_after_the_dump(harness, admin, r
     restore_registry(harness, dump)
     assert request_finish(harness, run).reply is None
     assert "accept-disks" in format_findings(harness.create_client(), run)
+    for name in ("receiver-0", "receiver-1"):
+        admin.wait_for_reply(control.AcceptDisks(name))
+    harness.restart_coordinator()  # Before a directive has replaced the lists of the receivers.
+    assert request_finish(harness, run).reply == control.Done()
+
+
+@pytest.mark.parametrize("other_disks", [{"empty": "/"}, {"third": "/nvme1"}], ids=["empty mount point", "added disk"])
+def test_no_disk_replaces_an_absent_one_that_the_dump_lacks(harness, admin, run, other_disks):
+    dump = dict(harness.store.values)
+    restart_with_disks(harness, {"second": "/nvme1", "third": "/nvme1"})
+    harness.receivers[0].stop()
+    restore_registry(harness, dump)
+    restart_with_disks(harness, other_disks)
+    assert not is_loss_final(admin, run)
+    assert bool(harness.receivers[0].directive.disk_refusal) == ("empty" in other_disks)
 
 
 def test_restore_reuses_no_membership_version(harness, admin):

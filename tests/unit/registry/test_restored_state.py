@@ -191,9 +191,9 @@ def test_repeated_deletion_keeps_the_frames_of_receivers_that_are_down(harness, 
     assert list_held_frames(harness) == list(range(10))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no object is lost, so the run seems never to be deleted")
+@pytest.mark.parametrize("case", ["all receivers up", "other receivers down", "many later deletions"])
 @pytest.mark.timeout(300)
-def test_repeated_deletion_keeps_the_frames_if_a_receiver_missed_the_first(harness, admin, run):
+def test_repeated_deletion_keeps_the_frames_if_a_receiver_missed_the_first(harness, admin, run, case):
     admin.save_frames(run, range(10))
     admin.finish_run(run)
     admin.complete_wedges()
@@ -201,7 +201,14 @@ def test_repeated_deletion_keeps_the_frames_if_a_receiver_missed_the_first(harne
     admin.create_run("second", source=run, processor=None)
     harness.receivers[0].stop()
     admin.call(control.DeleteRun(run.run_id, force=True))
+    for index in range(control.MAX_SUPERSEDED_RUN_COUNT if case == "many later deletions" else 0):
+        later_run = admin.create_run(f"later-{index}")
+        admin.create_run(f"later-{index}-second", source=later_run, processor=None)
+        admin.call(control.DeleteRun(later_run.run_id, force=True))
+    harness.restart_coordinator()  # Before any directive has the deletion.
     harness.advance_time(5)
+    for receiver in harness.receivers[1:] if case == "other receivers down" else ():
+        receiver.stop()
     restore_registry(harness, dump)
     harness.receivers[0].start()
     harness.advance_time(REPAIR_DELAY)

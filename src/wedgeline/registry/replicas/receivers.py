@@ -51,6 +51,7 @@ class Receivers:
     def restore_membership(self, record: MembershipRecord) -> None:
         state = self._state
         state.membership = Membership(record.version, [info for info, _ in record.receivers])
+        state.superseded_run_ids = record.superseded_run_ids
         for info, disk_ids in record.receivers:
             liveness = Liveness.DOWN if disk_ids is None else Liveness.AWAITED
             receiver = Receiver(info, disk_ids, liveness=liveness, drain_position=state.head.position)
@@ -118,6 +119,10 @@ class Receivers:
             disk_refusal=receiver.disk_refusal,
             archive=self._state.copies.get_registration(),
             recovery_epoch=self._state.head.recovery_epoch,
+            known_disks=control.KnownDisks(
+                self._state.head.recovery_epoch, receiver.known_disks, sorted(receiver.abandoned_disk_ids)
+            ),
+            superseded_run_ids=self._state.superseded_run_ids,
         )
 
     def _apply_message(self, call: PendingCall, request: control.SyncReceiver) -> tuple[bool, bool]:
@@ -132,6 +137,7 @@ class Receivers:
         self._suspect_unreported_loss(request)
         receiver = self._register_receiver(request)
         self._add_receivers(request.members)
+        self._state.add_superseded_runs(request.superseded_run_ids)
         for name in request.retired_names if self._state.head.recovery_epoch else ():  # It may have been forgotten.
             if name in self._locations.receivers:
                 self._retire_without_drain(self._locations.receivers[name])
@@ -231,6 +237,27 @@ class Receivers:
             self._sessions.record_disk_loss(receiver.info.failure_domain)
             self._keep_repeats_of_absent_receivers()
 
+    def _find_forgotten_disks(self, request: control.SyncReceiver) -> control.KnownDisks:
+        """Return the disks that were known before the recovery, if one of them is absent.
+
+        That disk may have been added, or have returned, after the dump. The present ones are included, because an
+        unknown one would pass for its replacement. The reply replaces the receiver's list, so no later abandonment is
+        undone.
+        """
+        stored = request.known_disks
+        has_absent_disk = not stored.mount_points.keys() <= set(request.health.disk_ids)
+        predates_recovery = stored.recovery_epoch < self._state.head.recovery_epoch
+        return stored if has_absent_disk and predates_recovery else control.KnownDisks()
+
+    def _add_forgotten_disks(self, receiver: Receiver, disks: control.KnownDisks) -> None:
+        """A disk counts as abandoned only if neither `disks` nor the registry has it in use."""
+        new_abandoned_ids = set(disks.abandoned_disk_ids) - receiver.known_disks.keys()
+        receiver.known_disks = disks.mount_points | receiver.known_disks
+        receiver.abandoned_disk_ids -= disks.mount_points.keys() - disks.abandoned_disk_ids
+        if new_abandoned_ids:
+            receiver.abandoned_disk_ids |= new_abandoned_ids
+            self._await_abandoned_disks()
+
     def _register_receiver(self, request: control.SyncReceiver) -> Receiver:
         receivers, disk_ids = self._locations.receivers, request.health.disk_ids
         receiver = receivers.get(request.receiver.name)
@@ -245,6 +272,8 @@ class Receivers:
             receiver.disk_ids,
             receiver.boot_id,
         )
+        forgotten_disks = self._find_forgotten_disks(request)
+        is_changed |= bool(forgotten_disks.mount_points)
         if receiver and not is_changed and disks.items() <= receiver.known_disks.items():
             return receiver
         limits.validate_name("receiver name", info.name)
@@ -256,13 +285,15 @@ class Receivers:
             limits.validate_range("receiver count", len(receivers) + 1, 1, MAX_RECEIVER_COUNT)
             receiver = receivers[info.name] = Receiver(info)
         if receiver.disk_ids is not None and not receiver.is_retired:
-            has_lost_disk = not set(receiver.disk_ids) <= set(disk_ids)
+            awaited_disk_ids = forgotten_disks.mount_points.keys() - forgotten_disks.abandoned_disk_ids
+            has_lost_disk = not awaited_disk_ids.union(receiver.disk_ids) <= set(disk_ids)
             if has_lost_disk or info.failure_domain != receiver.info.failure_domain:  # Losses are recorded by domain.
                 self._sessions.record_disk_loss(receiver.info.failure_domain)
                 self._sessions.record_disk_loss(info.failure_domain)
                 self._keep_repeats_of_absent_receivers()
         receiver.info, receiver.disk_ids, receiver.boot_id = info, disk_ids, request.boot_id
         known_disks = receiver.known_disks
+        self._add_forgotten_disks(receiver, forgotten_disks)
         review_disks(receiver, disks, receivers.values())
         if is_changed or receiver.known_disks != known_disks:
             self._locations.mark_receiver_dirty(receiver)

@@ -172,9 +172,10 @@ class Deleter:
     def _may_have_forgotten_successor(self, run: Run) -> bool:
         """Whether a recovery may have undone a deletion of `run` that left its frames to another, forgotten run.
 
-        Such a deletion removes the objects of `run`. It is ruled out only if the receivers still hold all those from
-        before the recovery, and one predates every recovery. Frames in the present archive need no run, and a lost
-        frame needs one while a receiver can return with it.
+        A receiver that learns of such a deletion stores the id of `run`, except in version 0.3.1 and earlier, and
+        removes its objects. It is ruled out only if every receiver has reported its ids, the receivers still hold all
+        the objects from before the recovery, and one of those predates every recovery. Frames in the present archive
+        need no run, and a lost frame needs one while a receiver can return with it.
         """
         state, frame_set, locations = self._state, run.frame_set, self._state.locations
         if len(frame_set.run_ids) > 1 or run.run_id >> ID_COUNTER_BITS >= state.head.recovery_epoch:
@@ -188,6 +189,10 @@ class Deleter:
             held_frames -= copies.find_archived_frames(archive.archive_id)
         if not held_frames:
             return False
+        run_ids = state.superseded_run_ids
+        may_be_omitted = len(run_ids) == control.MAX_SUPERSEDED_RUN_COUNT and run.run_id < run_ids[0]
+        if run.run_id in run_ids or may_be_omitted or locations.list_absent_receivers():
+            return True
         series_list = [each for each in locations.list_series(run.run_id) if each.origin < state.head.recovery_epoch]
         for series in series_list:
             locations.assess_series(series)
@@ -212,6 +217,8 @@ class Deleter:
                 return INVENTORY_TOPIC
             self._require_copies(run, request.verified or NO_CONTENTS)
             self._discards.protect_hits(run)
+        if max(frame_set.run_ids) > run.run_id:
+            state.add_superseded_runs([run.run_id])
         self._scheduler.forget_run(run)
         self._verification_ids.pop(run.run_id, None)
         state.remove_run(run)
