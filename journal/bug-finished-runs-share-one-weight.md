@@ -5,6 +5,7 @@ runs, and among finished runs. Against open runs, all finished ones count as one
 an open run gets 50% and not 33%. Higher priorities for finished runs still work, and no run starves.
 
 **Not fixed.** It conflicts with `docs/scale.md`, by which an open run gets 50% beside 200 finished runs. Strict proportions would give the
-run that is being measured 0.5%, and its results are the ones that steer the experiment. No rule satisfies both statements.
+run that is being measured 0.5%, and its results are the ones that steer the experiment. No rule satisfies both statements, and
+`test_backlog_of_old_runs_does_not_dilute_the_live_run` requires the second. A limit on the sum of the finished weights would break both.
 
 **Test.** `test_open_and_finished_runs_get_grants_in_proportion_to_their_priorities`, expected to fail.

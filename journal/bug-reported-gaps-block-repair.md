@@ -14,7 +14,7 @@ A sender that skipped numbers without a report, or had most of its gaps still to
 remaining ones. That share is the lower one of the two halves of the saved frames, so one outage predicts nothing. Drains keep the full estimate.
 
 **Cost.** One optional field in `ReportFrames`. On nearly full disks, repair can take the space of gaps that a sender fills later, or of frames that it
-sends far out of order. A skipping sender that is paused across a takeover counts in full until its next report.
+sends far out of order.
 
 **Tests.** `test_repair_leaves_no_space_for_gaps_that_no_sender_will_fill`, `test_repair_extrapolates_only_regular_skips`,
 `test_repair_leaves_space_for_a_sender_that_is_filling_reported_gaps` and `test_second_copies_take_the_space_of_frames_that_an_open_sender_skips`.

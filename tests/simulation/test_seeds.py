@@ -15,6 +15,7 @@ from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.worker import Reader
 from tests.simulation.world import World
 from wedgeline.protocol import control
+from wedgeline.registry.frame_sets import report_barrier
 from wedgeline.registry.replicas import unreported
 from wedgeline.sender.ledger import FrameLedger
 
@@ -75,6 +76,21 @@ EXPECTED_STAGE_EVENTS = [
 ]
 
 
+def run_with_original_batches(seed):
+    """Check `seed` on the unchanged product, and return the coverage of a second run that reaches the seed's race.
+
+    A write for `buffered_frame_count` alone moves a batch boundary, so the second run leaves it to the next write.
+    """
+
+    def set_frame_count(_state, record, frame_count):
+        record.buffered_frame_count = frame_count
+
+    World(seed).run()
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(report_barrier, "_store_buffered_frame_count", set_frame_count)
+        return World(seed).run()
+
+
 @pytest.mark.parametrize("first_seed", range(0, 300, SEEDS_PER_TEST))
 def test_promises_hold_and_rare_transitions_are_covered(first_seed):
     coverage = Counter()
@@ -125,7 +141,7 @@ def unannounced_repeats(monkeypatch):
 
 @pytest.mark.usefixtures("unannounced_repeats")
 def test_link_replaces_no_last_copy_of_a_released_frame():
-    assert "archiver: files merged" in World(7093923).run()
+    assert "archiver: files merged" in run_with_original_batches(7093923)
 
 
 def test_run_is_archived_if_its_wedge_file_has_more_frames_than_that_of_the_oldest_run():
@@ -194,7 +210,7 @@ def test_gaps_of_a_placeholder_sender_follow_the_policy_of_the_adopted_run():
 
 
 def test_quarantined_repeat_of_a_discarded_frame_is_kept():
-    assert "sender: released frame repeated" in World(2980).run()
+    assert "sender: released frame repeated" in run_with_original_batches(2980)
 
 
 def test_pause_that_is_delayed_across_a_restore_is_not_applied():

@@ -316,6 +316,7 @@ class SessionRecord(Record):
     may_end_when_idle: bool = False  # It was reopened after the finish, so a final report alone is not a close.
     may_have_successor: bool = False  # Its partition failed, or it closed without `has_sent_all` in a pending finish.
     is_failed_partition: bool = False  # Its sender, also one of the whole run, closed with `has_caller_failed`.
+    buffered_frame_count: int | None = None  # From its latest report.
 
 
 class RunRecord(Record):

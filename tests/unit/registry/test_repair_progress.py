@@ -9,6 +9,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.records import RecordSet, Series, decode_bitmap
 from wedgeline.registry.frame_sets.sessions import SENDER_SILENCE_TIMEOUT
 from wedgeline.registry.replicas.copying import PROGRESS_TIMEOUT
+from wedgeline.registry.schema import SessionRecord, decode_stored
 
 
 def override_messages(receiver, get_fields):
@@ -288,6 +289,39 @@ def test_repair_extrapolates_only_regular_skips(harness, admin, run, numbers, pa
     admin.call(control.DrainReceiver("receiver-0", is_dead=True))
     harness.advance_time(3)
     assert count_single_copies(admin) == single_copy_count
+
+
+@pytest.mark.parametrize("pause_seconds", [1, 2 * SENDER_SILENCE_TIMEOUT], ids=["open", "sealed"])
+@pytest.mark.parametrize(
+    ("buffered_counts", "single_copy_count"),
+    [([0], 0), ([361, 0], 0), ([0, 361], 100), ([None], 100)],
+    ids=["skipped", "buffer emptied", "buffer filled", "unknown"],
+)
+def test_takeover_keeps_the_buffered_frame_count_of_a_paused_sender(
+    harness, admin, run, pause_seconds, buffered_counts, single_copy_count
+):
+    admin.save_frames(run, range(100))
+    live, numbers = admin.create_run("live", expected_frame_count=10_000), range(0, 400, 20)
+    session_id = admin.open_session(live)
+    harness.store_frames(live, session_id, numbers, holders=(1, 2))
+    for buffered_count in buffered_counts:
+        admin.report_frames(session_id, numbers, frame_extent=381, buffered_frame_count=buffered_count)
+    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_000_000
+    harness.restart_coordinator()
+    admin.get_status(live)  # The connection of its client keeps the sender awaited.
+    harness.advance_time(pause_seconds)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.advance_time(3)
+    assert count_single_copies(admin) == single_copy_count
+
+
+def test_session_record_of_0_3_1_has_no_buffered_frame_count():
+    data = bytes.fromhex(
+        "03dc00120102a163a16b83a5696e64657800a5636f756e7401aa626c6f63"
+        "6b5f73697a65010090c2c0c2cd017d00c2c2c2c2c2c27f003f03c8fb14e4"
+    )
+    record = decode_stored(data, SessionRecord)
+    assert (record.frame_extent, record.buffered_frame_count) == (381, None)
 
 
 def test_repair_leaves_space_for_a_sender_that_is_filling_reported_gaps(harness, admin, run):

@@ -156,7 +156,6 @@ class ReportProgress:
 
     position: Position = field(default_factory=Position)  # Frames acknowledged before its confirmation are saved.
     retried_frames: BitMap = field(default_factory=BitMap)  # Failed frames that are in the sender's buffer again.
-    buffered_frame_count: int | None = None
     report_time: float | None = None  # Service time.
 
 

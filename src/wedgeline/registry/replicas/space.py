@@ -58,7 +58,7 @@ def estimate_remaining_frame_count(run: Run, frame_count: int, now: float) -> fl
 def _find_skipped_frames(frame_set: FrameSet) -> tuple[BitMap, int]:
     """Return the unsaved numbers below a saved frame and their sender's `frame_extent`, and how many may be buffered.
 
-    An open sender that has not reported its `buffered_frame_count` in this epoch may hold any frame of its partition.
+    An open sender that has not reported its `buffered_frame_count` may hold any frame of its partition.
     """
     unsaved = bitmaps.create_range(0, frame_set.saved.max()) - frame_set.saved
     unassigned = unsaved - frame_set.select_pending_frames(unsaved)
@@ -66,11 +66,10 @@ def _find_skipped_frames(frame_set: FrameSet) -> tuple[BitMap, int]:
     for record in frame_set.sessions.values() if unassigned else ():
         extents[record.partition] = max(extents.get(record.partition, 0), record.frame_extent)
     selections, buffered_count = [(unassigned, partition, extent) for partition, extent in extents.items()], 0
-    for session_id, record in (frame_set.active_sessions | frame_set.awaited_sessions).items():
-        progress = frame_set.report_progress.get(session_id)
-        if progress and progress.buffered_frame_count is not None:
+    for record in (frame_set.active_sessions | frame_set.awaited_sessions).values():
+        if record.buffered_frame_count is not None:
             selections.append((unsaved, record.partition, record.frame_extent))
-            buffered_count += progress.buffered_frame_count
+            buffered_count += record.buffered_frame_count
     skipped = bitmaps.compute_union(
         bitmaps.select_partition(frames & bitmaps.create_range(0, extent), partition)
         for frames, partition, extent in selections
