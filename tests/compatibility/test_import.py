@@ -2,6 +2,7 @@
 
 import tarfile
 
+import h5py
 import numpy as np
 import pytest
 
@@ -9,6 +10,7 @@ import wedgeline
 from tests.compatibility import archived_run, linked_runs
 from tests.compatibility.linked_runs import FIRST_VALUES, FRAME_COUNT
 from tests.support import run_cli
+from wedgeline.formats.file_checksum import append_checksum
 from wedgeline.formats.wedge_file import FileOrigin, write_wedge_file
 
 
@@ -141,10 +143,28 @@ def test_import_omits_the_wedge_file_of_another_run(cluster, tmp_path, has_origi
         assert client.get_run("copy").get_status().saved_frame_count == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wedge file of 0.2.0 has no origin")
-@pytest.mark.timeout(300)
-def test_import_omits_a_foreign_wedge_file_of_0_2_within_the_run(cluster, tmp_path):
+def write_file_without_origin(path, prefix):
+    path.unlink()
+    write_wedge_file(path, "run", range(3, 6), [(number, b"%s %d" % (prefix, number)) for number in range(3, 6)], None)
+
+
+@pytest.mark.parametrize(("prefix", "expected_status", "expected_count"), [(b"foreign", 1, 3), (b"run", 0, 6)])
+def test_import_omits_a_foreign_wedge_file_of_0_2_within_the_run(
+    cluster, tmp_path, prefix, expected_status, expected_count
+):
     export_run(cluster, "run", directory := tmp_path / "export", frame_count=6)
-    (path := directory / "run_data_000001.h5").unlink()
-    write_wedge_file(path, "run", range(3, 6), [(number, b"foreign") for number in range(3, 6)], None, None)
+    write_file_without_origin(directory / "run_data_000001.h5", prefix)
+    run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=expected_status)
+    with wedgeline.connect(cluster.config_path) as client:
+        assert client.get_run("copy").get_status().saved_frame_count == expected_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a master file of 0.3.1 has no checksums of frames")
+@pytest.mark.timeout(300)
+def test_import_omits_a_foreign_wedge_file_of_0_2_beside_a_master_file_of_0_3(cluster, tmp_path):
+    export_run(cluster, "run", directory := tmp_path / "export", frame_count=6)
+    with h5py.File(directory / "run_master.h5", "r+") as file:
+        del file["/entry/frames/wedge_checksums"]
+    append_checksum(directory / "run_master.h5")
+    write_file_without_origin(directory / "run_data_000001.h5", b"foreign")
     run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=1)

@@ -128,11 +128,15 @@ def _send_frames(
 ) -> list[str]:
     """Return a description of each set of frames that could not be read."""
     omissions, sent_frames = [], BitMap()
+    checksums = {layout.get_wedge_path(index): checksum for index, checksum in lists.wedge_checksums.items()}
     with run.open_sender() as sender:
         for path in paths:
             contents, previous_count = read_contents(path), len(sent_frames)
             if contents and _is_foreign(contents, lists, origin):
                 omissions.append(f"{path.name}, which has the frames of another run")
+                continue
+            if contents and not contents.origin and checksums.get(path) not in (None, contents.compute_rows_checksum()):
+                omissions.append(f"{path.name}, which names no run and has other frames than the master file lists")
                 continue
             for number, payload in iter_intact_frames(path):
                 sender.send_frame(number, payload)

@@ -25,12 +25,14 @@ from wedgeline.formats.nxmx_warnings import list_warnings
 from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import FRAMES_PATH, FileOrigin
 from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.protocol.status import DISCARDED_REASON, Gap, RunStatus
 from wedgeline.storage.disk_reader import evict_file
 from wedgeline.storage.fenced_file import Staging, update_file
 
 GAP_DTYPE = np.dtype([("first_frame", "<u4"), ("last_frame", "<u4"), ("reason", h5py.string_dtype())])
+WEDGE_CHECKSUM_DTYPE = np.dtype([("wedge_index", "<u4"), ("checksum", "<u8")])
 
 
 @dataclass(frozen=True)
@@ -227,6 +229,12 @@ class MasterWriter:
         group["gaps"] = np.array(sorted(rows), GAP_DTYPE)
         excluded_rows = [(gap.first_frame, gap.last_frame, replace_nul(gap.reason)) for gap in status.excluded_frames]
         group["excluded"] = np.array(excluded_rows, GAP_DTYPE)
+        checksums = [
+            (wedge_index, summary.rows_checksum)
+            for wedge_index, summary in self._summaries.items()
+            if wedge_index < MAX_FRAME_COUNT  # A user's copy of a wedge file can have any number in its name.
+        ]
+        group["wedge_checksums"] = np.array(checksums, WEDGE_CHECKSUM_DTYPE)
         write_field(group, "frame_count", contents.frame_count)
         write_field(group, "expected_frame_count", status.expected_frame_count)
         write_field(group, "wedge_size", status.wedge_size)

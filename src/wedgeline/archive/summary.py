@@ -24,6 +24,7 @@ class WedgeSummary:
     origin: FileOrigin | None
     stub_frames: BitMap
     lacks_start_message: bool
+    rows_checksum: int
     corrupt_frames: BitMap = field(default_factory=BitMap)  # The file lists them, but `frames` omits them.
 
 
@@ -43,6 +44,7 @@ def create_summary(file_version: FileVersion, contents: WedgeContents, start: St
         contents.origin,
         BitMap(contents.stubs),
         contents.lacks_start_message(start),
+        contents.compute_rows_checksum(),
     )
 
 

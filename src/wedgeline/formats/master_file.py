@@ -30,6 +30,7 @@ class FrameLists:
     expected_frame_count: int = 0  # 0 if the run has none.
     is_frame_count_uncertain: bool = False  # Frames past `frame_count` may be lost.
     wedge_size: int = 0
+    wedge_checksums: dict[int, int] = field(default_factory=dict)  # By wedge index. Empty up to version 0.3.1.
     minimum_frame_count: int = 0  # For an open run, the highest `frame_count` of this file and those that it replaced.
 
 
@@ -57,6 +58,8 @@ def _read_group(group: h5py.Group) -> FrameLists:
     lists.minimum_frame_count = max(frame_count, int(group.attrs.get("minimum_frame_count", 0)))
     if "expected_frame_count" in group:
         lists.expected_frame_count = int(group["expected_frame_count"][()])
+    if "wedge_checksums" in group:
+        lists.wedge_checksums = dict(group["wedge_checksums"][()].tolist())
     is_version_0_1 = set(group) <= _VERSION_0_1_NAMES
     for first_frame, last_frame, reason in () if is_version_0_1 else group["excluded"][()].tolist():
         lists.excluded_frames.setdefault(reason.decode(), BitMap()).add_range(first_frame, last_frame + 1)

@@ -46,7 +46,7 @@ from wedgeline.formats.hdf5_probe import run_probe
 from wedgeline.formats.nxmx import DATA_PATH, Channel, get_array_types, get_channel_path, write_entry, write_times
 from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, parse_image
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
-from wedgeline.protocol.records import ROW_FIELDS, Payload, Row, compute_checksum
+from wedgeline.protocol.records import ROW_FIELDS, Payload, Row, compute_checksum, pack_rows
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -109,6 +109,10 @@ class WedgeContents:
     @property
     def rows(self) -> list[Row]:
         return [row[:3] for row in self.index.tolist()]
+
+    def compute_rows_checksum(self) -> int:
+        """Return a value that depends only on the numbers and the bytes of the frames."""
+        return compute_checksum(pack_rows(self.rows))
 
     def lacks_start_message(self, start: StartMessage | None) -> bool:
         """Whether the images were written without the mask and the geometry of `start`, which was unreachable."""
