@@ -191,6 +191,20 @@ def test_results_return_with_a_backup_of_the_corrupt_file_alone(client, tmp_path
     assert path.read_bytes() == b"first result 0first result 1"
 
 
+def test_results_return_with_a_backup_whose_copy_outlasts_a_replacement(client, tmp_path, monkeypatch):
+    run, path = create_run(client), tmp_path / "results"
+    ResultExporter(client, run, path).update_archive(1, lambda: None)
+    monkeypatch.setattr(LostRecords, "has_object", lambda *_: True)
+    path.write_bytes(b"first result 0first result ?")
+    assert ResultExporter(client, run, path).update_archive(2, lambda: None).lost_wedges
+    with path.open("wb", buffering=0) as file:
+        file.write(b"first")
+        assert ResultExporter(client, run, path).update_archive(3, lambda: None).lost_wedges
+        file.write(b" result 0first result 1")
+    assert not ResultExporter(client, run, path).update_archive(4, lambda: None).lost_wedges
+    assert path.read_bytes() == b"first result 0first result 1"
+
+
 def test_replacement_keeps_the_results_of_a_lost_packed_table(client, tmp_path, monkeypatch):
     run, path = create_run(client), tmp_path / "results"
     entries, status = run.list_accepted_results(), run.get_status()

@@ -342,7 +342,8 @@ class ResultExporter:
         is_unknown = old_file.index is None and path.exists()
         if old_file.index and self._index.lost_wedges:  # The user may be putting a file back, and its index next.
             is_unknown = old_path.stat().st_size != old_file.index.size
-        is_unknown = is_unknown and not _is_prefix(old_path, staging.get_temporary_path(path))
+        if not self._index.lost_wedges:  # Otherwise a prefix can be an unfinished copy, which gets the lost results.
+            is_unknown = is_unknown and not _is_prefix(old_path, staging.get_temporary_path(path))
         if problem or supplying_run or is_unknown:
             _link_files(old_path, kept_path, staging)
         elif self._index.lost_wedges and get_index_path(path).exists() and not path.exists():
