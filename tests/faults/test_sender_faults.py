@@ -111,6 +111,21 @@ def test_paused_sender_cannot_write_while_another_holds_its_partition(cluster):
         assert run.read_frame(0) is None
 
 
+def test_frame_count_covers_the_frames_that_fail_after_an_abort(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", processor="run")
+        with start_sender(cluster) as process:
+            pause_process(process.pid)
+            wait_until(lambda: run.get_status().sender_count == 0)
+            with run.open_sender():
+                os.kill(process.pid, signal.SIGCONT)
+                assert [send_frame(process, number) for number in range(5)] == ["PartitionHeldError"] * 5
+            process.stdin.close()
+            process.wait(60)
+        run.finish()
+        assert ((status := run.get_status()).frame_count, status.missing_frame_count) == (5, 5)
+
+
 def test_ingest_continues_while_the_registry_is_down(cluster):
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", processor="run")

@@ -363,6 +363,15 @@ class Sender:
                 f"({self._registry.describe_problems()}); "
                 "acknowledged frames are safe, and it adopts them when it returns"
             )
+        self._report_extent_after_abort()
+
+    def _report_extent_after_abort(self) -> None:
+        """An aborted sender has no session to report in, but a derived frame count must cover its later frames."""
+        core, frame_extent = self._driver.core, self._intake.frame_extent
+        if (request := core.abort_request) and request.frame_extent < frame_extent and not self._registry.is_closed:
+            request = msgspec.structs.replace(request, frame_extent=frame_extent)
+            self._registry.call(request, control.Done, self._call_timeout)
+            core.abort_request = request
 
     def _wait_for_outcomes(self, is_final: bool) -> Waiter:
         """Return a waiter that is notified when the registry knows the outcomes."""

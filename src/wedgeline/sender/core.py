@@ -117,6 +117,7 @@ class SenderCore:
         # Another sender may follow, so a close excludes no unsent frames. One of a finished run only fills gaps.
         self.may_have_successor = opened.frame_count is not None
         self.has_caller_failed = False  # An exception has left the sender's `with` block.
+        self.abort_request: control.CloseSender | None = None  # Frames that fail after the abort are not in it.
         self._now = now
         self._actions: list[events.Action] = []
         self._next_batch_id = settings.first_batch_id
@@ -458,7 +459,8 @@ class SenderCore:
         for batch in self._withdraw_batches():
             self._resolve_batch(batch, error)
         if not was_closed:  # Nothing waits for the answer. The client repeats the request for as long as it is open.
-            self._actions.append(events.CallRegistry(self._create_close_request()))
+            self.abort_request = self._create_close_request()
+            self._actions.append(events.CallRegistry(self.abort_request))
 
     # Time
 

@@ -352,7 +352,7 @@ class Sessions:
                 self._seal_for_sender(record.session_id, request)
                 if failures and not self._is_superseded(frame_set, record.session_id, record.partition):
                     self._state.save_frames(frame_set, record.session_id, parse_rows(b""), failures)
-                self._update_sender(record, SenderState.CLOSED, request.frame_extent)
+            self._update_sender(record, SenderState.CLOSED, request.frame_extent)
         if not records and request.frame_extent > frame_set.record.sender_extent:  # A recovery forgot its session.
             frame_set.record.sender_extent = min(request.frame_extent, limits.MAX_FRAME_COUNT)
             self._state.batches.put_record(frame_set.record)
