@@ -315,6 +315,26 @@ def test_takeover_keeps_the_buffered_frame_count_of_a_paused_sender(
     assert count_single_copies(admin) == single_copy_count
 
 
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize(
+    "has_takeover",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="presumed dead"))],
+)
+def test_repair_leaves_space_for_the_expected_frames_of_a_paused_sender(harness, admin, run, has_takeover):
+    admin.save_frames(run, range(100))
+    live, sender = admin.create_run("live", expected_frame_count=1900), harness.create_client()
+    session_id = sender.open_session(live)
+    harness.store_frames(live, session_id, [0], holders=(1, 2))
+    sender.report_frames(session_id, [0], frame_extent=1, buffered_frame_count=0)
+    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_000_000
+    if has_takeover:
+        harness.restart_coordinator()
+    harness.advance_time(3 * SENDER_SILENCE_TIMEOUT)
+    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.advance_time(3)
+    assert count_single_copies(admin) == 100
+
+
 def test_session_record_of_0_3_1_has_no_buffered_frame_count():
     data = bytes.fromhex(
         "03dc00120102a163a16b83a5696e64657800a5636f756e7401aa626c6f63"
