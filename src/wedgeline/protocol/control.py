@@ -980,6 +980,7 @@ class SyncReceiver(Message, frozen=True):
     unreadable_collection_ids: list[int] = []  # Each has a segment whose records are unknown, because of read errors.
     known_disks: KnownDisks = KnownDisks()  # Of the last directive.
     superseded_run_ids: list[int] = []  # With `sequence` 0: those of all its directives.
+    lists_failed_disk: bool = False  # Its inventory may have records of a disk that is not in `health.disk_ids`.
 
 
 class Copy(Message, frozen=True):

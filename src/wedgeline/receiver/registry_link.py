@@ -121,6 +121,7 @@ class RegistryLink:
                 unreadable_collection_ids=unreadable_collection_ids,
                 known_disks=context.store.known_disks,
                 superseded_run_ids=context.store.superseded_run_ids if sequence == 0 else [],
+                lists_failed_disk=context.store.lists_failed_disk,
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving

@@ -139,6 +139,12 @@ class Store:
         return {entry.metadata.disk_id: entry.mount_point for entry in self._get_writable_directories()}
 
     @property
+    def lists_failed_disk(self) -> bool:
+        """Whether a directory that has failed, such as a read-only one, has segments."""
+        failed = [directory for directory in self._directories if directory.problem]
+        return bool(failed) and any(segment.directory in failed for segment in self._catalog.get_segments())
+
+    @property
     def accepts_writes(self) -> bool:
         """Whether some directory has neither failed nor hangs."""
         return bool(self._get_responsive_directories())

@@ -223,6 +223,7 @@ class ModelReceiver:
         self.disk_id, self.free_bytes = f"disk-{info.name}", 1 << 40
         self.is_running, self.accepts_repair = True, True
         self.unreadable_collection_ids = []
+        self.lists_failed_disk = False
         self.known_disks, self.superseded_run_ids = control.KnownDisks(), []
         self.other_disks = {}  # Mount points by disk id.
         self.mount_point, self.boot_id, self.has_configured_domain = "/nvme0", "", False
@@ -277,6 +278,7 @@ class ModelReceiver:
                 unreadable_collection_ids=self.unreadable_collection_ids,
                 known_disks=self.known_disks,
                 superseded_run_ids=self.superseded_run_ids if self._sequence == 0 else [],
+                lists_failed_disk=self.lists_failed_disk,
             )
         ).reply
         if not isinstance(directive, control.ReceiverDirective):

@@ -374,3 +374,47 @@ def test_restore_reuses_no_membership_version(harness, admin):
     harness.advance_time(5)
     restart_with_disks(harness, {"second": "/nvme1"}, index=1)
     assert harness.create_client().wait_for_reply(control.GetMembership()).membership.version > version
+
+
+def test_copies_on_a_read_only_disk_do_not_abandon_that_disk(harness, admin, run):
+    receivers = harness.receivers[:2]
+    for index in range(2):
+        restart_with_disks(harness, {"second": "/nvme1"}, index)
+    admin.save_frames(run, range(10))
+    for index, receiver in enumerate(receivers):
+        receiver.lists_failed_disk = True
+        restart_with_disks(harness, {}, index)
+    harness.advance_time(30)
+    disable_repair(harness)
+    for receiver in receivers:
+        receiver.rows, receiver.lists_failed_disk = {}, False
+        receiver.start()
+    harness.advance_time(30)
+    assert not is_loss_final(admin, run)
+
+
+def test_outdated_copy_below_the_mount_point_does_not_stand_for_its_disk(harness, admin, run):
+    admin.save_frames(run, range(10))
+    disable_repair(harness)
+    receiver = harness.receivers[0]
+    receiver.rows, receiver.mount_point = {}, "/"
+    receiver.start()
+    for _ in range(2):
+        harness.advance_time(30)
+        assert "on the file system /:" in receiver.directive.disk_refusal
+        assert not is_loss_final(harness.create_client(), run)
+        harness.restart_coordinator()
+    harness.advance_time(5)
+    harness.create_client().call(control.AcceptDisks("receiver-0"))
+    harness.advance_time(5)
+    assert receiver.directive.disk_refusal is None
+    assert is_loss_final(harness.create_client(), run)
+
+
+def test_removed_directory_does_not_make_an_empty_mount_point_its_replacement(harness):
+    restart_with_disks(harness, {"removed": "/"})
+    restart_with_disks(harness, {})
+    harness.advance_time(30)
+    with unmount_disks(harness, 1):
+        assert "on the file system /:" in harness.receivers[0].directive.disk_refusal
+    assert harness.receivers[0].directive.disk_refusal is None

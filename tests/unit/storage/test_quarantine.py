@@ -144,6 +144,7 @@ def test_read_only_disk_serves_reads_and_refuses_writes(store, tmp_path, monkeyp
             assert (reopened.read_records(OBJECTS), reopened.registry_id) == (RECORDS, "registry")
             reopened.save_registry_state("registry", Position(2, 1))
             assert "Read-only" in reopened.get_space().problem
+            assert reopened.lists_failed_disk
             with pytest.raises(StorageError, match="Read-only"):
                 reopened.write_records(OBJECTS, RECORDS)
 

@@ -40,6 +40,8 @@ class Receiver:
     disk_ids: list[str] | None = None  # None if it has never synced, and so has never accepted a write.
     known_disks: dict[str, str] = field(default_factory=dict)  # Mount points by disk id, absent disks included.
     abandoned_disk_ids: set[str] = field(default_factory=set)  # Absent known disks for which nothing waits.
+    copied_disk_ids: set[str] = field(default_factory=set)  # Those of `disk_ids` that may be copies of absent disks.
+    lists_failed_disk: bool = False  # As in `SyncReceiver`.
     disk_refusal: str | None = None  # Why it may not write to its present disks.
     boot_id: str = ""
     inventory: Inventory = field(default_factory=dict)
@@ -82,7 +84,7 @@ class Receiver:
         return (released_frames & self.inventory.get(series, BitMap())) - self.released_copies.get(series, BitMap())
 
     def abandon_absent_disks(self) -> None:
-        self.abandoned_disk_ids = self.known_disks.keys() - (self.disk_ids or ())
+        self.abandoned_disk_ids = self.known_disks.keys() - self.present_disk_ids
 
     def list_collection_ids(self) -> set[int]:
         """Return the collections of which it holds a record, whether it can read that or not."""
@@ -113,9 +115,13 @@ class Receiver:
         return self.is_up and not self.is_retired
 
     @property
+    def present_disk_ids(self) -> set[str]:
+        return set(self.disk_ids or ()) - self.copied_disk_ids
+
+    @property
     def has_absent_disk(self) -> bool:
         """Whether a known disk is unmounted or has failed, and has been neither replaced nor abandoned."""
-        return not self.known_disks.keys() <= self.abandoned_disk_ids.union(self.disk_ids or ())
+        return not self.known_disks.keys() <= self.abandoned_disk_ids | self.present_disk_ids
 
     @property
     def has_listed_all_disks(self) -> bool:

@@ -68,8 +68,14 @@ class AbsentDisks:
         )
 
     def _has_all_copies(self) -> bool:
-        """Count anew, because the assessments may lag. An unsettled record was reported after `_start_position`."""
-        locations, receivers = self._locations, self._locations.receivers.values()
+        """Count anew, because the assessments may lag. An unsettled record was reported after `_start_position`.
+
+        A copy does not count if it may be on a failed disk that would be abandoned.
+        """
+        locations = self._locations
+        receivers = [
+            each for each in locations.receivers.values() if not (each.lists_failed_disk and each.has_absent_disk)
+        ]
         locations.settle_records()
         return all(
             numbers - locations.unsettled.get(series, BitMap()) <= find_second_copies(series, numbers, receivers)

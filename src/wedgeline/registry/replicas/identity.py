@@ -7,6 +7,8 @@ Rules:
   the new disk is mounted where the old one was, and that every other failure domain is up on its known disks.
 - The second condition covers mounts that the receiver cannot see, such as a container's volume. A failure of the
   mounts of several hosts then never passes for several replacements.
+- A known disk id on a file system above its known mount point counts as a new disk: the files may have been copied to
+  a drive that is not mounted yet.
 """
 
 import itertools
@@ -29,8 +31,12 @@ def choose_failure_domain(request: control.SyncReceiver, receivers: Collection[R
 
 def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collection[Receiver]) -> None:
     """Add `disks`, the mount points by disk id, to the known disks of `receiver`, or set its `disk_refusal`."""
-    new_mount_points = {path for disk_id, path in disks.items() if disk_id not in receiver.known_disks}
-    absent_mount_points = {path for disk_id, path in receiver.known_disks.items() if disk_id not in disks}
+    receiver.copied_disk_ids = {
+        key for key, path in disks.items() if _is_below(receiver.known_disks.get(key, ""), path)
+    }
+    unchanged_ids = receiver.known_disks.keys() & receiver.present_disk_ids
+    new_mount_points = {path for disk_id, path in disks.items() if disk_id not in unchanged_ids}
+    absent_mount_points = {path for disk_id, path in receiver.known_disks.items() if disk_id not in unchanged_ids}
     receiver.disk_refusal = None
     if not new_mount_points or not absent_mount_points:
         receiver.known_disks = receiver.known_disks | disks
@@ -43,15 +49,21 @@ def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collectio
     else:
         unreplaced_disks = {key: path for key, path in receiver.known_disks.items() if path not in new_mount_points}
         receiver.known_disks = unreplaced_disks | disks
-    receiver.abandoned_disk_ids &= receiver.known_disks.keys() - disks.keys()
+    receiver.abandoned_disk_ids &= receiver.known_disks.keys() - receiver.present_disk_ids
+
+
+def _is_below(mount_point: str, ancestor: str) -> bool:
+    return bool(ancestor) and PurePath(ancestor) in PurePath(mount_point).parents
 
 
 def _describe_doubt(
     receiver: Receiver, new_mount_points: set[str], absent_mount_points: set[str], receivers: Collection[Receiver]
 ) -> str | None:
     for new_path, old_path in sorted(itertools.product(new_mount_points, absent_mount_points - new_mount_points)):
-        if old_path and PurePath(old_path) in PurePath(new_path).parents:
+        if _is_below(new_path, old_path):
             return f"on the mount {new_path:.200}, which may hide the old files on {old_path:.200}"
+        if _is_below(old_path, new_path):
+            return f"on the file system {new_path:.200}"
     if unexpected_mount_points := new_mount_points - absent_mount_points:
         return f"on the file system {min(unexpected_mount_points):.200}"
     for other in receivers:

@@ -146,6 +146,7 @@ class Receivers:
             receiver.write_rate.add_amount(self._state.clock.monotonic, written_bytes)
         receiver.health = request.health
         receiver.entry_overheads = request.entry_overheads
+        receiver.lists_failed_disk = request.lists_failed_disk
         if receiver.has_hung_disk != request.has_hung_disk:
             receiver.has_hung_disk = request.has_hung_disk
             self._locations.mark_receiver_dirty(receiver)
