@@ -5,6 +5,7 @@ from pyroaring import BitMap
 
 from tests.unit.registry.harness import PACK_DELAY, Harness
 from tests.unit.registry.test_run_control import exclude_frames, list_frame_numbers
+from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 from wedgeline.registry.dump import update_digest
@@ -214,3 +215,66 @@ def test_only_a_higher_frame_of_the_same_partition_removes_the_uncertainty(
     send_frames(admin, run, numbers, Partition(index, 2))
     admin.finish_run(run, stopped_early=True)
     assert admin.get_status(run).is_frame_count_uncertain == is_uncertain
+
+
+def send_partition(harness, run, partition, numbers, has_crashed=False):
+    sender = harness.create_client()
+    send_frames(sender, run, list(filter(partition.__contains__, numbers)), partition, is_final=not has_crashed)
+    if has_crashed:
+        crash_sender(harness, sender)
+    return sender
+
+
+def crash_sender(harness, sender):
+    sender.disconnect()
+    harness.wait_until(lambda: not harness.active_node.core.machine.sessions.active)
+
+
+@pytest.mark.parametrize("has_started", [False, True])
+@pytest.mark.parametrize("frame_count", [None, 30])
+def test_closed_partitions_of_an_earlier_layout_hide_no_missing_sender(
+    harness, admin, excluding_run, has_started, frame_count
+):
+    for index in range(2):
+        send_partition(harness, excluding_run, Partition(index, 2), range(10))
+    if has_started:
+        send_partition(harness, excluding_run, Partition(2, 3), range(10, 15), has_crashed=True)
+    for index in range(2):
+        send_partition(harness, excluding_run, Partition(index, 3), range(10, 30)).finish_run(
+            excluding_run, frame_count
+        )
+    assert admin.get_status(excluding_run).frame_count == frame_count
+    assert exclude_frames(admin, excluding_run, None) == []
+    send_partition(harness, excluding_run, Partition(2, 3), range(10, 30))
+    harness.wait_until(lambda: admin.get_status(excluding_run).is_finished)
+    admin.complete_wedges()
+    assert admin.get_status(excluding_run).completed_frame_count == 30
+
+
+@pytest.mark.parametrize("successors", [[(1, 4), (3, 4)], [(0, 3), (1, 3), (2, 3)], [(0, 2, 5), (1, 2, 5)], [(0, 1)]])
+def test_partitions_of_another_layout_replace_a_crashed_sender(harness, admin, run, successors):
+    send_partition(harness, run, Partition(1, 2), range(10), has_crashed=True)
+    send_partition(harness, run, Partition(0, 2), range(30)).finish_run(run)
+    for fields in successors:
+        assert not admin.get_status(run).is_finished
+        send_partition(harness, run, Partition(*fields), range(30))
+        harness.advance_time(1)
+    status = admin.get_status(run)
+    assert (status.frame_count, status.saved_frame_count, status.lost_sender_count) == (30, 30, 0)
+
+
+def test_frame_count_covers_the_buffer_of_a_crashed_sender_that_is_partly_replaced(harness, admin, run):
+    sender = harness.create_client()
+    sender.confirm_reports(send_frames(sender, run, [1], Partition(1, 2), is_final=False), frame_extent=20)
+    crash_sender(harness, sender)
+    send_partition(harness, run, Partition(1, 4), range(10))
+    with pytest.raises(InvalidRequestError, match="frame 19 in its buffer"):
+        admin.finish_run(run, 10)
+
+
+def test_frame_count_of_a_sender_gives_up_no_partition_after_a_stored_finish(harness, admin, run):
+    send_partition(harness, run, Partition(0, 3), range(9)).finish_run(run)
+    send_partition(harness, run, Partition(2, 3), range(9)).finish_run(run, 9)
+    assert exclude_frames(admin, run, None) == []
+    admin.finish_run(run, 9)
+    assert exclude_frames(admin, run, None) == [1, 4, 7]

@@ -13,17 +13,29 @@ from wedgeline.registry.schema import SenderState, SessionRecord, SessionState
 
 
 def list_latest_sessions(frame_set: FrameSet) -> list[SessionRecord]:
-    """Return the last session if it has the whole run, or else the last session of each partition since such a one."""
+    """Return the sessions whose partition no later session overlaps."""
     return _select_latest_sessions(frame_set.sessions.values())
 
 
 def _select_latest_sessions(records: Iterable[SessionRecord]) -> list[SessionRecord]:
-    latest_sessions: dict[Partition, SessionRecord] = {}
+    """A session replaces each earlier one that it overlaps, even in part, so the returned partitions are disjoint.
+
+    A partial overlap shows that the frames were divided again. The close of the earlier sender then says nothing about
+    the rest of its partition, whose new sender may have crashed or may not have started.
+    """
+    layouts: dict[tuple[int, int], dict[int, SessionRecord]] = {}  # By count and block size, then by index.
     for record in records:
-        if record.partition.count == 1 or Partition() in latest_sessions:
-            latest_sessions.clear()
-        latest_sessions[record.partition if record.partition.count > 1 else Partition()] = record
-    return list(latest_sessions.values())
+        partition = record.partition
+        layout = partition.count, partition.block_size
+        siblings = layouts.pop(layout, {})
+        siblings[partition.index] = record
+        layouts = {
+            key: {index: other for index, other in sessions.items() if not other.partition.overlaps(partition)}
+            for key, sessions in layouts.items()
+            if sessions
+        }
+        layouts[layout] = siblings
+    return [record for sessions in layouts.values() for record in sessions.values()]
 
 
 def _list_effective_sessions(frame_set: FrameSet, awaits_retries: bool) -> list[SessionRecord]:
@@ -110,11 +122,11 @@ def has_unclosed_partition(frame_set: FrameSet, awaits_retries: bool = False) ->
 
 def find_buffered_frames(frame_set: FrameSet, first_frame: int) -> BitMap:
     """Return the frames from `first_frame` on that a sender which has not closed may hold, or held when it died."""
-    frames = bitmaps.compute_union(
-        bitmaps.select_partition(bitmaps.create_range(first_frame, record.frame_extent), record.partition)
-        for record in list_latest_sessions(frame_set)
-        if record.frame_extent > first_frame and not is_sender_closed(record)
-    )
+    frames = BitMap()
+    for record in frame_set.sessions.values():
+        frames -= bitmaps.select_partition(frames, record.partition)
+        if not is_sender_closed(record):
+            frames |= bitmaps.select_partition(bitmaps.create_range(first_frame, record.frame_extent), record.partition)
     return frames - frame_set.saved - (frame_set.find_failed_frames() - frame_set.find_retried_frames())
 
 

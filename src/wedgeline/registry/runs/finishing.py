@@ -113,11 +113,9 @@ class Finisher:
                 self._sessions.abandon_senders(frame_set)
             return topic
         else:
-            is_repeated = record.pending_finish is not None and record.pending_finish.frame_count is None
-            is_abandoning = is_repeated or finish.abandons_partitions
             late_sessions = request_reports(call, frame_set, frame_set.awaited_sessions.values())
             self._record_confirmation(frame_set, request)
-            self._fix_frame_count(frame_set, finish, reason, is_abandoning, late_sessions)
+            self._fix_frame_count(frame_set, finish, reason, late_sessions)
         return self._await_abandonment(frame_set, request)
 
     def _record_confirmation(self, frame_set: FrameSet, request: control.FinishRun) -> None:
@@ -250,7 +248,6 @@ class Finisher:
         frame_set: FrameSet,
         finish: PendingFinish,
         reason: str | None,
-        abandons_partitions: bool,
         late_sessions: Iterable[SessionRecord],
     ) -> None:
         """`late_sessions` are the awaited ones without a report that was built after the request."""
@@ -278,7 +275,7 @@ class Finisher:
             record.is_frame_count_uncertain |= may_lack_last_frames and not has_expected_count
         self._exclude_unsent_frames(frame_set, frame_count, finish.stopped_early)
         has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
-        record.expects_partitions = has_unclosed_partition and not abandons_partitions
+        record.expects_partitions = has_unclosed_partition and not (finish.stopped_early or finish.abandons_partitions)
         record.frame_count = frame_count
         record.lost_session_ids = partitions.list_unconfirmed_session_ids(frame_set)
         record.lost_session_ids += [session.session_id for session in late_sessions]
@@ -317,5 +314,4 @@ class Finisher:
                 owner = self._state.runs[min(frame_set.run_ids)]
                 if not awaits_partitions(frame_set, finish, owner.info.expected_frame_count):
                     reason, late_sessions = frame_set.record.finish_reason, frame_set.awaited_sessions.values()
-                    is_abandoning = finish.stopped_early or finish.abandons_partitions
-                    self._fix_frame_count(frame_set, finish, reason, is_abandoning, late_sessions)
+                    self._fix_frame_count(frame_set, finish, reason, late_sessions)
