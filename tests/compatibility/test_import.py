@@ -43,6 +43,21 @@ def test_import_ignores_a_copy_of_the_master_file(cluster, archive):
         assert client.get_run("beside-a-copy").get_status().saved_frame_count == FRAME_COUNT
 
 
+def test_import_of_a_run_that_has_only_its_master_file_takes_no_other_run(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        for name in ("light", "dark"):
+            run = client.create_run(name, None)
+            with run.open_sender() as sender:
+                sender.send_frame(0, name.encode())
+            run.finish()
+            run_cli("export", "frames", name, tmp_path / "export", "--jobs", "1", cluster=cluster)
+            run.delete()
+    for file_name in ("dark_data_000000.h5", "dark_run.json"):
+        (tmp_path / "export" / file_name).unlink()
+    process = run_cli("run", "import", tmp_path / "export", "--name", "dark", cluster=cluster, expected_status=2)
+    assert "has no wedge files of run dark" in process.stderr
+
+
 def test_import_refuses_links_and_existing_names_and_reports_a_damaged_file(cluster, archive):
     def get_error(*arguments, expected_status=2):
         return run_cli("run", "import", *arguments, cluster=cluster, expected_status=expected_status).stderr

@@ -330,6 +330,7 @@ def test_forgotten_run_with_a_damaged_description_is_reported(
         path.unlink()
     (archive / "known/known_run.json").unlink()
     shutil.copytree(archive / "known", archive / "processing")  # A user's directory is not a forgotten run.
+    shutil.copy(archive / "known/known_data_000000.h5", archive / "processing/processing_001_data_000000.h5")
     run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
     start_archiver("--release")
     wait_until(lambda: client.get_status().archive.unadopted_runs == ["run"])

@@ -139,7 +139,8 @@ class Destination:
         """Yield the name of each run's directory that has wedge files but no intact description, with their origin."""
         for path in self.path.glob("[!.]*/"):
             with contextlib.suppress(PermissionError):
-                if not any(path.glob(f"{glob.escape(path.name.partition('@')[0])}_*")):
+                name = glob.escape(path.name.partition("@")[0])
+                if not any(any(path.glob(f"{name}_{kind}*")) for kind in ("data_", "master.", "run.", "results.")):
                     continue  # A user's directory can have links to the files of a run, or copies.
                 is_described = any(read_description(each, verifies_checksum=True) for each in path.glob("*_run.json"))
                 if not is_described and (origin := read_origin(path.glob("*_data_*.h5"))):

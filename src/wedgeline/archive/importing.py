@@ -175,12 +175,10 @@ def _find_description(directory: Path, name: str | None) -> tuple[str, RunDescri
     ]
     for path in directory.glob("*_master.h5"):
         file_name = path.name.removesuffix("_master.h5")
-        lacks_description = file_name not in dict(descriptions)  # A user's copy also lacks wedge files.
-        if (
-            lacks_description
-            and ExportLayout(directory, file_name).list_wedge_indexes()
-            and (lists := read_frame_lists(path))
-        ):
+        if file_name in dict(descriptions) or not (lists := read_frame_lists(path)):
+            continue
+        # A user's copy of a master file neither names nor has wedge files of its own.
+        if file_name == (lists.data_name or name) or ExportLayout(directory, file_name).list_wedge_indexes():
             descriptions.append((file_name, RunDescription(file_name, 0, 0.0, None, lists.wedge_size, {})))
     matches = [entry for entry in descriptions if len(descriptions) == 1 or entry[0] == name]
     if not matches:
