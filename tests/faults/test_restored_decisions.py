@@ -259,3 +259,36 @@ def test_merge_of_two_runs_does_not_await_adoption(cluster, tmp_path):
         assert client.get_run("a", timeout=60).get_status(timeout=60).awaits_adoption
         (statistics,) = follow_runs(client, ["a", "b"], Merger("P43212"), follow=False)
     assert statistics.total.crystal_count == 4
+
+
+@pytest.mark.parametrize(
+    ("forgotten_count", "new_count"),
+    [(2, 1), (1, 2), (3, 3), (0, 2)],
+    ids=["fewer results", "replaced result", "drained twice with one count", "nothing forgotten"],
+)
+def test_merge_stops_only_if_a_restore_forgot_a_merged_result(cluster, tmp_path, forgotten_count, new_count):
+    def commit_results(result_count):
+        for seed in range(result_count):
+            lease = client.claim_wedge("a", timeout=60)
+            lease.commit(encode_stream(create_random_crystals([lease.wedge_index], seed)))
+
+    with wedgeline.connect(cluster.config_path) as client:
+        run, open_run = (client.create_run(name, name, wedge_size=1) for name in "ab")
+        with run.open_sender() as sender:
+            sender.send_frames(0, [b"frame"] * 4)
+        run.finish()
+        commit_results(1)
+        dump_registry(cluster.config, tmp_path / "registry.dump", force=False)
+        commit_results(forgotten_count)
+        reports = follow_runs(client, ["a", "b"], Merger("P43212"))
+        next(report for report in reports if report.total.crystal_count == 1 + forgotten_count)
+        restore_registry(cluster.config, tmp_path / "registry.dump", force=True)
+        commit_results(new_count)
+        if new_count < 3:
+            run.exclude_frames(range(1 + new_count, 4), "ice rings")
+        open_run.finish(timeout=60)
+        if forgotten_count:
+            with pytest.raises(wedgeline.RegistryMismatchError, match="start the merge again"):
+                list(reports)
+        else:
+            assert list(reports)[-1].total.crystal_count == 1 + new_count

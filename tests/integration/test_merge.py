@@ -1,4 +1,3 @@
-import itertools
 import json
 import uuid
 from unittest.mock import Mock
@@ -10,7 +9,7 @@ import pytest
 from tests.support import run_cli
 from tests.support.crystals import create_random_crystals, encode_stream
 from wedgeline.client.archive_reader import ArchiveReadError
-from wedgeline.errors import InvalidRequestError, RegistryMismatchError, StorageError, UnavailableError
+from wedgeline.errors import InvalidRequestError, StorageError, UnavailableError
 from wedgeline.merging import Merger, follow_runs
 
 WEDGE_SIZE = 4
@@ -87,17 +86,6 @@ def test_merge_continues_after_an_outage_in_the_middle_of_a_read(client, create_
     assert statistics.total.crystal_count == WEDGE_SIZE and "waits for the cluster" in statistics.warnings[0]
     monkeypatch.undo()
     assert msgspec.structs.replace(list(reports)[-1], history=[]) == expected
-
-
-def test_result_that_a_restored_registry_has_replaced_stops_the_merge(client, create_run, monkeypatch):
-    run, leases = create_run(2)
-    commit_crystals(leases[0], 0)
-    reports = follow_runs(client, [run.name], Merger("P43212"))
-    next(reports)
-    entries = [msgspec.structs.replace(run.list_accepted_results()[0], wedge_index=leases[1].wedge_index)]
-    monkeypatch.setattr(type(run), "list_accepted_results", lambda self, after: entries.copy())
-    with pytest.raises(RegistryMismatchError, match="start the merge again"):
-        list(itertools.islice(reports, 2))
 
 
 def test_archive_that_is_not_mounted_is_an_error_and_no_loss(client, create_run, monkeypatch):

@@ -248,9 +248,15 @@ class RunReader:
             f"run {self.name}; `wedgeline run reprocess` computes them again"
         )
 
-    def list_accepted_results(self, timeout: float = DEFAULT_TIMEOUT, after: int = 0) -> list[control.AcceptedResult]:
-        """Return the results after the cursor `after` in commit order. `read_results` fetches their payloads."""
-        return [entry for page in self._iter_result_pages(after, False, timeout) for entry in page.results]
+    def list_accepted_results(
+        self, timeout: float = DEFAULT_TIMEOUT, after: int = 0, previous_token: int | None = None
+    ) -> list[control.AcceptedResult]:
+        """Return the results after the cursor `after` in commit order. `read_results` fetches their payloads.
+
+        `previous_token` is that of the result at `after`. If a restore has forgotten it, raise `PreconditionError`.
+        """
+        pages = self._iter_result_pages(after, False, timeout, previous_token)
+        return [entry for page in pages for entry in page.results]
 
     def read_results(self, entries: list[control.AcceptedResult], timeout: float = DEFAULT_TIMEOUT) -> Iterator[Result]:
         payloads = self.objects.iter_results(entries, timeout)

@@ -14,6 +14,7 @@ from wedgeline.client.run import Run
 from wedgeline.client.run_reader import Result
 from wedgeline.errors import (
     InvalidRequestError,
+    PreconditionError,
     RegistryMismatchError,
     RunNotFoundError,
     StorageError,
@@ -103,14 +104,14 @@ class _RunCursor:
         """A drained run gets further results if its gaps are filled or excluded."""
         try:
             status = self.run.get_status(0)  # Before the listing, which is therefore complete if the run is drained.
+            self._is_drained &= status.is_drained and status.completed_wedge_count == self._completed_wedge_count
+            self._list_new_entries()  # Even if the status is unchanged: a restore can have replaced the results.
         except RunNotFoundError:
             if self._is_drained:  # A drained run can be deleted during the merge.
                 return
             raise
-        if self._is_drained and status.is_drained and status.completed_wedge_count == self._completed_wedge_count:
+        if self._is_drained:
             return
-        self._is_drained = False
-        self._list_new_entries()
         unreachable_wedges = BitMap()  # A receiver that is down may hold their results.
 
         def is_lost(lost_records: LostRecords, entry: AcceptedResult) -> bool:
@@ -150,16 +151,15 @@ class _RunCursor:
             raise StorageError(f"cannot merge run {self.run.name} on this host: {error}") from None
 
     def _list_new_entries(self) -> None:
-        """The last entry is listed again, because a restored registry can give its cursor to another result."""
+        """Raise if a restore has forgotten the last listed result, because no result can be removed from a merge."""
         last_entry = self._last_entry
-        entries = self.run.list_accepted_results(after=last_entry.cursor - 1 if last_entry else 0)
-        if last_entry and entries and entries[0].cursor == last_entry.cursor:
-            entry = entries.pop(0)
-            if (entry.wedge_index, entry.pointer) != (last_entry.wedge_index, last_entry.pointer):
-                raise RegistryMismatchError(
-                    f"result {entry.cursor} of run {self.run.name} has changed, as after a restore of the registry; "
-                    "start the merge again"
-                )
+        cursor, token = (last_entry.cursor, last_entry.pointer.object_id) if last_entry else (0, None)
+        try:
+            entries = self.run.list_accepted_results(after=cursor, previous_token=token)
+        except PreconditionError:
+            raise RegistryMismatchError(
+                f"a restore of the registry has forgotten merged results of run {self.run.name}; start the merge again"
+            ) from None
         self._pending_entries.update((entry.wedge_index, entry) for entry in entries)
         self._last_entry = entries[-1] if entries else last_entry
 
