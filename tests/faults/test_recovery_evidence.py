@@ -41,6 +41,37 @@ def test_epoch_is_not_chosen_without_the_disks_of_two_domains(create_cluster, tm
         assert "raised the epoch" in run_cli("registry", *arguments, cluster=reduced_path).stdout
 
 
+def test_refused_mount_points_are_no_evidence_until_they_are_accepted(create_cluster, tmp_path):
+    cluster, path = create_cluster(receiver_count=2, registry_node_count=1), tmp_path / "registry.dump"
+    receivers, credential = cluster.config.receivers, cluster.config.load_credential()
+    dump_registry(cluster.config, path, force=False)
+    for receiver in receivers:
+        cluster.signal_node(receiver.name, signal.SIGKILL)
+    for receiver in receivers:
+        shutil.rmtree(receiver.data_directories[0])
+        receiver.data_directories[0].mkdir(mode=0o700)
+        cluster.start_node(receiver.name)
+
+    def count_serving_receivers():
+        reports = probes.probe_nodes(probes.get_receiver_report, receivers, credential)
+        return sum(report.is_serving for report in reports.values())
+
+    wait_until(lambda: count_serving_receivers() == 2)
+    cluster.signal_node("coordinator-0", signal.SIGKILL)
+    for receiver in receivers:  # Only the metadata files then show the refusal.
+        cluster.signal_node(receiver.name, signal.SIGKILL)
+        cluster.start_node(receiver.name)
+    wait_until(lambda: len(collect_seen_epoch(cluster.config).registry_ids) == 2)
+    for arguments in (["restore", path], ["recover"]):
+        result = run_cli("registry", *arguments, cluster=cluster, expected_status=1)
+        assert "receiver-0, receiver-1 do not answer or have only empty data directories" in result.stderr
+    cluster.start_node("coordinator-0")
+    wait_until(lambda: count_serving_receivers() == 2)
+    run_cli("receiver", "accept-disks", "receiver-0", cluster=cluster)
+    wait_until(lambda: collect_seen_epoch(cluster.config).is_conclusive)
+    assert "raised the epoch" in run_cli("registry", "restore", path, cluster=cluster).stdout
+
+
 @pytest.mark.parametrize("restarts_nodes", [False, True])
 def test_restore_awaits_receivers_that_were_added_after_the_dump(create_cluster, tmp_path, monkeypatch, restarts_nodes):
     cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"

@@ -63,7 +63,7 @@ def recover_registry(config: ClusterConfig, node_name: str | None) -> str:
 
 class Evidence(NamedTuple):
     seen_epoch: int  # The highest that a receiver or a coordinator has seen.
-    silent_receivers: list[ReceiverConfig]  # Also those without a registry id, whose disks may be unmounted.
+    silent_receivers: list[ReceiverConfig]  # Also those with only new or refused disks, which may be mount points.
     registry_ids: dict[str, str]  # By receiver name.
 
     @property
@@ -92,7 +92,8 @@ def collect_seen_epoch(config: ClusterConfig) -> Evidence:
     pongs = probes.probe_nodes(ping_coordinator, config.registry_nodes, credential)
     epochs = [*(report.seen_position.epoch for report in reports.values()), *(pong.epoch for pong in pongs.values())]
     registry_ids = {name: report.registry_id for name, report in reports.items() if report.registry_id}
-    silent_receivers = [receiver for receiver in config.receivers if receiver.name not in registry_ids]
+    mounted_names = {name for name in registry_ids if not reports[name].has_only_refused_disks}
+    silent_receivers = [receiver for receiver in config.receivers if receiver.name not in mounted_names]
     return Evidence(max(epochs, default=0), silent_receivers, registry_ids)
 
 

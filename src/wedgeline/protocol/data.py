@@ -145,6 +145,7 @@ class ReceiverReport(Message, frozen=True):
     usage: ResourceUsage | None = None
     is_free_threaded: bool = False
     members: list[ReceiverInfo] = []  # As in `SyncReceiver`.
+    has_only_refused_disks: bool = False  # The registry knows none of its writable disks, but knows others.
 
 
 DataRequest = OpenWriteStream | WriteObject | ReadRecords | DescribeRecords | VerifyCollection | GetReceiverReport

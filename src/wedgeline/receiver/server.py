@@ -153,6 +153,7 @@ class Receiver:
 
     def _create_report(self, request: data.GetReceiverReport) -> data.ReceiverReport:
         context = self._context
+        known_disks, disk_ids = context.store.known_disks.mount_points, context.store.disk_ids
         return data.ReceiverReport(
             self._version,
             context.admission.is_serving,
@@ -162,6 +163,7 @@ class Receiver:
             sample_usage(context.store.get_pending_write_bytes()) if request.includes_usage else None,
             IS_FREE_THREADED,
             context.store.members,
+            has_only_refused_disks=bool(known_disks and disk_ids) and known_disks.keys().isdisjoint(disk_ids),
         )
 
     def _get_health(self) -> ReceiverHealth:

@@ -1,0 +1,15 @@
+# A restore took refused mount points for evidence, and reused ids
+
+**Found by** an independent tester (a model). Two receivers had once started before their mounts. Later the same dump was restored twice, the
+second time with late mounts again. A new run then got the id and the 100 frames of a forgotten one.
+
+**Cause.** A refused mount point stores the registry id and the epoch of that moment. A restore counted every receiver with a registry id
+as a witness of all epochs in which it had saved a record.
+
+**Fix.** That directory also stores the disks that the registry knows, and its own is not among them. A receiver reports this as
+`has_only_refused_disks`, and then counts like one with empty directories, until its disks are mounted or accepted.
+
+**Cost.** One optional field in `ReceiverReport`. A mount point that 0.3.1 or earlier wrote last has no list of known disks, and still counts.
+So does a directory that was a known disk at its last use, before a mount covered it.
+
+**Test.** `test_refused_mount_points_are_no_evidence_until_they_are_accepted`.
