@@ -1,11 +1,20 @@
-# Putting back a lost wedge file erases a wedge that was sent again (open)
+# Putting back a lost wedge file erased a wedge that was sent again
 
 **Found by** an independent tester (a model). Under `--keep hits --release`, a file without hits was lost. Its whole wedge was sent again to fill
-a gap, and released. The old file was then put back over the new one, and 50 of 50 frames of the gap were lost. Sending the gap twice has the same effect.
+a gap, and released. The old file was then put back over the new one, and 50 of 50 frames of the gap were lost. Sending the gap twice had the
+same effect, and so had `--keep all`.
 
-**Cause.** A release waits only while a stub is missing and a frame is new. Repeats end both conditions.
+**Cause.** A release waits only while a released frame or stub is missing. Repeats end that, although the lost file can still return.
 
-**Attempts.** Waiting whenever a stub is missing covers the second case, but [stopped acquisition](bug-lost-stubs-block-release.md) after a permanent
-loss. Not tried: storing which frames the lost file had.
+**Fix.** A wedge job is told what its file has ever held. If the file was lost, and now has more, the job copies it to `*.h5.rewritten` before
+its commit. Later jobs merge that copy. The registry stores the frames that each directory has lost, and a job that finds a loss itself
+writes `.*.h5.lost` before it hides it.
 
-**Test.** `test_repeats_permit_no_release_of_new_frames_into_a_lost_file`, expected to fail.
+**Failed attempt.** Waiting whenever a stub is missing [stopped acquisition](bug-lost-stubs-block-release.md) after a permanent loss.
+Any wait for the lost file has that fault.
+
+**Cost.** Such a wedge takes twice its space. One more bitmap for each directory with a loss. After the old file is put back, the newer frames
+are unreadable until an archiver has run. A loss that an earlier version recorded, or that a restore has forgotten, may get no copy.
+
+**Test.** `test_returned_file_erases_no_frame_that_was_released_into_its_successor` puts real files back, with `mv` and `cp`. It replaces
+`test_repeats_permit_no_release_of_new_frames_into_a_lost_file`, which demanded the wait.

@@ -1,10 +1,13 @@
 """Archive files that are lost, or in an earlier archive."""
 
+import os
+import shutil
+
 import pytest
 from pyroaring import BitMap
 
-from tests.faults import test_archive
-from tests.faults.test_archive import WEDGE_SIZE, create_run
+from tests.faults import test_archive, test_archive_files
+from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run, send_frames
 from tests.faults.test_archive_files import (
     commit_wedges,
     create_image_run,
@@ -17,6 +20,7 @@ from tests.support import run_cli, wait_until
 from wedgeline.archive import earlier_archives
 from wedgeline.client.verification import verify_run
 from wedgeline.errors import UnavailableError
+from wedgeline.formats.wedge_file import iter_intact_frames
 from wedgeline.protocol import control
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
@@ -31,6 +35,57 @@ def test_lost_file_without_hits_is_written_again_from_an_export(cluster, client,
     (path := archive / "run/run_data_000001.h5").unlink()
     wait_until(path.exists, 90)
     assert verify_run(client, run).is_valid
+
+
+@pytest.mark.parametrize(
+    ("keep", "repeats", "is_loss_reported", "restore_file"),
+    [
+        ("hits", [5, 6], False, os.rename),
+        ("hits", [7, 8, 9], True, shutil.copyfile),
+        ("all", [5, 6], True, os.rename),
+        ("all", [5, 6], False, shutil.copyfile),
+    ],
+    ids=["discarded frames", "new frames", "whole frames", "unreported loss"],
+)
+@pytest.mark.timeout(400)
+def test_returned_file_erases_no_frame_that_was_released_into_its_successor(
+    client, archive, start_archiver, tmp_path, keep, repeats, is_loss_reported, restore_file
+):
+    run, gap = client.create_run("run", "processor", WEDGE_SIZE), [7, 8, 9]
+    send_frames(run, range(7))
+    run.finish(10)
+    run.exclude_gaps("not delivered yet")
+    archiver = start_archiver("--release", "--keep", keep)
+    release_run(client, commit_wedges(client, run, hit_frames=[1]))
+    stop_archiver(client, archiver)
+    (path := archive / "run/run_data_000001.h5").rename(tmp_path / "moved")
+    if is_loss_reported:
+        assert not verify_run(client, run).is_valid
+    send_frames(run, gap)
+    send_frames(run, [0, *repeats])  # The file of frame 0 grows too, but was never lost.
+    start_archiver("--release", "--keep", keep)
+    test_archive_files.release_run(client, run)  # Lost stubs keep `is_archived` false.
+    restore_file(tmp_path / "moved", path)
+    verify_run(client, run)
+    expected_frames = {number: create_frame(number) for number in gap + repeats}
+    wait_until(lambda: dict(iter_intact_frames(path)) == expected_frames)
+    wait_until(lambda: verify_run(client, run).is_valid)
+    assert {frame.number: frame.payload for frame in run.iter_frames(range(5, 10))} == expected_frames
+    assert [each.stem for each in path.parent.glob("*.rewritten")] == [path.name]
+
+
+@pytest.mark.timeout(400)
+def test_frames_return_with_a_file_whose_copy_outlasts_a_replacement(client, archive, start_archiver):
+    start_archiver("--release")
+    release_run(client, run := create_run(client, "run", WEDGE_SIZE))
+    content = (path := archive / "run/run_data_000000.h5").read_bytes()
+    with path.open("wb") as file:
+        assert not verify_run(client, run).is_valid
+        send_frames(run, [0])
+        wait_until(lambda: path.stat().st_ino != os.fstat(file.fileno()).st_ino)
+        file.write(content)
+    wait_until(lambda: len(list(iter_intact_frames(path))) == WEDGE_SIZE)
+    assert [frame.payload for frame in run.iter_frames(range(WEDGE_SIZE))] == list(map(create_frame, range(WEDGE_SIZE)))
 
 
 def test_earlier_archive_with_more_frames_than_the_sample_is_readable(client, start_archiver):

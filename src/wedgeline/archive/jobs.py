@@ -18,6 +18,7 @@ from wedgeline.archive.drafts import remove_unneeded_drafts
 from wedgeline.archive.earlier_files import has_probed_since
 from wedgeline.archive.links import replace_with_link
 from wedgeline.archive.master import MasterContents
+from wedgeline.archive.rewritten_files import RewrittenFile
 from wedgeline.archive.run_files import RunFiles
 from wedgeline.archive.wedges import WedgeOutcome
 from wedgeline.backoff import compute_backoff
@@ -147,10 +148,18 @@ class Slot:
         if START_ATTACHMENT in files.lost_attachments:  # Its receivers may be back.
             files.prepare_directory()
         frame_numbers, path = range(job.first_frame, job.stop_frame), files.directory.get_wedge_path(job.wedge_index)
+        frames, non_hits = decode_bitmap(job.frames), decode_bitmap(job.non_hits)
+        rewritten_files = [
+            RewrittenFile(each.directory.get_wedge_path(job.wedge_index), job.histories[run_id])
+            for run_id, each in zip(job.run_ids, run_files, strict=True)
+            if run_id in job.histories
+        ]
+        for rewritten_file in rewritten_files:
+            rewritten_file.record_loss(frames, non_hits)
         if not path.exists():
             files.link_absent_files(self._destination.iter_directories(job.sources), [job.wedge_index])
-        frames, non_hits = decode_bitmap(job.frames), decode_bitmap(job.non_hits)
         other_paths = [other.directory.get_wedge_path(job.wedge_index) for other in others]
+        other_paths += [source_path for each in rewritten_files for source_path in each.list_merge_sources()]
         forgotten_frames = forgotten_repeats = BitMap()
         if isinstance(self._settings, control.ArchiveSettings):
             forgotten_frames, forgotten_repeats, earlier_paths = files.earlier_frames.locate_forgotten_frames(
@@ -175,6 +184,8 @@ class Slot:
             absent_frames = outcome.verified_frames | (outcome.stub_frames - other_outcome.stub_frames)
             if absent_frames := absent_frames - other_outcome.verified_frames:
                 raise StorageError(f"could not add frames {format_numbers(absent_frames)} of {path} to {other_path}")
+        for rewritten_file in rewritten_files:
+            rewritten_file.update_copy(frame_numbers, outcome)
         commit = replace(
             self._create_commit(job.token, run_files),
             frames=outcome.verified_frames.serialize(),

@@ -465,6 +465,14 @@ class ExportEnded(Message, frozen=True):
     pass
 
 
+class FileHistory(msgspec.Struct, frozen=True):
+    """What one wedge file of an archive directory has ever held, as roaring bitmaps."""
+
+    frames: bytes = EMPTY_BITMAP
+    stub_frames: bytes = EMPTY_BITMAP
+    has_recorded_loss: bool = False  # One of `frames` was once found to be absent.
+
+
 class WedgeJob(Message, frozen=True):
     """Add to the wedge's file in the directory of the first run, verify it, and link it into those of the others."""
 
@@ -476,6 +484,7 @@ class WedgeJob(Message, frozen=True):
     frames: bytes  # Roaring bitmap.
     non_hits: bytes  # Roaring bitmap of the frames of which the file needs only the metadata.
     sources: list[FrameLocation]  # Directories of the archive from which an absent file can be linked.
+    histories: dict[int, FileHistory] = {}  # By run id. Empty for an export.
 
 
 class RunJob(Message, frozen=True):

@@ -148,6 +148,9 @@ class Destinations:
         """A frame in both `frames` and `absent_frames` is present."""
         state, frame_set = self._state, self._state.frame_sets[directory.frame_set_id]
         copies = state.copies.get_frame_copies(frame_set.frame_set_id)
+        if directory.archive_id:  # First, so that the stored state always shows what the directory has held.
+            removed_frames = copies.get_frames(directory) & (absent_frames - frames)
+            copies.get_losses(directory).update_numbers(state.batches, removed_frames)
         copies.get_bitmap(directory.directory_id).update_numbers(state.batches, frames & frame_set.saved, absent_frames)
         lost_frames = ((absent_frames - frames) & copies.released.numbers) - copies.discarded.numbers
         if lost_frames and directory.archive_id:

@@ -108,6 +108,18 @@ class Jobs:
             bitmaps.serialize_bitmap(frames),
             bitmaps.serialize_bitmap(job.plan.non_hits | ((numbers & copies.discarded.numbers) - frames)),
             self._list_sources(run, job.key),
+            {} if job.key.export_id else {each.run_id: self._get_file_history(each, numbers) for each in runs},
+        )
+
+    def _get_file_history(self, run: Run, numbers: BitMap) -> control.FileHistory:
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        if (directory := copies.find_directory(run.info, self._archive.archive_id)) is None:
+            return control.FileHistory()
+        lost_frames = numbers & copies.get_losses(directory).numbers
+        return control.FileHistory(
+            bitmaps.serialize_bitmap(lost_frames | (numbers & copies.get_frames(directory))),
+            bitmaps.serialize_bitmap(numbers & copies.get_stubs(directory).numbers),
+            bool(lost_frames),
         )
 
     def _plan_run_job(self, job: Job, run: Run) -> control.RunJob:

@@ -24,7 +24,8 @@ DISCARDED_BITMAP_ID = 1
 PROTECTED_BITMAP_ID = 2
 REPLACED_BITMAP_ID = 3
 UNCOMPARED_BITMAP_ID = 4
-STUB_BITMAP_OFFSET = 1 << 62  # From the id of a directory.
+STUB_BITMAP_OFFSET = 1 << 62  # This and the next are added to the id of a directory.
+LOSS_BITMAP_OFFSET = 1 << 61
 
 
 def compute_bitmap_checksum(numbers: BitMap) -> int:
@@ -102,6 +103,10 @@ class FrameCopies:
     def get_stubs(self, directory: schema.DirectoryRecord) -> StoredBitmap:
         """The frames of which the directory has ever held only the metadata. Version 0.2.0 kept none."""
         return self.get_bitmap(directory.directory_id + STUB_BITMAP_OFFSET)
+
+    def get_losses(self, directory: schema.DirectoryRecord) -> StoredBitmap:
+        """The frames that an archive directory has ever lacked after their verification there."""
+        return self.get_bitmap(directory.directory_id + LOSS_BITMAP_OFFSET)
 
     def list_archive_directories(self, archive_id: int | None = None) -> list[schema.DirectoryRecord]:
         """Return the directories in one archive, or in any."""

@@ -1,0 +1,72 @@
+"""Keeps a second copy of a wedge file that a user may overwrite with its lost predecessor.
+
+A lost file is written again from frames that were sent again, or from an export. If the new file also gets a frame or
+a stub that the lost one lacked, putting the lost one back would erase it, and after a release it has no other copy.
+Such a file is therefore copied before the job's commit, and each later job merges that copy into the wedge file.
+A hard link would not do, because `cp` overwrites the inode.
+"""
+
+import glob
+import shutil
+from functools import partial
+from pathlib import Path
+
+from pyroaring import BitMap
+
+from wedgeline.archive.directory import write_verified_file
+from wedgeline.archive.wedges import WedgeOutcome, preserve_replaced_file
+from wedgeline.client.export_audit import read_intact_rows
+from wedgeline.errors import StorageError
+from wedgeline.formats.wedge_file import read_contents, read_stub_rows
+from wedgeline.protocol import control
+from wedgeline.protocol.records import decode_bitmap, format_numbers
+from wedgeline.storage.fenced_file import Staging, update_file
+
+
+class RewrittenFile:
+    def __init__(self, path: Path, history: control.FileHistory) -> None:
+        self._copy_path = path.with_name(f"{path.name}.rewritten")
+        self._path = path
+        self._marker_path = path.with_name(f".{path.name}.lost")
+        self._has_recorded_loss = history.has_recorded_loss
+        self._frames = decode_bitmap(history.frames)
+        self._described_frames = self._frames | decode_bitmap(history.stub_frames)
+
+    def _has_new_frames(self, frames: BitMap, stub_frames: BitMap) -> bool:
+        return bool(frames - self._frames or stub_frames - self._described_frames)
+
+    def _was_lost(self) -> bool:
+        return self._has_recorded_loss or self._marker_path.exists() or self._copy_path.exists()
+
+    def list_merge_sources(self) -> list[Path]:
+        """A `cp` that a job has interrupted by replacing the file ends in `*.damaged-*`."""
+        if not self._was_lost():
+            return []
+        return [self._copy_path, *sorted(self._path.parent.glob(f"{glob.escape(self._path.name)}.damaged-*"))]
+
+    def record_loss(self, frames: BitMap, stub_frames: BitMap) -> None:
+        """Call before `frames` and `stub_frames` are written, which would hide a loss that the registry never saw."""
+        if self._has_recorded_loss or not self._described_frames:
+            return
+        if self._path.exists():
+            if not self._has_new_frames(frames, stub_frames):
+                return
+            contents = read_contents(self._path)
+            if contents and self._described_frames <= BitMap([*contents.stubs, *(row[0] for row in contents.rows)]):
+                return
+        if not self._marker_path.exists():
+            update_file(self._marker_path, partial(write_verified_file, self._marker_path, b""))
+
+    def update_copy(self, frame_numbers: range, outcome: WedgeOutcome) -> None:
+        def copy_file(staging: Staging) -> None:
+            shutil.copyfile(self._path, temporary_path := staging.get_temporary_path(self._copy_path))
+            absent_frames = outcome.verified_frames | (
+                outcome.stub_frames - BitMap(row[0] for row in read_stub_rows(temporary_path))
+            )
+            if absent_frames := absent_frames - BitMap(row[0] for row in read_intact_rows(temporary_path)):
+                raise StorageError(f"could not copy frames {format_numbers(absent_frames)} to {self._copy_path}")
+            preserve_replaced_file(self._copy_path, frame_numbers, temporary_path)
+            staging.publish_file(self._copy_path)
+
+        if self._has_new_frames(outcome.verified_frames, outcome.stub_frames) and self._was_lost():
+            update_file(self._copy_path, copy_file)
