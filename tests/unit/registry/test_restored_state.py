@@ -217,6 +217,23 @@ def test_repeated_deletion_keeps_the_frames_if_a_receiver_missed_the_first(harne
     assert list_held_frames(harness) == list(range(10))
 
 
+def test_repeated_deletion_keeps_the_frames_before_the_inventories_are_assessed(harness, admin, monkeypatch):
+    monkeypatch.setattr(control, "merge_superseded_run_ids", lambda *_: [])  # Version 0.3.1 stored none.
+    run = restore_deleted_run(harness, admin, is_reprocessed=True)
+    harness.receivers[0].stop()
+    harness.restart_coordinator()
+    harness.receivers[0].start()
+    for receiver in harness.receivers:
+        receiver.client.connect(harness.active_node)
+        receiver.sync()
+    for receiver in harness.receivers[1:]:
+        receiver.sync()
+    assert harness.active_node.core.machine.state.locations.unsettled
+    assert harness.create_client().send(control.DeleteRun(run.run_id, force=True)).reply == control.Done()
+    harness.advance_time(REPAIR_DELAY)
+    assert list_held_frames(harness) == list(range(10))
+
+
 def test_results_from_between_two_recoveries_rule_out_no_deletion(harness, admin):
     run = restore_deleted_run(harness, admin, is_reprocessed=True, has_result=False, delay=5)
     admin.complete_wedges()

@@ -21,6 +21,7 @@ from wedgeline.protocol.records import EPOCH_MARGIN, ID_COUNTER_BITS, decode_bit
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets.forgotten import add_placeholder, has_guessed_id, is_placeholder
 from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.model.inventory import find_readable_copies
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.discards import DiscardPolicy
@@ -194,11 +195,12 @@ class Deleter:
         if run.run_id in run_ids or may_be_omitted or locations.list_absent_receivers():
             return True
         series_list = [each for each in locations.list_series(run.run_id) if each.origin < state.head.recovery_epoch]
-        for series in series_list:
-            locations.assess_series(series)
+        receivers = [receiver for receiver in locations.receivers.values() if receiver.is_readable]
+        for series in series_list:  # `locations.lost` lags behind the inventories after a takeover.
+            if locations.required[series] - find_readable_copies(series, locations.required[series], receivers):
+                return True
         earliest_recovery_epoch = (run.run_id >> ID_COUNTER_BITS) + EPOCH_MARGIN
-        has_early_object = any(series.origin < earliest_recovery_epoch for series in series_list)
-        return not has_early_object or any(series in locations.lost for series in series_list)
+        return not any(series.origin < earliest_recovery_epoch for series in series_list)
 
     def delete_run(self, _: PendingCall, request: control.DeleteRun) -> control.Reply | Topic:
         state = self._state
