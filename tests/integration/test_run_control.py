@@ -345,3 +345,14 @@ def test_failed_retry_of_the_whole_run_reopens_no_closed_partition(client, name)
     send_frames(run, range(5, 8), partition=wedgeline.Partition(1, 2, 4))
     run.finish()
     assert run.get_status().frame_count == 8
+
+
+def test_sender_repeats_frames_after_its_reprocessed_original_is_deleted(client, name):
+    run = client.create_run(name, name)
+    send_frames(run, range(3))
+    with run.open_sender() as sender:
+        second_run = run.reprocess(f"{name}-second")
+        run.delete(force=True)
+        for number in range(5):
+            sender.send_frame(number, b"frame %d" % number)
+    assert second_run.get_status().saved_frame_count == 5

@@ -343,7 +343,8 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.is_frame_count_uncertain and run.frame_count is not None:
         detail = (
             f"frames after the {run.frame_count:,} of this run may exist: the gateway lost a connection to the "
-            "detector, a sender died while two failure domains restarted or lost records, a sender vanished without "
+            "detector, a sender died while it waited for the registry or "
+            "while two failure domains restarted or lost records, a sender vanished without "
             "closing its connection and may be paused or cut off, a sender has returned with such frames, which were "
             "refused, or the archive's files hold "
             "such frames after a registry restore; "

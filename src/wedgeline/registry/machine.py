@@ -32,7 +32,7 @@ from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.replica_policy import group_objects
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.packing import Packer
-from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
+from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind, get_sender_session_id
 from wedgeline.registry.quota import handle_call_when_full
 from wedgeline.registry.replicas.absent_disks import AbsentDisks
 from wedgeline.registry.replicas.orphans import OrphanCollector
@@ -323,7 +323,8 @@ class StateMachine:
         """`is_close_received`: the client's own host has sent a FIN or RST, as it does when the process exits."""
         state = self.state
         client_id = self._client_ids.pop(connection_id)
-        for call in list(state.parked.by_client.get(client_id, ())):
+        parked_calls = list(state.parked.by_client.get(client_id, ()))
+        for call in parked_calls:
             if call.connection_id == connection_id:
                 state.parked.remove_call(call)
         if is_closed_by_peer:
@@ -332,7 +333,7 @@ class StateMachine:
         if not state.connection_counts[client_id]:
             del state.connection_counts[client_id]
             self._grace_periods[client_id] = GracePeriod(state.clock.service + RECONNECT_GRACE)
-            if is_close_received:
+            if is_close_received and not any(get_sender_session_id(call.request) for call in parked_calls):
                 self.sessions.record_peer_close(client_id)
 
     def receive_request(self, connection_id: int, call_id: int, request: control.Request) -> None:
@@ -427,6 +428,7 @@ class StateMachine:
 
     def _run_notified_calls(self) -> None:
         parked = self.state.parked
+        self._record_final_gaps()
         while parked.notified_topics:
             topics, parked.notified_topics = sorted(parked.notified_topics), set()
             for topic in topics:
@@ -435,6 +437,13 @@ class StateMachine:
                 else:
                     for call in list(parked.by_topic.get(topic, ())):
                         self._run_parked_call(call)
+            self._record_final_gaps()
+
+    def _record_final_gaps(self) -> None:
+        """Not a timer task, because a call could then find a run drained with a gap that it is about to exclude."""
+        self._timer_failures.run_task(
+            "the recording of excluded gaps", self.excluder.record_final_gaps, self.state.clock.monotonic
+        )
 
     def _run_claims(self, topic: Topic) -> None:
         while calls := self.state.parked.by_topic.get(topic):
@@ -491,6 +500,8 @@ class StateMachine:
             request = redirect_sender_request(self.state, request)
             validate_run_id(self.state, request)
         if self._quota.is_full:
+            if isinstance(request, control.OpenSession | control.ReportFrames):
+                self.sessions.record_frame_extent(request)
             return handle_call_when_full(handler, call, self.state.clock.monotonic)
         is_run_status = type(request) is control.GetRunStatus and not request.wait_seconds
         is_status = is_run_status or type(request) is control.GetClusterStatus

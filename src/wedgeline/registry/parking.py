@@ -9,7 +9,7 @@ from collections import OrderedDict
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from wedgeline.protocol.control import ClaimWedge, Request
+from wedgeline.protocol.control import ClaimWedge, OpenSession, ReportFrames, Request
 from wedgeline.protocol.messages import Position
 
 
@@ -102,3 +102,10 @@ class ParkedCalls:
             for call in calls
             if isinstance(call.request, ClaimWedge)
         ]
+
+
+def get_sender_session_id(request: Request) -> int | None:
+    """Return the latest session of the open sender that reports, or requests its next session, with `request`."""
+    if isinstance(request, OpenSession):
+        return request.previous_session_id
+    return request.session_id if isinstance(request, ReportFrames) else None

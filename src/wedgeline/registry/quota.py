@@ -2,6 +2,9 @@
 
 The registry is full some way below the quota. Requests that would make it grow then wait, and fail with the cause.
 Reads, deletions, exports, packing and the commits of open leases continue, and several of them free space.
+
+An open sender repeats a refused request, so it does not wait: each repetition has its current `frame_extent`, which is
+stored. That replaces a record, and lets the frame count cover the sender's buffer if it dies before space is free.
 """
 
 import math
@@ -12,7 +15,7 @@ import msgspec
 
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
-from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.parking import PendingCall, Topic, TopicKind, get_sender_session_id
 
 MAX_RESERVE_BYTES = 1 << 30
 SPACE_TIMEOUT = 8.0  # Seconds that a request waits. A deletion shows as free space only after the next compaction.
@@ -48,7 +51,7 @@ def handle_call_when_full(
     if isinstance(request, _GROWING_REQUESTS) or (isinstance(request, control.ReportFrames) and request.table):
         if call.deadline == math.inf:
             call.deadline = now + SPACE_TIMEOUT
-        if now < call.deadline:
+        if now < call.deadline and get_sender_session_id(request) is None:
             return Topic(TopicKind.STORE_SPACE)
         raise UnavailableError(f"the registry has reached the quota of etcd; delete a run, or {QUOTA_HINT}")
     if isinstance(request, control.SyncReceiver):  # Without descriptions, sealing waits and adopts no frame.

@@ -472,6 +472,8 @@ class SenderCore:
             self._next_heartbeat_time = now + KEEPALIVE_INTERVAL
             self._actions.append(events.SendHeartbeats(self.session_id))
         if self._request and self._retry_time is not None and now >= self._retry_time:
+            if isinstance(self._request, control.OpenSession | control.ReportFrames):  # See registry/quota.py.
+                self._request = replace(self._request, frame_extent=self.ledger.compute_extent_with_gaps())
             self._call_registry(self._request)
         delay = self.queue_delay
         if min(delay, now - self._acknowledgment_time) > WARNING_DELAY and now >= self._next_warning_time:

@@ -187,14 +187,16 @@ class FrameLedger:
             buffered_frame_count=None if buffered_frames is None else len(buffered_frames),
         )
 
+    def compute_extent_with_gaps(self) -> int:
+        return max([self.frame_extent, *(numbers.max() + 1 for numbers in self._unreported_gaps.values())])
+
     def create_close_request(self, frame_set_id: int, session_id: int, next_request_key: str) -> control.CloseSender:
         """No later request follows, so its `frame_extent` also covers the gaps that do not fit."""
-        frame_extent = max([self.frame_extent, *(numbers.max() + 1 for numbers in self._unreported_gaps.values())])
         return control.CloseSender(
             frame_set_id,
             session_id,
             next_request_key,
-            frame_extent,
+            self.compute_extent_with_gaps(),
             self._encode_gaps(),
             self.get_unreported_frames().serialize(),
             self.get_unreported_table(),

@@ -11,6 +11,7 @@ from wedgeline.errors import InvalidRequestError, PreconditionError, SessionSeal
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import Series, decode_bitmap, pack_rows
+from wedgeline.registry.quota import QuotaUsage
 
 LONG_WAIT = 100  # Seconds. It exceeds every timeout of sealing and of the adoption after a recovery.
 
@@ -48,6 +49,34 @@ def finish_during_send(harness, client, run, sender, session_id, **fields):
 
 
 # The frame count
+
+
+@pytest.mark.parametrize("is_reopening", [False, True])
+def test_buffered_frames_of_a_sender_that_crashes_at_the_quota_are_gaps(harness, admin, run, monkeypatch, is_reopening):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    harness.store_frames(run, session_id, [10])
+    request = control.ReportFrames(session_id, pack_rows(create_rows([10])), frame_extent=30)
+    if is_reopening:
+        request = format_reopen(sender, run, session_id, frame_extent=30)
+    with monkeypatch.context() as patch:
+        patch.setattr(QuotaUsage, "is_full", True)
+        with pytest.raises(UnavailableError, match="quota"):
+            sender.call(request)
+    sender.disconnect()
+    harness.advance_time(5)
+    harness.restart_coordinator()
+    admin.finish_run(run)
+    assert list_gaps(admin.get_status(run)) == [(11, 29, False)]
+
+
+def test_count_is_uncertain_if_a_sender_crashes_while_its_request_is_parked(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    outcome = sender.send(format_reopen(sender, run, session_id, frame_extent=11))
+    assert outcome.reply is None
+    sender.disconnect()
+    harness.advance_time(15)
+    admin.finish_run(run)
+    assert admin.get_status(run).is_frame_count_uncertain
 
 
 def test_buffered_frames_of_a_crashed_sender_are_gaps_after_a_takeover(harness, admin, run):

@@ -278,3 +278,59 @@ def test_frame_count_of_a_sender_gives_up_no_partition_after_a_stored_finish(har
     assert exclude_frames(admin, run, None) == []
     admin.finish_run(run, 9)
     assert exclude_frames(admin, run, None) == [1, 4, 7]
+
+
+def reprocess_open_run(client, run, session_id):
+    run_id = client.call(control.ReserveRun("second", 0)).run_id
+    outcome = client.send(control.CreateRun(run_id, "second", "processor", 10, b"{}", {}, None, run.run_id))
+    client.confirm_reports(session_id)
+    return outcome.get_reply()
+
+
+@pytest.mark.parametrize("ending", ["close", "crash", "report"])
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_exclusion_of_a_pending_frame_is_inherited_once_it_is_missing(harness, admin, run, ending, has_takeover):
+    sender = harness.create_client()
+    session_id = send_frames(sender, run, set(range(20)) - {5, 6, 15}, is_final=False)
+    exclude_frames(admin, run, [4, 5, 6])
+    second_run = reprocess_open_run(sender, run, session_id)
+    exclude_frames(admin, run, [15])
+    if has_takeover:
+        harness.restart_coordinator()
+    harness.store_frames(run, session_id, [6])
+    sender.report_frames(session_id, [6], is_final=ending == "close")
+    if ending == "crash":
+        crash_sender(harness, sender)
+    elif ending == "report":
+        report_gaps(sender, session_id, [5, 15])
+    assert list_excluded_frames(admin, second_run) == [5, 15]
+
+
+def test_reprocessed_run_is_never_drained_before_it_inherits(harness, admin, run):
+    session_id = send_frames(admin, run, range(9), is_final=False)
+    second_run = reprocess_open_run(admin, run, session_id)
+    exclude_frames(admin, run, [9])
+    admin.report_frames(session_id, is_final=True)
+    admin.finish_run(run, 10)
+    assert not admin.get_status(second_run).is_drained
+    admin.complete_wedges()
+    assert admin.get_status(second_run).is_complete
+
+
+@pytest.mark.parametrize("is_pending", [False, True])
+def test_gap_that_was_excluded_by_number_is_late_when_it_is_filled(harness, admin, run, is_pending):
+    session_id = send_frames(admin, run, set(range(10)) - {5, 6}, is_final=not is_pending)
+    exclude_frames(admin, run, [4, 5, 6])
+    admin.report_frames(session_id, is_final=True)
+    send_frames(admin, run, [5, 6])
+    harness.restart_coordinator()
+    assert admin.get_status(run).late_frame_count == 2
+
+
+def test_frames_that_are_excluded_in_advance_are_neither_late_nor_inherited(harness, admin, run):
+    exclude_frames(admin, run, range(4))
+    second_run = admin.create_run("second", source=run)
+    for index in range(2):
+        send_partition(harness, run, Partition(index, 2), range(10)).finish_run(run, 10)
+        harness.advance_time(1)
+    assert (admin.get_status(run).late_frame_count, list_excluded_frames(admin, second_run)) == (0, [])

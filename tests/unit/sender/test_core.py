@@ -380,3 +380,19 @@ def test_sent_frame_does_not_time_out_while_others_are_acknowledged():
     assert not slow_future.done()
     harness.advance_time(2)
     assert isinstance(slow_future.exception(0), errors.UnavailableError)
+
+
+def test_repetition_of_a_refused_report_covers_later_buffered_and_failed_frames():
+    harness = Harness()
+    refusal = Failure.create(errors.UnavailableError("the registry has reached the quota of etcd"))
+    harness.send_frame(0)
+    harness.confirm_batches()
+    harness.advance_time(1)
+    report = harness.answer_call(refusal)
+    harness.send_frame(1)
+    harness.advance_time(1)
+    assert harness.answer_call(refusal).frame_extent == 2
+    harness.handle_event(events.FramesFailed(BitMap([2]), errors.FrameRefusedError("the buffer is full")))
+    harness.advance_time(1)
+    repetition = harness.answer_call(RECEIPT)
+    assert (repetition.frame_extent, repetition.table) == (3, report.table)

@@ -62,7 +62,7 @@ def add_placeholder(state: State, record: FrameSetRecord, run_id: int, attachmen
 
 
 def redirect_sender_request(state: State, request: Any) -> Any:
-    """Address the request of a sender that was open at a restore to the run that now has its frame set.
+    """Address the request of a sender that was open at a restore or a deletion to the run that now has its frame set.
 
     Its frames belong to the frame set, whose id is never guessed. Its detector cannot wait for a new handle.
     """
@@ -74,6 +74,8 @@ def redirect_sender_request(state: State, request: Any) -> Any:
         return request
     if successor := _find_successor(state, request.run_id, frame_set_id):
         return replace(request, run_id=successor.run_id)
+    if run is None and (frame_set := state.frame_sets.get(frame_set_id)) and frame_set.run_ids:
+        return replace(request, run_id=min(frame_set.run_ids))
     if _may_be_recovered(state, request.run_id, frame_set_id):
         raise UnavailableError(f"since a registry restore, run_id {request.run_id} has not returned yet")
     return request

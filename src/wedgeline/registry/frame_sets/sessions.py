@@ -11,6 +11,7 @@ A seal ends a session, but not its sender, which may have buffered frames. A sen
 sender, or has lost its connection. The kernel keeps the connection of a paused process, so silence alone never ends it.
 A recovery may have forgotten its close, so the wait also ends if its client keeps making calls, and it makes none.
 The exit of a process closes its connection. A sender that is given up without such a close is only *presumed* dead.
+So is one that exits while its request is parked, because it could not report the frames that it has accepted since.
 """
 
 import math
@@ -46,7 +47,7 @@ from wedgeline.registry.model.frame_set import (
     sort_unique_rows,
 )
 from wedgeline.registry.model.inventory import Receiver, find_copies
-from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
+from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind, get_sender_session_id
 from wedgeline.registry.schema import SenderState, SessionRecord, SessionState
 from wedgeline.registry.state import State
 
@@ -213,20 +214,30 @@ class Sessions:
 
     def _update_sender(self, record: SessionRecord, sender_state: SenderState, frame_extent: int = 0) -> None:
         """A finish relies on both values, so they are stored before the reply that confirms them."""
-        frame_extent = max(record.frame_extent, min(frame_extent, limits.MAX_FRAME_COUNT))
         is_state_changed = sender_state != record.sender_state
         if sender_state == SenderState.ACTIVE:
             self._request_times[record.session_id] = self._state.clock.service
         else:
             self._request_times.pop(record.session_id, None)
-        if frame_extent > record.frame_extent:
-            self._record_omitted_frames(record, frame_extent)
-        if is_state_changed or frame_extent != record.frame_extent:
-            record.sender_state, record.frame_extent = sender_state, frame_extent
+        self._raise_frame_extent(record, frame_extent)
+        if is_state_changed:
+            record.sender_state = sender_state
             self._state.batches.put_record(record)
         if is_state_changed and record.state != SessionState.OPEN:
             self._index_sender(record)
             self._state.notify_frame_set_waiters(self._state.frame_sets[record.frame_set_id])
+
+    def record_frame_extent(self, request: control.OpenSession | control.ReportFrames) -> None:
+        """Store only the `frame_extent` of a `request` that may be refused."""
+        if record := self.records.get(get_sender_session_id(request) or 0):
+            self._raise_frame_extent(record, request.frame_extent)
+
+    def _raise_frame_extent(self, record: SessionRecord, frame_extent: int) -> None:
+        frame_extent = min(frame_extent, limits.MAX_FRAME_COUNT)
+        if frame_extent > record.frame_extent:
+            self._record_omitted_frames(record, frame_extent)
+            record.frame_extent = frame_extent
+            self._state.batches.put_record(record)
 
     def _record_omitted_frames(self, record: SessionRecord, frame_extent: int) -> None:
         """Mark the frame count as uncertain if a sender that the finish presumed dead has frames past it."""
@@ -278,11 +289,7 @@ class Sessions:
 
     def open_session(self, call: PendingCall, request: control.OpenSession) -> control.Reply | Topic:
         state = self._state
-        previous = self.records.get(request.previous_session_id or 0)
-        if previous and request.run_id not in state.runs and previous.frame_set_id == request.frame_set_id:
-            run = state.list_runs(state.frame_sets[previous.frame_set_id])[0]  # Its own run has been deleted.
-        else:
-            run = state.get_run(request.run_id)
+        run = state.get_run(request.run_id)
         frame_set = run.frame_set
         for record in frame_set.sessions.values():
             if record.request_key == request.request_key:

@@ -8,6 +8,7 @@ Rules:
 - A wedge whose frames are all excluded is *skipped*: it gets no grant and no result, and the watermark passes it.
 - After a recovery, no unsaved frame is excluded on request before the adoption of forgotten frames is complete.
 - A gap is excluded only when no sender is expected to save it. If one saves it nevertheless, the frame is *late*.
+- A frame that is excluded by number is a gap too if it is missing then, or once its sender has ended without it.
 - A reprocessed run inherits the exclusions of frames that are still missing, and those that the oldest run over its
   frames makes afterwards. It processes the frames that were late for its source.
 - A stage gets each exclusion of its parent, after the parent. A takeover between the two repeats the second.
@@ -46,6 +47,8 @@ class Excluder:
         self._state = state
         self._scheduler = scheduler
         self._sessions = sessions
+        # Of the frame sets that may have an excluded frame which is neither saved nor recorded as a gap, by id.
+        self._examined_versions: dict[int, int] = {}
 
     def exclude_frames(self, call: PendingCall, request: control.ExcludeFrames) -> control.Reply | Topic:
         run = self._state.get_run(request.run_id)
@@ -65,6 +68,9 @@ class Excluder:
                     f"adoption from the receivers and the archive; see `wedgeline status {run.info.name}`"
                 )
             self.add_exclusion(run, frames, request.reason)
+            if not self._sessions.awaits_adoption(frame_set):
+                self._record_gaps(run, frames & frame_set.find_final_gaps())
+            self._examined_versions[frame_set.frame_set_id] = -1
         if run.run_id == min(frame_set.run_ids):
             for run_id in frame_set.run_ids:
                 self.inherit_exclusions(self._state.runs[run_id], run)
@@ -100,6 +106,45 @@ class Excluder:
         for reason, frames in list(source.exclusions.items()):
             self._exclude_gaps(run, frames & gaps, reason)
         self.exclude_reported_gaps(run.frame_set)
+
+    def record_final_gaps(self) -> None:
+        """Mark as missing the frames that were pending at their exclusion, and whose sender has ended since."""
+        for frame_set_id, version in list(self._examined_versions.items()):
+            frame_set = self._state.frame_sets.get(frame_set_id)
+            if frame_set is None:
+                del self._examined_versions[frame_set_id]
+            elif frame_set.version != version:
+                self._examine_frame_set(frame_set)
+
+    def _examine_frame_set(self, frame_set: FrameSet) -> None:
+        runs = self._state.list_runs(frame_set)
+        frames = frame_set.select_unsaved_frames(
+            bitmaps.compute_union(run.excluded - run.excluded_gaps for run in runs)
+        )
+        if not frames:
+            del self._examined_versions[frame_set.frame_set_id]
+            return
+        if self._sessions.awaits_adoption(frame_set):
+            return
+        if gaps := frames & frame_set.find_final_gaps():
+            started_partitions = (record.partition for record in partitions.list_latest_sessions(frame_set))
+            gaps &= bitmaps.select_partitions(gaps, started_partitions) | self._find_excludable_gaps(frame_set)
+            for run in runs:
+                self._record_gaps(run, gaps)
+        self._examined_versions[frame_set.frame_set_id] = frame_set.version
+
+    def _record_gaps(self, run: Run, gaps: BitMap) -> None:
+        """Mark the excluded frames among `gaps` as missing. Other runs inherit first, so a takeover omits none."""
+        gaps = gaps - run.excluded_gaps - run.frame_set.find_retried_frames()
+        for reason, frames in list(run.exclusions.items()):
+            if reason_gaps := frames & gaps:
+                if run.run_id == min(run.frame_set.run_ids):
+                    for other in self._state.list_runs(run.frame_set):
+                        self._exclude_gaps(other, reason_gaps, reason)
+                for record in self._create_records(run, reason_gaps, reason_gaps, reason):
+                    self._state.batches.put_record(record)
+                    self._state.batches.end_group()
+                run.excluded_gaps |= reason_gaps
 
     def exclude_reported_gaps(self, frame_set: FrameSet) -> None:
         """Call after a report with failures, and after a takeover, which may have lost the writes that followed one."""
@@ -150,14 +195,8 @@ class Excluder:
         """Only with `is_atomic` can the size be refused. Otherwise a takeover may find some of the blocks stored."""
         if reason not in run.exclusions and len(run.exclusions) >= MAX_REASON_COUNT:
             reason = OTHER_REASON
-        first_index = ([*run.exclusions, reason].index(reason) + 1) * BLOCK_COUNT
         gaps = frames if is_gap else BitMap()
-        reason_frames, all_gaps = frames | run.exclusions.get(reason, BitMap()), run.excluded_gaps | gaps
-        records = []
-        for index in bitmaps.find_overlapping_blocks(frames, BLOCK_SIZE):
-            block = reason_frames & bitmaps.create_range(index * BLOCK_SIZE, (index + 1) * BLOCK_SIZE)
-            data = bitmaps.serialize_bitmap(block), bitmaps.serialize_bitmap(block & all_gaps)
-            records.append(ExclusionRecord(run.run_id, first_index + index, reason, *data))
+        records = self._create_records(run, frames, gaps, reason)
         if is_atomic:
             size = sum(len(record.frames) + len(record.gaps or b"") + len(reason.encode()) for record in records)
             limits.validate_range("the size of the bitmap of excluded frames", size, 0, MAX_GROUP_SIZE)
@@ -175,6 +214,18 @@ class Excluder:
         self._state.notify_run_waiters(run)
         for stage in run.stages:
             self._copy_exclusion(run, stage, frames, reason)
+
+    @staticmethod
+    def _create_records(run: Run, frames: BitMap, gaps: BitMap, reason: str) -> list[ExclusionRecord]:
+        """Return the records of `reason` for the blocks of `frames`, with `frames` and `gaps` added."""
+        first_index = ([*run.exclusions, reason].index(reason) + 1) * BLOCK_COUNT
+        reason_frames, all_gaps = frames | run.exclusions.get(reason, BitMap()), run.excluded_gaps | gaps
+        records = []
+        for index in bitmaps.find_overlapping_blocks(frames, BLOCK_SIZE):
+            block = reason_frames & bitmaps.create_range(index * BLOCK_SIZE, (index + 1) * BLOCK_SIZE)
+            data = bitmaps.serialize_bitmap(block), bitmaps.serialize_bitmap(block & all_gaps)
+            records.append(ExclusionRecord(run.run_id, first_index + index, reason, *data))
+        return records
 
     def attach_stages(self, frame_set: FrameSet) -> None:
         """Call after a takeover, and when a run returns from the archive."""
@@ -202,4 +253,6 @@ class Excluder:
 
     def restore_exclusion(self, record: ExclusionRecord) -> None:
         gaps = decode_bitmap(record.gaps) if record.gaps else BitMap()
-        self._state.runs[record.run_id].add_exclusion(decode_bitmap(record.frames), gaps, record.reason)
+        run = self._state.runs[record.run_id]
+        run.add_exclusion(decode_bitmap(record.frames), gaps, record.reason)
+        self._examined_versions[run.frame_set.frame_set_id] = -1

@@ -81,7 +81,7 @@ class Finisher:
                 record.expects_partitions &= not self._abandons_partitions(call, frame_set, request)
                 record.is_frame_count_uncertain &= request.frame_count is None or request.may_lack_last_frames
                 self._state.batches.put_record(record)
-                self._state.changed_run_ids.update(frame_set.run_ids)  # The master file records the uncertainty.
+                self._state.notify_frame_set_waiters(frame_set)  # Exclusions and the master file depend on these.
             if request.force:
                 self._abandon_frames(frame_set)
             if not self._sessions.awaits_adoption(frame_set):  # Further senders may have closed since the first finish.

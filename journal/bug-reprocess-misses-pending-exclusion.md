@@ -1,0 +1,18 @@
+# A reprocessed run never inherited the exclusion of a pending frame
+
+**Found by** an independent tester (a model). A skipped frame was excluded by number while its sender was open. The original completed,
+and a run that reprocessed it stayed at watermark 0.
+
+**Cause.** Only final gaps are inherited, and that was evaluated only at the exclusion and at the creation of the run.
+
+**Fix.** Whenever the frame set changes, and after a takeover, an excluded frame that has become a final gap is inherited and stored
+as a gap. The frames of an unstarted partition, and those that await adoption, are left undecided.
+
+**Rejected on paper.** Treating every unsaved frame as a gap at once. Frames that are excluded in advance, or while they are in flight,
+would then be missing from the reprocessed run too, and status would call them late.
+
+**Limits.** The reprocessed run's wedge waits until the sender ends or reports the gap. A run that reprocesses a reprocessed run gets
+such an exclusion only from the original, because its direct source is not stored.
+
+**Tests.** `test_exclusion_of_a_pending_frame_is_inherited_once_it_is_missing`,
+`test_frames_that_are_excluded_in_advance_are_neither_late_nor_inherited`.
