@@ -418,3 +418,28 @@ def test_removed_directory_does_not_make_an_empty_mount_point_its_replacement(ha
     with unmount_disks(harness, 1):
         assert "on the file system /:" in harness.receivers[0].directive.disk_refusal
     assert harness.receivers[0].directive.disk_refusal is None
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_mount_over_an_outdated_copy_ends_the_refusal_and_the_abandonment(harness, admin, run, has_takeover):
+    receiver = harness.receivers[0]
+
+    def restart_on_mount_point(mount_point):
+        receiver.rows, receiver.mount_point = {}, mount_point
+        receiver.start()
+        harness.advance_time(30)
+
+    restart_on_mount_point("/")
+    assert receiver.directive.known_disks.abandoned_disk_ids == [receiver.disk_id]
+    receiver.stop()
+    if has_takeover:
+        harness.restart_coordinator()
+    restart_on_mount_point("/nvme0")
+    assert receiver.directive.disk_refusal is None
+    harness.restart_coordinator()
+    harness.advance_time(5)
+    assert receiver.directive.known_disks.abandoned_disk_ids == []
+    admin.save_frames(run, range(10))
+    disable_repair(harness)
+    restart_on_mount_point("/")
+    assert not is_loss_final(admin, run)

@@ -29,6 +29,12 @@ def choose_failure_domain(request: control.SyncReceiver, receivers: Collection[R
     return request.receiver.failure_domain
 
 
+def needs_disk_review(receiver: Receiver, disks: dict[str, str]) -> bool:
+    """A disk that is mounted over its copy changes no disk id, but ends a refusal and its own abandonment."""
+    is_known = disks.items() <= receiver.known_disks.items()
+    return not is_known or receiver.disk_refusal is not None or not receiver.abandoned_disk_ids.isdisjoint(disks)
+
+
 def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collection[Receiver]) -> None:
     """Add `disks`, the mount points by disk id, to the known disks of `receiver`, or set its `disk_refusal`."""
     receiver.copied_disk_ids = {

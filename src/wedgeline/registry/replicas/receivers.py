@@ -20,7 +20,7 @@ from wedgeline.registry.model.frame_set import parse_rows
 from wedgeline.registry.model.inventory import Liveness, Receiver
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic
-from wedgeline.registry.replicas.identity import choose_failure_domain, review_disks
+from wedgeline.registry.replicas.identity import choose_failure_domain, needs_disk_review, review_disks
 from wedgeline.registry.replicas.reconciler import Reconciler
 from wedgeline.registry.schema import MembershipRecord, SessionState
 from wedgeline.registry.state import State
@@ -275,7 +275,7 @@ class Receivers:
         )
         forgotten_disks = self._find_forgotten_disks(request)
         is_changed |= bool(forgotten_disks.mount_points)
-        if receiver and not is_changed and disks.items() <= receiver.known_disks.items():
+        if receiver and not is_changed and not needs_disk_review(receiver, disks):
             return receiver
         limits.validate_name("receiver name", info.name)
         limits.validate_range("receiver port", info.port, 1, 65535)
@@ -293,10 +293,14 @@ class Receivers:
                 self._sessions.record_disk_loss(info.failure_domain)
                 self._keep_repeats_of_absent_receivers()
         receiver.info, receiver.disk_ids, receiver.boot_id = info, disk_ids, request.boot_id
-        known_disks = receiver.known_disks
+        previous_disks = receiver.known_disks, set(receiver.abandoned_disk_ids), receiver.copied_disk_ids
         self._add_forgotten_disks(receiver, forgotten_disks)
         review_disks(receiver, disks, receivers.values())
-        if is_changed or receiver.known_disks != known_disks:
+        if is_changed or previous_disks != (
+            receiver.known_disks,
+            receiver.abandoned_disk_ids,
+            receiver.copied_disk_ids,
+        ):
             self._locations.mark_receiver_dirty(receiver)
             self._state.save_membership()
         return receiver
