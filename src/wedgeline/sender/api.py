@@ -3,6 +3,7 @@
 import logging
 import operator
 import secrets
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Mapping, MutableSequence, Sequence
@@ -28,6 +29,7 @@ from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 from wedgeline.sender import events
+from wedgeline.sender.core import State
 from wedgeline.sender.driver import OutcomeCallback, SenderDriver
 from wedgeline.sender.futures import FutureList, Waiter
 from wedgeline.sender.pool import is_pooled
@@ -274,6 +276,11 @@ class Sender:
     def _check_caller(self, method_name: str) -> None:
         """Must not block: an interrupt in here skips the flush of `_close`."""
         self._driver.loop.check_caller(method_name)
+        if sys.is_finalizing() and self._driver.core.state is not State.CLOSED:
+            raise UnavailableError(
+                f"{method_name} was called after the interpreter's exit had stopped the sender's threads, so buffered "
+                f"frames of run {self._run.name} may be unsaved; close the sender earlier, as `with` does"
+            )
         is_lock_owner = self._image_lock._is_owned() or self._driver.core_lock._is_owned()  # type: ignore[attr-defined]
         if is_lock_owner or self._intake.is_locked_by_caller:
             raise _create_reentrancy_error(method_name)
@@ -354,6 +361,8 @@ class Sender:
         return self._intake.add_stripe(numbers, payloads, sum(map(len, payloads))) if all(payloads) else None
 
     def _wait_for_report(self, is_final: bool) -> None:
+        if sys.is_finalizing():  # The core is closed, but its thread may have stopped before it detached the driver.
+            return
         for reservation in self._intake.list_reservations():
             reservation.future.exception()
         waiter = self._wait_for_outcomes(is_final)
