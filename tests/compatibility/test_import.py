@@ -183,3 +183,16 @@ def test_import_omits_a_foreign_wedge_file_of_0_2_beside_a_master_file_of_0_3(cl
     append_checksum(directory / "run_master.h5")
     write_file_without_origin(directory / "run_data_000001.h5", b"foreign")
     run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=1)
+
+
+def test_corrupt_row_in_a_wedge_file_of_0_2_costs_only_its_frame(cluster, tmp_path):
+    export_run(cluster, "run", directory := tmp_path / "export", frame_count=6)
+    write_file_without_origin(path := directory / "run_data_000001.h5", b"run")
+    with h5py.File(path, "r+") as file:
+        rows = file["/entry/frames/index"][()]
+        rows["checksum"][1] ^= np.uint64(1)
+        file["/entry/frames/index"][...] = rows
+    append_checksum(path)  # A file of 0.2.0 has none that could reveal the change.
+    run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=1)
+    with wedgeline.connect(cluster.config_path) as client:
+        assert client.get_run("copy").get_status().saved_frame_count == 5

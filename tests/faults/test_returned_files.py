@@ -20,7 +20,8 @@ from tests.support import run_cli, wait_until
 from wedgeline.archive import earlier_archives
 from wedgeline.client.verification import verify_run
 from wedgeline.errors import UnavailableError
-from wedgeline.formats.wedge_file import iter_intact_frames
+from wedgeline.formats.master_file import read_frame_lists
+from wedgeline.formats.wedge_file import iter_intact_frames, write_wedge_file
 from wedgeline.protocol import control
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
@@ -131,3 +132,17 @@ def test_restore_keeps_repeats_that_only_an_earlier_archive_holds(forgotten_repe
     (tmp_path / "unmounted").rename(tmp_path / "second")
     wait_until(lambda: list(run.iter_frames(range(WEDGE_SIZE, WEDGE_SIZE + 1))), 180)
     assert run.read_frame(WEDGE_SIZE) == payload
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the checksums come from the scanned files")
+@pytest.mark.timeout(400)
+def test_master_file_takes_no_checksum_from_a_foreign_wedge_file_of_0_2(client, archive, start_archiver, tmp_path):
+    start_archiver("--release")
+    release_run(client, run := create_run(client, "run", WEDGE_SIZE))
+    old_lists, numbers = read_frame_lists(master_path := archive / "run/run_master.h5"), range(WEDGE_SIZE)
+    write_wedge_file(tmp_path / "foreign", "run", numbers, [(number, b"foreign") for number in numbers], None)
+    (tmp_path / "foreign").rename(archive / "run/run_data_000000.h5")
+    assert not verify_run(client, run).is_valid
+    wait_until(lambda: (lists := read_frame_lists(master_path)) and lists.generation > old_lists.generation)
+    if read_frame_lists(master_path).wedge_checksums != old_lists.wedge_checksums:
+        pytest.fail("the master file has lost the checksum that makes `run import` refuse the foreign file")

@@ -15,6 +15,7 @@ from pyroaring import BitMap
 from wedgeline.archive.directory import ExportDirectory, RunDescription, read_description, read_origin
 from wedgeline.archive.master import get_frame_extent
 from wedgeline.client.client import Client
+from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.run import Run
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, StorageError
@@ -135,7 +136,12 @@ def _send_frames(
             if contents and _is_foreign(contents, lists, origin):
                 omissions.append(f"{path.name}, which has the frames of another run")
                 continue
-            if contents and not contents.origin and checksums.get(path) not in (None, contents.compute_rows_checksum()):
+            if (
+                contents
+                and not contents.origin
+                and checksums.get(path) not in (None, contents.compute_rows_checksum())
+                and read_intact_rows(path) == set(contents.rows)  # A corrupt row changes the checksum too.
+            ):
                 omissions.append(f"{path.name}, which names no run and has other frames than the master file lists")
                 continue
             for number, payload in iter_intact_frames(path):

@@ -1,0 +1,12 @@
+# `run import` omitted a whole file of 0.2.0 because of one corrupt row
+
+**Found by** an independent tester (a model), as a regression of [the master file's checksums](bug-import-silent-differences.md).
+One flipped bit in an index cost 100 frames instead of 1.
+
+**Cause.** One checksum covers all rows, so the file counted as foreign.
+
+**Fix.** The checksum decides only if each row matches its frame.
+
+**Cost.** A file of 0.2.0 that is both foreign and corrupt is not recognized, as in 0.3.1.
+
+**Test.** `test_corrupt_row_in_a_wedge_file_of_0_2_costs_only_its_frame`.
