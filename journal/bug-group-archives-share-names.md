@@ -7,6 +7,7 @@ The second replaced the first one's crystals without an error.
 
 **Fix.** Each name has the group's letters and digits, and a checksum of the group, before its suffix. `*_integrated.*` still matches.
 
-**Cost.** A script that names one file of a group exactly needs the new name.
+**Cost.** A script that names one file of a group exactly needs the new name. If a group is extracted beside its whole run, `*_integrated.*` matches its
+crystals twice, which `dials.scale` refuses.
 
 **Test.** `test_dials_archives_of_groups_share_no_file_name`.
