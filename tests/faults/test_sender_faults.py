@@ -12,6 +12,7 @@ import pytest
 
 import wedgeline
 from tests.support import find_paths, is_running, pause_process, wait_until
+from wedgeline.protocol import control
 from wedgeline.sender.batch import FrameBatch
 
 # Sends the frame numbers that it reads from stdin, and prints each outcome.
@@ -247,6 +248,24 @@ def test_open_sender_can_be_repeated_after_a_timeout(cluster):
             run.open_sender(timeout=0.2)
         signal_coordinators(cluster, signal.SIGCONT)
         with run.open_sender(timeout=120) as sender:
+            sender.send_frame(0, b"frame")
+        assert run.read_frame(0) == b"frame"
+
+
+def test_open_sender_that_timed_out_holds_no_partition(cluster, monkeypatch):
+    def lose_reply(request, *arguments):
+        reply = call(request, *arguments)
+        if isinstance(request, control.OpenSession):
+            raise wedgeline.UnavailableError("the registry did not answer")
+        return reply
+
+    with wedgeline.connect(cluster.config_path) as client, wedgeline.connect(cluster.config_path) as other_client:
+        run, call = client.create_run("run", processor="run"), client.registry.call
+        monkeypatch.setattr(client.registry, "call", lose_reply)
+        with pytest.raises(wedgeline.UnavailableError):
+            run.open_sender()
+        run.get_status()  # The registry receives the calls of a client in order.
+        with other_client.get_run("run").open_sender(timeout=120) as sender:
             sender.send_frame(0, b"frame")
         assert run.read_frame(0) == b"frame"
 

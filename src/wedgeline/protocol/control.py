@@ -718,7 +718,10 @@ class ClaimWedge(Message, frozen=True):
 
 
 class CancelClaim(Message, frozen=True):
-    """Reply: `Done`. Answers the parked claim with `NoWork`, or releases its lease without counting a failure."""
+    """Reply: `Done`. Answers the parked claim with `NoWork`, or releases its lease without counting a failure.
+
+    With the key of an `OpenSession`, it fails that parked request, or seals its session if no sender has reported.
+    """
 
     request_key: Key
 

@@ -173,7 +173,7 @@ class StateMachine:
             control.ReportFrames: self._report_frames,
             control.CloseSender: self._close_sender,
             control.ClaimWedge: scheduler.claim_wedge,
-            control.CancelClaim: scheduler.cancel_claim,
+            control.CancelClaim: self._cancel_claim,
             control.RenewLease: scheduler.renew_lease,
             control.ReleaseLease: scheduler.release_lease,
             control.PermitResult: scheduler.permit_result,
@@ -409,6 +409,15 @@ class StateMachine:
             if request.has_sent_all:
                 self._finisher.record_close(request.session_id)
         return control.Done()
+
+    def _cancel_claim(self, call: PendingCall, request: control.CancelClaim) -> control.Reply:
+        for other in list(self.state.parked.by_client.get(call.client_id, ())):
+            if isinstance(other.request, control.OpenSession) and other.request.request_key == request.request_key:
+                self.state.parked.remove_call(other)
+                error = UnavailableError("the request for a sender session was cancelled; open the sender again")
+                self.refuse_call(other.connection_id, other.call_id, error)
+        self.sessions.seal_unused_session(call.client_id, request.request_key)
+        return self.scheduler.cancel_claim(call, request)
 
     def _sync_receiver(self, call: PendingCall, request: control.SyncReceiver) -> control.Reply:
         if registration := request.archive:

@@ -321,6 +321,7 @@ class Sender:
         try:
             return self._registry.call(request, control.SessionOpened, self._call_timeout)
         except (UnavailableError, KeyboardInterrupt):
+            self._registry.start_call(control.CancelClaim(request.request_key))
             keys[target] = request.request_key
             raise
 

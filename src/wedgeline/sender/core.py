@@ -531,7 +531,7 @@ class SenderCore:
                     self.session_id,
                     self.ledger.get_unreported_frames().serialize(),
                     self.ledger.get_unreported_table(),
-                    self.ledger.frame_extent,
+                    self.ledger.compute_extent_with_gaps(),
                     is_idle=not self.has_work,
                     frame_set_id=self._run.frame_set_id,
                 )

@@ -174,15 +174,17 @@ class FrameLedger:
             self._unreported_gaps = defaultdict(BitMap, {reason: gaps[reason] for reason in gaps if gaps[reason]})
         table = self.get_unreported_table()
         self._in_flight_change_count = self.change_count if len(table) == len(self._unreported_table) else None
+        failures = self._encode_gaps()
+        is_partial = self._in_flight_change_count is None  # A finish can precede the report of the remaining gaps.
         return control.ReportFrames(
             session_id,
             table,
-            self._encode_gaps(),
+            failures,
             is_final,
             stripe_size=stripe_size,
             needs_adoption=is_final and bool(self._pinned_rows),
             receipt_position=self._receipt_position,
-            frame_extent=self.frame_extent,
+            frame_extent=self.compute_extent_with_gaps() if is_partial else self.frame_extent,
             retried_frames=self._encode_retried_frames(buffered_frames),
             buffered_frame_count=None if buffered_frames is None else len(buffered_frames),
         )

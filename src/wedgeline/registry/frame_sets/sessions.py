@@ -320,6 +320,7 @@ class Sessions:
         if holders or is_finishing or self.awaits_forgotten_frames(frame_set):
             if request.is_idle:  # A parked request would become outdated when its sender gets a frame or closes.
                 return Failure.create(UnavailableError(f"run {run.info.name} cannot open a sender session yet"))
+            self._restore_forgotten_session(frame_set, call.client_id, request)
             return Topic(TopicKind.SESSION, frame_set.frame_set_id)
         record = SessionRecord(
             frame_set.frame_set_id, state.allocate_id(), call.client_id, request.request_key, request.partition
@@ -341,6 +342,29 @@ class Sessions:
         state.batches.put_record(record)
         state.notify_frame_set_waiters(frame_set)
         return self._describe_session(frame_set, record)
+
+    def _restore_forgotten_session(self, frame_set: FrameSet, client_id: str, request: control.OpenSession) -> None:
+        """Record the previous session of a waiting sender if a recovery forgot it, so that its sender is awaited.
+
+        The sender has left that session, and the frames of a sealed session are adopted like those of a forgotten one.
+        """
+        session_id = request.previous_session_id
+        if session_id is None or session_id in self.records or not self._predates_recovery(session_id):
+            return
+        record = SessionRecord(
+            frame_set.frame_set_id, session_id, client_id, "", request.partition, SessionState.SEALED
+        )
+        self.add_session(record)
+        frame_set.sessions = dict(sorted(frame_set.sessions.items()))  # Their order decides which is the latest.
+        self._update_sender(record, SenderState.ACTIVE, request.frame_extent)
+
+    def seal_unused_session(self, client_id: str, request_key: str) -> None:
+        """Free the partition of a cancelled request. A sender that has repeated it opens its next session."""
+        for session in self.active.values():
+            record = session.record
+            is_cancelled = (record.client_id, record.request_key) == (client_id, request_key)
+            if is_cancelled and record.sender_state == SenderState.UNKNOWN:
+                self.start_sealing(session)
 
     def close_sender(self, request: control.CloseSender) -> FrameSet | None:
         """Return the sender's frame set, or None if the registry has none of its sessions."""
