@@ -13,7 +13,7 @@ call. An independent tester (a model) gave a program ten threads that parse JSON
 2 s, and `finish` failed in 3 of 3 runs, against 0 of 10 with uvloop. Pings and renewals have similar timeouts, so the change was undone.
 
 **Fix.** CPython releases the arguments of exit handlers after the last handler and before finalization. The `__del__` of such an
-argument blocks each loop's thread on a Python lock, where it is as safe as any daemon thread. It does not close the client, because the
+argument makes each loop's thread wait in Python code, where it is as safe as any daemon thread. It does not close the client, because the
 calls of the program's daemon threads would then raise and print during finalization.
 
 **Test.** `test_no_uvloop_thread_runs_during_finalization` forces the crash: a reply arrives while an exit handler of the C library sleeps.

@@ -25,6 +25,18 @@ def start_call():
     time.sleep(0.3)  # A thread that is still in Python code would end at finalization without a crash.
 {statement}
 """
+DESTRUCTOR_PROGRAM = """
+import atexit, secrets, sys, wedgeline
+class Acquisition:
+    def __init__(self):
+        self.run = wedgeline.connect(sys.argv[1]).create_run(secrets.token_hex(8), None)
+        self.sender = self.run.open_sender()
+        self.sender.send_frames(0, [b"frame"] * 50)
+    def __del__(self):
+        self.sender.close()
+        self.run.finish()
+        print("finished")
+"""
 
 
 def evaluate_at_exit(cluster, expression):
@@ -44,3 +56,13 @@ def test_no_uvloop_thread_runs_during_finalization(shared_cluster, statement):
 
 def test_exit_handler_can_use_the_client(shared_cluster):
     assert evaluate_at_exit(shared_cluster, "client.get_status() is not None") == "True\n"
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize(
+    "statement", ["atexit.register(id, Acquisition())", "(Acquisition(), atexit._run_exitfuncs())"]
+)
+def test_destructor_after_the_last_exit_handler_finishes_its_run(shared_cluster, statement):
+    command = [sys.executable, "-c", DESTRUCTOR_PROGRAM + statement, shared_cluster.config_path]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=100, check=False)
+    assert (process.returncode, process.stdout, process.stderr) == (0, "finished\n", "")

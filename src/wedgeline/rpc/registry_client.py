@@ -29,6 +29,7 @@ MAX_WAIT_SECONDS = 60.0  # A longer wait is a sequence of parked requests.
 MEMBERSHIP_REFRESH_TIMEOUT = 1.0
 CLOSE_TIMEOUT = 1.0
 SUSPEND_TIMEOUT = 5.0
+SUSPENDED_POLL_INTERVAL = 0.01
 
 _Reply = TypeVar("_Reply")
 
@@ -137,12 +138,16 @@ class RegistryClient:
             self._thread.join(CLOSE_TIMEOUT)
 
     def suspend_loop(self) -> None:
-        """Block the background thread for ever. After `close`, the calls of daemon threads would raise instead."""
+        """Make the background thread wait in `time.sleep`, where finalization ends it safely, instead of in uvloop.
+
+        The loop still polls between two sleeps, because a destructor can make a call until finalization begins.
+        """
         is_suspended = threading.Event()
 
         def block_thread() -> None:
             is_suspended.set()
-            threading.Event().wait()
+            time.sleep(SUSPENDED_POLL_INTERVAL)
+            self._loop.call_soon(block_thread)
 
         if self._call_on_loop(block_thread):
             is_suspended.wait(SUSPEND_TIMEOUT)
