@@ -76,3 +76,21 @@ def test_host_of_another_cluster_in_the_file_fails_no_call(cluster, monkeypatch)
         wait_until(lambda: refused_endpoints)
         cluster.start_node("coordinator-0")
         assert isinstance(future.result(60), control.MembershipReply)
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("is_standby_running", [True, False])
+def test_client_connects_to_a_node_that_was_added_to_the_file(create_cluster, is_standby_running):
+    cluster = create_cluster(receiver_count=2)
+    with Client(cluster.config) as client:
+        active_name = client.get_status().coordinator
+    document = tomllib.loads(text := cluster.worker_config_path.read_text())
+    standby = next(entry for entry in document["registry"] if entry["name"] != active_name)
+    cluster.worker_config_path.write_text(tomli_w.dumps(document | {"registry": [standby]}))
+    with connect(cluster.worker_config_path) as client:
+        cluster.worker_config_path.write_text(text)
+        if not is_standby_running:
+            cluster.signal_node(standby["name"].replace("registry", "coordinator"), signal.SIGKILL)
+        future, channel = client.registry.start_call(control.GetMembership()), client.registry._driver.channel
+        wait_until(lambda: (route := channel.route) and not route.is_relay, 60)
+        assert isinstance(future.result(60), control.MembershipReply)

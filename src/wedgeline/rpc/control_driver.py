@@ -44,9 +44,7 @@ class ControlDriver:
         self._selector = EndpointSelector(coordinators, config_path)
         self._credential = credential
         client_id = secrets.token_hex(16)
-        self.channel = ControlChannel(
-            list(self._selector.endpoints), client_id, registry_id, seen_position or Position()
-        )
+        self.channel = ControlChannel(self._selector.node_names, client_id, registry_id, seen_position or Position())
         self._connections: dict[int, _Connection] = {}
         self._task_group: asyncio.TaskGroup | None = None  # Set while `run_forever` runs.
         self._timer: asyncio.TimerHandle | None = None
@@ -97,6 +95,7 @@ class ControlDriver:
 
     def _handle_timer(self) -> None:
         self._timer_time = math.inf
+        self._selector.add_configured_nodes(self.channel.route.active_name if self.channel.route else None)
         self._execute_actions()
 
     def _execute_action(self, action: Action, task_group: asyncio.TaskGroup) -> None:
@@ -121,7 +120,7 @@ class ControlDriver:
             try:
                 reader, connection.writer = await open_stream(endpoint, self._credential)
             except AuthenticationError as error:
-                if endpoint == self._selector.endpoints[node_name]:
+                if endpoint == self._selector.endpoints.get(node_name):
                     raise
                 raise UnavailableError(f"the new host {endpoint.host} in the cluster file: {error}") from None
             self._selector.record_handshake(endpoint)

@@ -1,4 +1,4 @@
-"""Selects the address of a registry node, whose `host` an operator can replace in the cluster file."""
+"""Selects the address of a registry node, which an operator can add or give another `host` in the cluster file."""
 
 import contextlib
 import threading
@@ -19,14 +19,21 @@ class EndpointSelector:
 
     def __init__(self, endpoints: Sequence[Endpoint], config_path: Path | None) -> None:
         self.endpoints = {endpoint.name: endpoint for endpoint in endpoints}
+        self.node_names = list(self.endpoints)  # `add_configured_nodes` extends this list in place.
         self._config_path = config_path
         self._configured_endpoints: dict[str, Endpoint] = {}
         self._attempt_counts = Counter[str]()  # Since the last handshake, by node name.
         self._reload_thread: threading.Thread | None = None
         self._next_reload_time = 0.0
 
+    def add_configured_nodes(self, active_name: str | None) -> None:
+        """Add the nodes of the last reload to `node_names`, and reload if the coordinator `active_name` is unknown."""
+        self.node_names += [name for name in self._configured_endpoints if name not in self.node_names]
+        if active_name and active_name not in self.node_names:
+            self._start_reload()
+
     def select_endpoint(self, node_name: str) -> Endpoint:
-        endpoint = self.endpoints[node_name]
+        endpoint = self.endpoints.get(node_name) or self._configured_endpoints[node_name]
         self._attempt_counts[node_name] += 1
         if self._attempt_counts[node_name] % 2:
             return endpoint
@@ -49,4 +56,5 @@ class EndpointSelector:
 
     def _reload_config(self) -> None:
         with contextlib.suppress(WedgelineError):
-            self._configured_endpoints = {node.name: node for node in load_config(self._config_path).registry_nodes}
+            nodes = {node.name: node for node in load_config(self._config_path).registry_nodes}
+            self._configured_endpoints = self._configured_endpoints | nodes  # A copy: the event loop iterates over it.
