@@ -22,7 +22,7 @@ Only the 64 highest are kept, and a full list stands for every lower id too. The
 The list is an optional field of `membership`, `metadata`, `SyncReceiver` and `ReceiverDirective`.
 
 **Limit.** A deletion leaves no evidence if no receiver learns of it and the registry's disks are then lost. The disks are then those of a cluster
-in which the run was never deleted.
+in which the run was never deleted. The case `none` of `test_repeated_deletion_learns_of_the_first` is expected to fail.
 
 **Rejected.** A `recovered-*` run after every forced deletion of a run from before the restore:
 `--force` would free no space for any of them.

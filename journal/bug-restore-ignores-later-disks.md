@@ -14,8 +14,14 @@ every directory before it takes a write, and reports it. If the list predates th
 Reporting the configured directories that are absent was rejected: it misses an empty mount point, and a directory that was taken out of the cluster file.
 The cost is one optional field in `metadata`, `SyncReceiver` and `ReceiverDirective`, and one synchronous save when the disks change.
 
-**Limit.** A receiver reports no list if each of its directories is an empty mount point. That matters only if the receiver itself was added after
-the dump, the replaced registry is lost, and no mount configuration reveals the missing mounts.
+**Two lists that were lost,** as a second tester (a model) showed. A refused mount point stored the restored registry's list, which then
+superseded that of a disk mounted later. The receiver now merges the list of each known disk that predates the recovery. And a disk that was copied to a
+drive after the dump counted as present in its old place. Of two nested mount points, the deeper one now prevails.
+The tests are `test_late_directory_adds_the_disks_that_a_recovery_has_forgotten` and `test_restore_refuses_the_copy_of_a_disk_that_was_moved_after_the_dump`.
+
+**Limit.** A receiver reports no list if each of its directories is an empty mount point. That matters only if the dump lacks the receiver,
+as with `--without-dump`, the replaced registry is lost, and no mount configuration reveals the missing mounts. It then looks like a new receiver, and takes writes.
+A mount point that was refused before has the list. `test_restore_refuses_the_mount_point_of_a_receiver_that_the_dump_lacks` has both cases, and `never used` is expected to fail.
 
 **Tests.** `test_restore_awaits_disks_that_were_mounted_after_the_dump`, `test_no_disk_replaces_an_absent_one_that_the_dump_lacks` and
 `test_restore_awaits_disks_that_only_the_metadata_of_other_disks_names`.

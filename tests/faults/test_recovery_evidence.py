@@ -10,6 +10,7 @@ import pytest
 import wedgeline
 from tests.support import run_cli, wait_until
 from tests.support.etcd import EtcdMembers
+from tests.unit.storage.harness import RecordingStore
 from wedgeline.cluster import backup, layout, probes
 from wedgeline.cluster.backup import dump_registry
 from wedgeline.cluster.recovery import collect_seen_epoch
@@ -250,7 +251,19 @@ def test_restore_awaits_disks_that_only_the_metadata_of_other_disks_names(create
 
 
 @pytest.mark.timeout(300)
-@pytest.mark.parametrize("source", ["receiver", "replaced registry"])
+@pytest.mark.parametrize(
+    "source",
+    [
+        "receiver",
+        "replaced registry",
+        pytest.param(
+            "none",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-repeated-deletion-removes-shared-frames.md"
+            ),
+        ),
+    ],
+)
 def test_repeated_deletion_learns_of_the_first(create_cluster, tmp_path, source):
     cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
     with wedgeline.connect(cluster.config_path) as client:
@@ -266,9 +279,57 @@ def test_repeated_deletion_learns_of_the_first(create_cluster, tmp_path, source)
             metadata_path = cluster.config.receivers[1].data_directories[0] / METADATA_NAME
             wait_until(lambda: b"[%d]" % run.info.run_id in metadata_path.read_bytes())
             cluster.signal_node("receiver-1", signal.SIGSTOP)
+        if source != "replaced registry":
             wipe_registry(cluster)
         backup.restore_registry(msgspec.structs.replace(cluster.config, receivers=[]), path, force=True)
         restart_receivers(cluster)
         wait_until(lambda: all(receiver.is_up for receiver in client.get_status(120).receivers))
         run.delete(force=True)
         assert [recovered_run.read_frame(0) for recovered_run in client.list_runs()] == [b"frame"]
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("expected_state", ["active", "retired"])
+def test_restore_resumes_no_drain(create_cluster, tmp_path, expected_state):
+    cluster, path = create_cluster(receiver_count=3, registry_node_count=1), tmp_path / "registry.dump"
+    with wedgeline.connect(cluster.config_path) as client:
+        cluster.signal_node("receiver-2", signal.SIGKILL)
+        client.drain_receiver("receiver-2")
+        dump_registry(cluster.config, path, force=False)
+        client.drain_receiver("receiver-2", cancel=expected_state == "active")
+        cluster.start_node("receiver-2")
+        if expected_state == "retired":
+            metadata_path = cluster.config.receivers[0].data_directories[0] / METADATA_NAME
+            wait_until(lambda: b'["receiver-2"]' in metadata_path.read_bytes())
+        summary = backup.restore_registry(cluster.config, path, force=True)
+        wait_until(lambda: client.get_status(60).receivers[0].is_up)
+        assert client.get_status().receivers[2].state == expected_state
+        assert "drain of receiver-2 is not resumed" in summary
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-restore-trusts-refused-mount-points.md"
+)
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("case", ["once a known disk", "written by 0.3.1"])
+def test_outdated_files_below_mount_points_are_no_evidence(create_cluster, tmp_path, case):
+    cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
+    receivers = cluster.config.receivers
+    dump_registry(cluster.config, path, force=False)
+    registry_id = collect_seen_epoch(cluster.config).registry_ids["receiver-0"]
+    for receiver in receivers:
+        with RecordingStore(tmp_path / receiver.name) as store:  # It lists no known disks, like 0.3.1.
+            store.save_registry_state(registry_id, store.seen_position)
+        if case == "once a known disk":
+            shutil.copy(receiver.data_directories[0] / METADATA_NAME, tmp_path / receiver.name)
+    backup.restore_registry(cluster.config, path, force=True)
+    for name in (*(receiver.name for receiver in receivers), *(f"coordinator-{index}" for index in range(3))):
+        cluster.signal_node(name, signal.SIGKILL)
+    wipe_registry(cluster)
+    for receiver in receivers:
+        shutil.rmtree(receiver.data_directories[0])
+        shutil.move(tmp_path / receiver.name, receiver.data_directories[0])
+        cluster.start_node(receiver.name)
+    wait_until(lambda: len(collect_seen_epoch(cluster.config).registry_ids) == 2)
+    with pytest.raises(wedgeline.PreconditionError, match="ids that were issued last are unknown"):
+        backup.restore_registry(cluster.config, path, force=False)

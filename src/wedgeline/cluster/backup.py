@@ -17,6 +17,7 @@ from wedgeline.registry.dump import (
     describe_corruption,
     encode_dump,
     encode_marked_head,
+    list_draining_receivers,
     omit_damaged_records,
     read_dump,
     restore_dump,
@@ -68,6 +69,8 @@ def restore_registry(config: ClusterConfig, path: Path | None, force: bool, omit
         probes.permit_bootstrap(nodes[0], credential, encode_marked_head(dump))
     epoch = asyncio.run(restore_dump(config, dump, seen_epoch, force))
     summary = f"Restored {path or 'an empty registry'} and raised the epoch to {epoch}. Runs: {count_runs(dump)}."
+    for name in list_draining_receivers(dump):
+        summary += f" The dump's drain of {name} is not resumed; run `wedgeline drain {name}` if it is still needed."
     if stale_names := _wait_for_receiver_epochs(config, epoch):
         return f"{summary} {', '.join(stale_names)} have not seen that epoch yet; check that the coordinators run."
     return summary

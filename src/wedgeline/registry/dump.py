@@ -190,15 +190,24 @@ def _decode_membership(records: Dump) -> schema.MembershipRecord | None:
         return None
 
 
+def list_draining_receivers(dump: Dump) -> list[str]:
+    record = _decode_membership(dump)
+    return [info.name for info, _ in record.receivers if info.state == ReceiverState.DRAINING] if record else []
+
+
 def _add_members(dump: Dump, replaced_records: Dump, config: ClusterConfig) -> Dump:
     """Return `dump` with the receivers that only the replaced registry or `config` knows, so that they are awaited.
 
     It also gets the `superseded_run_ids` of the replaced registry, which every receiver may have missed.
+    Its drains are cancelled, because `dump` may predate their cancellation and a retirement is irreversible.
     """
     if (record := _decode_membership(dump)) is None:
         return dump
     replaced = _decode_membership(replaced_records) or schema.MembershipRecord(0, [])
     entries = {entry[0].name: entry for entry in record.receivers}
+    for name in list_draining_receivers(dump):
+        info, disk_ids = entries[name]
+        entries[name] = msgspec.structs.replace(info, state=ReceiverState.ACTIVE), disk_ids
     for info, disk_ids in replaced.receivers:
         is_unknown = info.name not in entries or entries[info.name][1] is None
         if is_unknown and (disk_ids is not None or info.state == ReceiverState.RETIRED):

@@ -12,6 +12,8 @@ from typing import NamedTuple
 from pyroaring import BitMap
 
 from wedgeline.errors import ConfigurationError, StorageError
+from wedgeline.protocol.control import merge_superseded_run_ids
+from wedgeline.protocol.known_disks import merge_known_disks
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series
 from wedgeline.protocol.tables import IndexArray, Mask, RecordArray
@@ -102,8 +104,15 @@ class Store:
         self.archive = max(registrations, key=lambda registration: registration.position, default=None)
         self.retired_names = sorted({name for metadata in all_metadata for name in metadata.retired_names})
         self.members = list({info.name: info for metadata in all_metadata for info in metadata.members}.values())
-        newest_metadata = max(all_metadata, key=lambda metadata: metadata.seen_position)
+        newest_metadata, *older_metadata = sorted(all_metadata, key=lambda each: each.seen_position, reverse=True)
         self.known_disks, self.superseded_run_ids = newest_metadata.known_disks, newest_metadata.superseded_run_ids
+        # A known disk that was absent since a recovery may name disks that the registry has forgotten.
+        # The list on a replaced disk is ignored, because it would make that disk a known one again.
+        for metadata in older_metadata:
+            self.superseded_run_ids = merge_superseded_run_ids(self.superseded_run_ids, metadata.superseded_run_ids)
+            predates_recovery = metadata.known_disks.recovery_epoch < self.known_disks.recovery_epoch
+            if predates_recovery and metadata.disk_id in self.known_disks.mount_points:
+                self.known_disks = merge_known_disks(self.known_disks, metadata.known_disks)
 
     def _recover_segments(self, recovery: SegmentRecovery) -> Iterator[tuple[Segment, list[RecoveredPage]]]:
         for directory in self._directories:

@@ -5,6 +5,7 @@ import contextlib
 import msgspec
 import pytest
 
+from tests.unit.registry.harness import ModelReceiver
 from tests.unit.registry.model_archiver import ModelArchiver, ModelFiles
 from tests.unit.registry.test_archive_files import (
     ARCHIVE_PATH,
@@ -16,6 +17,7 @@ from tests.unit.registry.test_archive_files import (
 )
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
+from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.registry.schema import MembershipRecord
 
 
@@ -443,3 +445,46 @@ def test_mount_over_an_outdated_copy_ends_the_refusal_and_the_abandonment(harnes
     disable_repair(harness)
     restart_on_mount_point("/")
     assert not is_loss_final(admin, run)
+
+
+def test_restore_refuses_the_copy_of_a_disk_that_was_moved_after_the_dump(harness, admin, run):
+    restart_with_disks(harness, {"second": "/"})
+    dump = dict(harness.store.values)
+    restart_with_disks(harness, {"second": "/nvme1"})
+    harness.receivers[0].stop()
+    restore_registry(harness, dump)
+    restart_with_disks(harness, {"second": "/"})
+    assert harness.receivers[0].directive.disk_refusal
+    assert not is_loss_final(admin, run)
+    restart_with_disks(harness, {"second": "/nvme1"})
+    assert harness.receivers[0].directive.disk_refusal is None
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize(
+    "was_refused",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-restore-ignores-later-disks.md"
+            ),
+        ),
+    ],
+    ids=["refused before", "never used"],
+)
+def test_restore_refuses_the_mount_point_of_a_receiver_that_the_dump_lacks(harness, was_refused):
+    dump = dict(harness.store.values)
+    harness.receivers.append(receiver := ModelReceiver(harness, ReceiverInfo("added", "host", 9, "added")))
+    harness.advance_time(2)
+    receiver.stop()
+    receiver.mount_point = "/"
+    if was_refused:
+        receiver.start(is_wiped=True)
+        harness.advance_time(2)
+        receiver.stop()
+    restore_registry(harness, dump)
+    receiver.start(is_wiped=not was_refused)
+    harness.advance_time(5)
+    assert receiver.directive.recovery_epoch and receiver.directive.disk_refusal

@@ -26,6 +26,7 @@ from tests.unit.storage.harness import (
 )
 from wedgeline.errors import ConfigurationError, DiskFullError, StorageError
 from wedgeline.protocol import control
+from wedgeline.protocol.control import KnownDisks
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series, pack_rows
@@ -240,6 +241,24 @@ def test_registry_state_extends_to_new_directory_and_conflicts_are_refused(tmp_p
         RecordingStore(tmp_path / "a", tmp_path / "b")
     with pytest.raises(ConfigurationError, match="same disk id"):
         RecordingStore(tmp_path / "a", shutil.copytree(tmp_path / "a", tmp_path / "copy"))
+
+
+@pytest.mark.parametrize("case", ["forgotten", "no recovery", "replaced directory"])
+def test_late_directory_adds_the_disks_that_a_recovery_has_forgotten(tmp_path, case):
+    with RecordingStore(tmp_path / "late") as store:
+        (disk_id,) = store.disk_ids
+        store.known_disks = KnownDisks(0, {disk_id: "/a", "added": "/b", "returned": "/c", "moved": "/d"})
+        store.superseded_run_ids = [7]
+        store.save_registry_state("registry", Position(1, 1))
+    mount_points = {"new" if case == "replaced directory" else disk_id: "/a", "returned": "/c", "moved": "/"}
+    newest_disks = KnownDisks(0 if case == "no recovery" else 9, mount_points | {"gone": "/e"}, ["gone", "returned"])
+    merged_disks = KnownDisks(0, store.known_disks.mount_points | {"gone": "/e"}, ["gone"])
+    with RecordingStore(tmp_path / "refused") as store:
+        store.known_disks = newest_disks
+        store.save_registry_state("registry", Position(9, 1))
+    with RecordingStore(tmp_path / "late", tmp_path / "refused", tmp_path / "empty") as store:
+        assert store.known_disks == (merged_disks if case == "forgotten" else newest_disks)
+        assert store.superseded_run_ids == [7]
 
 
 def test_delete_during_append_and_scan_leaves_nothing(store, monkeypatch):

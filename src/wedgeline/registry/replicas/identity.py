@@ -13,9 +13,9 @@ Rules:
 
 import itertools
 from collections.abc import Collection
-from pathlib import PurePath
 
 from wedgeline.protocol import control
+from wedgeline.protocol.known_disks import find_copied_disk_ids, is_below
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.registry.model.inventory import Receiver
 
@@ -37,9 +37,7 @@ def needs_disk_review(receiver: Receiver, disks: dict[str, str]) -> bool:
 
 def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collection[Receiver]) -> None:
     """Add `disks`, the mount points by disk id, to the known disks of `receiver`, or set its `disk_refusal`."""
-    receiver.copied_disk_ids = {
-        key for key, path in disks.items() if _is_below(receiver.known_disks.get(key, ""), path)
-    }
+    receiver.copied_disk_ids = find_copied_disk_ids(receiver.known_disks, disks)
     unchanged_ids = receiver.known_disks.keys() & receiver.present_disk_ids
     new_mount_points = {path for disk_id, path in disks.items() if disk_id not in unchanged_ids}
     absent_mount_points = {path for disk_id, path in receiver.known_disks.items() if disk_id not in unchanged_ids}
@@ -58,17 +56,13 @@ def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collectio
     receiver.abandoned_disk_ids &= receiver.known_disks.keys() - receiver.present_disk_ids
 
 
-def _is_below(mount_point: str, ancestor: str) -> bool:
-    return bool(ancestor) and PurePath(ancestor) in PurePath(mount_point).parents
-
-
 def _describe_doubt(
     receiver: Receiver, new_mount_points: set[str], absent_mount_points: set[str], receivers: Collection[Receiver]
 ) -> str | None:
     for new_path, old_path in sorted(itertools.product(new_mount_points, absent_mount_points - new_mount_points)):
-        if _is_below(new_path, old_path):
+        if is_below(new_path, old_path):
             return f"on the mount {new_path:.200}, which may hide the old files on {old_path:.200}"
-        if _is_below(old_path, new_path):
+        if is_below(old_path, new_path):
             return f"on the file system {new_path:.200}"
     if unexpected_mount_points := new_mount_points - absent_mount_points:
         return f"on the file system {min(unexpected_mount_points):.200}"

@@ -8,6 +8,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError, WedgelineError
 from wedgeline.protocol import control, limits
+from wedgeline.protocol.known_disks import find_copied_disk_ids, merge_known_disks
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, Series
@@ -119,9 +120,7 @@ class Receivers:
             disk_refusal=receiver.disk_refusal,
             archive=self._state.copies.get_registration(),
             recovery_epoch=self._state.head.recovery_epoch,
-            known_disks=control.KnownDisks(
-                self._state.head.recovery_epoch, receiver.known_disks, sorted(receiver.abandoned_disk_ids)
-            ),
+            known_disks=self._list_known_disks(receiver),
             superseded_run_ids=self._state.superseded_run_ids,
         )
 
@@ -246,17 +245,20 @@ class Receivers:
         undone.
         """
         stored = request.known_disks
-        has_absent_disk = not stored.mount_points.keys() <= set(request.health.disk_ids)
-        predates_recovery = stored.recovery_epoch < self._state.head.recovery_epoch
-        return stored if has_absent_disk and predates_recovery else control.KnownDisks()
+        if stored.recovery_epoch >= self._state.head.recovery_epoch:
+            return control.KnownDisks()
+        present_ids = set(request.health.disk_ids) - find_copied_disk_ids(stored.mount_points, request.mount_points)
+        return control.KnownDisks() if stored.mount_points.keys() <= present_ids else stored
+
+    def _list_known_disks(self, receiver: Receiver) -> control.KnownDisks:
+        recovery_epoch = self._state.head.recovery_epoch
+        return control.KnownDisks(recovery_epoch, receiver.known_disks, sorted(receiver.abandoned_disk_ids))
 
     def _add_forgotten_disks(self, receiver: Receiver, disks: control.KnownDisks) -> None:
-        """A disk counts as abandoned only if neither `disks` nor the registry has it in use."""
         new_abandoned_ids = set(disks.abandoned_disk_ids) - receiver.known_disks.keys()
-        receiver.known_disks = disks.mount_points | receiver.known_disks
-        receiver.abandoned_disk_ids -= disks.mount_points.keys() - disks.abandoned_disk_ids
+        merged = merge_known_disks(self._list_known_disks(receiver), disks)
+        receiver.known_disks, receiver.abandoned_disk_ids = merged.mount_points, set(merged.abandoned_disk_ids)
         if new_abandoned_ids:
-            receiver.abandoned_disk_ids |= new_abandoned_ids
             self._await_abandoned_disks()
 
     def _register_receiver(self, request: control.SyncReceiver) -> Receiver:
