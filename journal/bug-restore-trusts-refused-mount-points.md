@@ -8,11 +8,12 @@ as a witness of all epochs in which it had saved a record.
 
 **Fix.** That directory also stores the disks that the registry knows, and its own is not among them. A receiver reports this as
 `has_only_refused_disks`, and then counts like one with empty directories, until its disks are mounted or accepted.
+A second tester (a model) showed that a refused copy of a disk still counted, because it has a known id. Its mount point is now compared too.
 
 **Cost.** One optional field in `ReceiverReport`.
 
 **Open.** A mount point that 0.3.1 or earlier wrote last has no list of known disks, and still counts.
 So does a directory that was a known disk at its last use, before a mount covered it. With the registry's disks lost, such files equal those of a cluster that
-stopped when they were written, so refusing them would refuse that cluster's restore too. `test_outdated_files_below_mount_points_are_no_evidence` is expected to fail.
+stopped when they were written, so refusing them would refuse that cluster's restore too. Those two cases of `test_outdated_files_below_mount_points_are_no_evidence` are expected to fail.
 
 **Test.** `test_refused_mount_points_are_no_evidence_until_they_are_accepted`.

@@ -14,6 +14,7 @@ from tests.unit.storage.harness import RecordingStore
 from wedgeline.cluster import backup, layout, probes
 from wedgeline.cluster.backup import dump_registry
 from wedgeline.cluster.recovery import collect_seen_epoch
+from wedgeline.protocol.control import KnownDisks
 from wedgeline.storage.directory import METADATA_NAME
 
 JOURNAL_PATH = "journal/bug-restore-forgets-added-receivers.md"
@@ -307,18 +308,29 @@ def test_restore_resumes_no_drain(create_cluster, tmp_path, expected_state):
         assert "drain of receiver-2 is not resumed" in summary
 
 
-@pytest.mark.xfail(
+TRUSTED_FILES_MARK = pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="journal/bug-restore-trusts-refused-mount-points.md"
 )
+
+
 @pytest.mark.timeout(300)
-@pytest.mark.parametrize("case", ["once a known disk", "written by 0.3.1"])
+@pytest.mark.parametrize(
+    "case",
+    [
+        "refused copy",
+        pytest.param("once a known disk", marks=TRUSTED_FILES_MARK),
+        pytest.param("written by 0.3.1", marks=TRUSTED_FILES_MARK),
+    ],
+)
 def test_outdated_files_below_mount_points_are_no_evidence(create_cluster, tmp_path, case):
     cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
     receivers = cluster.config.receivers
     dump_registry(cluster.config, path, force=False)
     registry_id = collect_seen_epoch(cluster.config).registry_ids["receiver-0"]
     for receiver in receivers:
-        with RecordingStore(tmp_path / receiver.name) as store:  # It lists no known disks, like 0.3.1.
+        with RecordingStore(tmp_path / receiver.name) as store:
+            if case == "refused copy":  # 0.3.1 stores no known disks.
+                store.known_disks = KnownDisks(0, dict.fromkeys(store.disk_ids, str(receiver.data_directories[0])))
             store.save_registry_state(registry_id, store.seen_position)
         if case == "once a known disk":
             shutil.copy(receiver.data_directories[0] / METADATA_NAME, tmp_path / receiver.name)

@@ -21,6 +21,7 @@ from wedgeline.errors import AuthenticationError, WedgelineError
 from wedgeline.observability import configure_logging, flush_log, start_metrics_server
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
+from wedgeline.protocol.known_disks import find_copied_disk_ids
 from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.permits import is_write_permitted
@@ -154,6 +155,7 @@ class Receiver:
     def _create_report(self, request: data.GetReceiverReport) -> data.ReceiverReport:
         context = self._context
         known_disks, disk_ids = context.store.known_disks.mount_points, context.store.disk_ids
+        present_ids = set(disk_ids) - find_copied_disk_ids(known_disks, context.store.mount_points)
         return data.ReceiverReport(
             self._version,
             context.admission.is_serving,
@@ -163,7 +165,7 @@ class Receiver:
             sample_usage(context.store.get_pending_write_bytes()) if request.includes_usage else None,
             IS_FREE_THREADED,
             context.store.members,
-            has_only_refused_disks=bool(known_disks and disk_ids) and known_disks.keys().isdisjoint(disk_ids),
+            has_only_refused_disks=bool(known_disks and disk_ids) and known_disks.keys().isdisjoint(present_ids),
         )
 
     def _get_health(self) -> ReceiverHealth:

@@ -88,3 +88,21 @@ def test_run_summary_names_accept_disks_while_receivers_await_it(harness, admin)
     summary = admin.get_status(run).summary
     assert "receiver-0, receiver-1" in summary and "`wedgeline receiver accept-disks NAME`" in summary
     assert "add a receiver" not in summary
+
+
+@pytest.mark.parametrize(
+    ("accepted_mount_point", "is_old_disk"), [("/nvme1", False), ("/", False), ("/nvme0/data", True), ("/", True)]
+)
+def test_accepting_one_disk_lifts_no_later_refusal(harness, admin, accepted_mount_point, is_old_disk):
+    receiver, old_disk_id = harness.receivers[0], harness.receivers[0].disk_id
+    receiver.mount_point = accepted_mount_point
+    receiver.start(is_wiped=True)
+    assert list_refusals(harness)[0]
+    admin.call(control.AcceptDisks("receiver-0"))
+    assert list_refusals(harness) == [None] * 3
+    if is_old_disk:
+        receiver.disk_id, receiver.mount_point = old_disk_id, "/nvme0"
+    else:
+        receiver.other_disks = {"empty": "/"}
+    receiver.start()
+    assert list_refusals(harness)[0]

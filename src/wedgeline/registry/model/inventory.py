@@ -43,6 +43,7 @@ class Receiver:
     copied_disk_ids: set[str] = field(default_factory=set)  # Those of `disk_ids` that may be copies of absent disks.
     lists_failed_disk: bool = False  # As in `SyncReceiver`.
     disk_refusal: str | None = None  # Why it may not write to its present disks.
+    refused_disks: dict[str, str] = field(default_factory=dict)  # Mount points by id of the new disks in that refusal.
     boot_id: str = ""
     inventory: Inventory = field(default_factory=dict)
     dropping: Inventory = field(default_factory=dict)  # Out of `inventory`, from a `Drop` until the next message.

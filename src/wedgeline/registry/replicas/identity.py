@@ -39,13 +39,14 @@ def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collectio
     """Add `disks`, the mount points by disk id, to the known disks of `receiver`, or set its `disk_refusal`."""
     receiver.copied_disk_ids = find_copied_disk_ids(receiver.known_disks, disks)
     unchanged_ids = receiver.known_disks.keys() & receiver.present_disk_ids
-    new_mount_points = {path for disk_id, path in disks.items() if disk_id not in unchanged_ids}
+    new_disks = {disk_id: path for disk_id, path in disks.items() if disk_id not in unchanged_ids}
+    new_mount_points = set(new_disks.values())
     absent_mount_points = {path for disk_id, path in receiver.known_disks.items() if disk_id not in unchanged_ids}
     receiver.disk_refusal = None
     if not new_mount_points or not absent_mount_points:
         receiver.known_disks = receiver.known_disks | disks
     elif reason := _describe_doubt(receiver, new_mount_points, absent_mount_points, receivers):
-        name = receiver.info.name
+        name, receiver.refused_disks = receiver.info.name, new_disks
         receiver.disk_refusal = (
             f"{name} has a new disk in place of a known one, {reason}: make the old files visible again and "
             f"restart {name}, or, if the disk was replaced, run `wedgeline receiver accept-disks {name}`"
@@ -54,6 +55,22 @@ def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collectio
         unreplaced_disks = {key: path for key, path in receiver.known_disks.items() if path not in new_mount_points}
         receiver.known_disks = unreplaced_disks | disks
     receiver.abandoned_disk_ids &= receiver.known_disks.keys() - receiver.present_disk_ids
+
+
+def accept_refused_disks(receiver: Receiver) -> None:
+    """Add `refused_disks` to the known disks. An absent disk stays known, so that its empty mount point is refused.
+
+    Of two disks on nested mount points, one may hide the other, so the id of the absent one must not stay known.
+    If that is the deeper one, its mount point stays under a placeholder id.
+    """
+    known_disks, new_paths = {}, receiver.refused_disks.values()
+    for disk_id, path in receiver.known_disks.items():
+        if disk_id in receiver.present_disk_ids:
+            known_disks[disk_id] = path
+        elif path and not any(new_path == path or is_below(new_path, path) for new_path in new_paths):
+            may_hide_new_disk = any(is_below(path, new_path) for new_path in new_paths)
+            known_disks[f"replaced:{path}" if may_hide_new_disk else disk_id] = path
+    receiver.known_disks, receiver.copied_disk_ids = known_disks | receiver.refused_disks, set()
 
 
 def _describe_doubt(

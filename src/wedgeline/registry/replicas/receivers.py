@@ -21,7 +21,12 @@ from wedgeline.registry.model.frame_set import parse_rows
 from wedgeline.registry.model.inventory import Liveness, Receiver
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic
-from wedgeline.registry.replicas.identity import choose_failure_domain, needs_disk_review, review_disks
+from wedgeline.registry.replicas.identity import (
+    accept_refused_disks,
+    choose_failure_domain,
+    needs_disk_review,
+    review_disks,
+)
 from wedgeline.registry.replicas.reconciler import Reconciler
 from wedgeline.registry.schema import MembershipRecord, SessionState
 from wedgeline.registry.state import State
@@ -312,7 +317,7 @@ class Receivers:
         if not receiver.is_up:
             raise PreconditionError(f"{request.name} is down; start it on its new disks first")
         if receiver.disk_refusal:
-            receiver.known_disks = dict.fromkeys(receiver.disk_ids or [], "")  # Its next message has the mount points.
+            accept_refused_disks(receiver)
         if receiver.disk_refusal or receiver.has_absent_disk:
             receiver.abandon_absent_disks()
             receiver.disk_refusal = None
