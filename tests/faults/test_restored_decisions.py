@@ -160,6 +160,15 @@ def test_recovered_run_gets_only_a_start_message_that_describes_its_frames(
         assert dict(run.attachments) == dict(zip(expected_names, attachments.values(), strict=True))
 
 
+@pytest.mark.parametrize("metadata", [None, CONTINUATION_METADATA], ids=["without metadata", "with metadata"])
+def test_reprocessed_recovered_run_takes_a_reattached_start_message(cluster, tmp_path, metadata):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = create_recovered_run(cluster, client, tmp_path, image_format=IMAGE_FORMAT, metadata=CONTINUATION_METADATA)
+        attachments = {"start.cbor": run.attachments["attachment-1"]}
+        reprocessed_run = run.reprocess("again", "processor", attachments=attachments, metadata=metadata)
+        assert reprocessed_run.image_format == IMAGE_FORMAT
+
+
 @pytest.mark.timeout(180)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="first_image_id is stored only in the registry")
 def test_recovered_continuation_keeps_its_image_format(cluster, tmp_path):
