@@ -19,7 +19,11 @@ that is reported twice, and now also does if one report has both rows. No messag
 | The sender opens a new session for a repeat | It interrupts the sender's other frames |
 
 **Cost.** Such a repeat takes one more registry call, and waits during a registry outage. New frames do not wait. The sender must be upgraded.
-A duplicate that is submitted before the acknowledgment of its original is not announced, and is protected only by its report.
+
+**The first fix was incomplete.** An independent tester (a model) lost 20 of 20 duplicates that were submitted before their originals were
+acknowledged: only repeats of saved frames were announced. The sender now checks again when two receivers have confirmed a frame. It then announces
+an unannounced repeat and sends it once more. Holding the duplicate until its original has an outcome would save that transfer, but would make it wait
+for a paused holder of the original. Test: `test_duplicate_of_an_unacknowledged_frame_is_announced_and_sent_again`.
 
 **Tests.** `test_unreported_repeat_in_the_session_of_the_original_is_archived_whole` kills a real sender. Its earlier version modelled the sender,
 and is now `test_announced_repeat_of_a_crashed_sender_is_archived_whole`.

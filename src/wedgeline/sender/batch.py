@@ -55,6 +55,7 @@ class FrameBatch:
         self.outcome_indexes: list[int] | None = None  # None unless this is a part of a split batch.
         self.sequence = 0  # The order of arrival at the core. The parts of a batch share it, and `arrival_time`.
         self.arrival_time = 0.0
+        self.announced_session_id: int | None = None  # The session that has reported its frames as repeats.
         self._table: bytes | None = None
         self._table_lock = threading.Lock()
 
@@ -89,6 +90,7 @@ class FrameBatch:
         part.outcome_indexes = indexes if outcome_indexes is None else [outcome_indexes[index] for index in indexes]
         part.sequence = self.sequence
         part.arrival_time = self.arrival_time
+        part.announced_session_id = self.announced_session_id
         if (table := self._table) is not None:
             part._table = b"".join(table[index * ROW.size : (index + 1) * ROW.size] for index in indexes)
         return part

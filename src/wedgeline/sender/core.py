@@ -8,6 +8,7 @@ Rules:
 - A repeat of a frame that the open session has saved is *announced*: it is sent only after the registry has confirmed
   a second report of its row, which prevents a discard. It has the address of the original, so no inventory would show
   it if the sender crashed. If the frame is released by then, the repeat is a copy that the release did not drop.
+  A duplicate that was queued before its original was saved is not acknowledged, but announced and sent again.
 - While no session is open, frames are suspended. They are compared again under the next session, because they may have
   been adopted, or written by another sender, in between.
 - New frames never wait for the registry while the session is open.
@@ -317,6 +318,7 @@ class SenderCore:
         for batch, change_count in list(self._unannounced.items()):
             if change_count <= self.ledger.reported_change_count:
                 del self._unannounced[batch]
+                batch.announced_session_id = self.session_id
                 self._enqueue_batch(batch)
 
     def _record_missing_frames(self, numbers: AbstractBitMap) -> None:
@@ -394,16 +396,27 @@ class SenderCore:
             sent.checksum_failure_count += isinstance(error, errors.InvalidRequestError)
             if is_acknowledged:
                 self.delays.record_acknowledgment((via, reply.receiver), self._now - sent.batch.arrival_time)
-                self._acknowledge_batch(self._in_flight.pop(reply.batch_id).batch)
+                self._handle_stored_batch(self._in_flight.pop(reply.batch_id).batch)
             elif isinstance(error, errors.SessionSealedError):
                 self._suspend_batches()
             elif error and sent.checksum_failure_count >= MAX_CHECKSUM_FAILURE_COUNT:
                 self._fail_sent_batch(reply.batch_id, error)
 
+    def _handle_stored_batch(self, batch: FrameBatch) -> None:
+        self._acknowledgment_time = self._now
+        parts = {False: batch}
+        if batch.announced_session_id != self.session_id and batch.number_set.intersect(self.ledger.saved_frames):
+            parts = self._split_batch(batch, [self.ledger.is_saved_in_session(number) for number in batch.numbers])
+        for is_unannounced_repeat, part in parts.items():
+            if is_unannounced_repeat:
+                self._pending_numbers -= part.number_set
+                self._admit_batch(part)
+            else:
+                self._acknowledge_batch(part)
+
     def _acknowledge_batch(self, batch: FrameBatch) -> None:
         self.ledger.record_acknowledgment(batch.number_set, batch.get_table())
         self._resolve_batch(batch, None)
-        self._acknowledgment_time = self._now
         size, saved_frames = self._run.wedge_size, self.ledger.saved_frames
         first, last = batch.numbers[0] // size * size, batch.numbers[-1] // size * size
         self._is_report_urgent |= (
@@ -616,6 +629,7 @@ class SenderCore:
             self._change_state(State.CLOSED)
         elif isinstance(request, control.ReportFrames) and isinstance(reply, control.ReportReceipt):
             self.ledger.confirm_report(request, reply)
+            self._registry_progress_time = self._now
             self._enqueue_announced_batches()
             self._is_report_awaited = reply.is_report_awaited
             if reply.failed_frames and self._settings.is_shedding:

@@ -137,10 +137,29 @@ def test_unannounced_repeat_times_out():
     assert harness.sends == []
 
 
+@pytest.mark.parametrize("is_original_in_flight", [False, True])
+def test_duplicate_of_an_unacknowledged_frame_is_announced_and_sent_again(is_original_in_flight):
+    harness = Harness()
+    original = harness.intake.add_frame(0, b"zero")
+    if is_original_in_flight:
+        harness.drain_intake()
+    duplicate, new_frame = harness.intake.add_frame(0, b"zero"), harness.send_frame(1, b"one")
+    harness.confirm_batches()
+    assert (original.done(), duplicate.done(), new_frame.done()) == (True, False, True)
+    reported_table = b""
+    while not harness.sends:
+        reported_table += harness.answer_call(RECEIPT).table
+    assert reported_table.count(create_table({0: b"zero"}).table) == 2
+    assert (harness.confirm_batch().numbers, duplicate.result(0)) == ([0], None)
+    assert (harness.intake.usage.byte_count, harness.core.ledger.acknowledged_frame_count) == (0, 2)
+
+
 def test_first_of_two_frames_with_one_number_in_a_batch_wins():
     harness = Harness()
     futures = [harness.intake.add_frame(5, payload) for payload in (b"first", b"second", b"first")]
     harness.drain_intake()
+    harness.confirm_batches()
+    harness.answer_call(RECEIPT)
     harness.confirm_batches()
     assert [type(future.exception(0)) for future in futures] == [type(None), errors.FrameConflictError, type(None)]
     assert (harness.intake.usage.byte_count, harness.core.ledger.acknowledged_frame_count) == (0, 1)
