@@ -80,6 +80,7 @@ def run_with_original_batches(seed):
     """Check `seed` on the unchanged product, and return the coverage of a second run that reaches the seed's race.
 
     A write for `buffered_frame_count` alone moves a batch boundary, so the second run leaves it to the next write.
+    The report that announces a repeat also changes the schedule, so its senders announce none, as in 0.3.1.
     """
 
     def set_frame_count(_state, record, frame_count):
@@ -88,6 +89,7 @@ def run_with_original_batches(seed):
     World(seed).run()
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setattr(report_barrier, "_store_buffered_frame_count", set_frame_count)
+        monkeypatch.setattr(FrameLedger, "is_saved_in_session", lambda *_: False)
         return World(seed).run()
 
 
@@ -133,13 +135,6 @@ def test_restore_from_before_the_archive_applies_no_pending_finish():
     World(7099039).run()
 
 
-@pytest.fixture
-def unannounced_repeats(monkeypatch):
-    """Senders behave as in 0.3.1. The report that announces a repeat would change the schedule of a pinned seed."""
-    monkeypatch.setattr(FrameLedger, "is_saved_in_session", lambda *_: False)
-
-
-@pytest.mark.usefixtures("unannounced_repeats")
 def test_link_replaces_no_last_copy_of_a_released_frame():
     assert "archiver: files merged" in run_with_original_batches(7093923)
 
@@ -204,9 +199,8 @@ def test_operator_deletes_a_placeholder_by_its_frame_set_id():
     assert world.history.deleted_ids == {4}
 
 
-@pytest.mark.usefixtures("unannounced_repeats")
 def test_gaps_of_a_placeholder_sender_follow_the_policy_of_the_adopted_run():
-    assert {"user: run recovered", "user: run resumed"} <= World(14197917).run().keys()
+    assert {"user: run recovered", "user: run resumed"} <= run_with_original_batches(14197917).keys()
 
 
 def test_quarantined_repeat_of_a_discarded_frame_is_kept():
