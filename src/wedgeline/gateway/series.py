@@ -12,6 +12,7 @@ Rules:
   that of the next series. While another connection may hold theirs, it is *deferred*, as if its own connection lagged.
   That ends when the series stops waiting, or with a message on its connection that does not continue the series.
   It then joins the series if no other is dated as near, and an image of it has followed or no connection still lags.
+  In the latter case it must not have been dealt after the end message, and needs image 0 or a later end message.
 - After an end message, or a start message of another series on its connection, a series stays open until it has been
   silent for `reorder_timeout`.
 - A series holds each image id once. A repeated id opens a separate series.
@@ -122,6 +123,17 @@ class _DeferredStart:
     has_later_image: bool = False  # An image of `series` has followed it on its connection.
     has_end: bool = False  # An end message with its ids has followed it.
 
+    def follows_series(self, connection: int) -> bool:
+        """Tell whether the gateway has missed the start message of `series`, and this one is in the detector's order.
+
+        A connection that is ahead of the one with the end message was dealt its next message after that end message.
+        """
+        series = self.series
+        if self.has_later_image or series.started_connections:
+            return False
+        end_position = min(map(series.get_position, series.ended_connections), default=math.inf)
+        return end_position < series.get_position(connection) or not (self.has_end or 0 in series.received_ids)
+
 
 class SeriesTracker:
     """Calls `on_ready` once for each series. The `add_*` methods raise `ProtocolError` for a message that is lost."""
@@ -220,7 +232,7 @@ class SeriesTracker:
         candidate, start = deferred.series, deferred.start
         other_dates = [other.date.text for other in self._open.get(start.series, ()) if other is not candidate]
         series: DetectorSeries | None = candidate
-        if not candidate.date.is_nearest(start, [*other_dates, next_date]):
+        if not candidate.date.is_nearest(start, [*other_dates, next_date]) or deferred.follows_series(connection):
             series = self._find_series_of_start(connection, start, now, excluded_series=candidate)
         elif candidate.is_ready or not deferred.has_later_image:
             series = self._find_series_of_start(connection, start, now)
@@ -252,6 +264,8 @@ class SeriesTracker:
                 other.last_message_time = now
         series.connections.add(connection)
         series.started_connections.add(connection)
+        if connection not in series.next_ids:  # An end message before this one was that of the previous series.
+            series.ended_connections.discard(connection)
         self._latest_series[connection] = series
         series.last_message_time = now
         series.ending_reason = END_REASON if len(series.ended_connections) >= len(series.started_connections) else None
@@ -275,6 +289,10 @@ class SeriesTracker:
         candidates = self._list_candidates(connection, key)
         unended = [series for series in candidates if series.awaits_end(connection)]
         latest = self._latest_series.get(connection)
+        if latest and latest.key == key and candidates and self._owes_end(connection, latest):
+            if latest.close_reason:
+                return
+            unended = [latest]
         if latest and latest in unended:  # A series with another date has its end message on another connection.
             unended = [series for series in unended if not series.date.contradicts(latest.date.text)]
         joined = [series for series in unended if connection in series.connections]
@@ -325,6 +343,15 @@ class SeriesTracker:
     def _shares_endpoint(self, connection: int, series: DetectorSeries) -> bool:
         return any(self.endpoints[other] == self.endpoints[connection] for other in series.connections)
 
+    def _owes_end(self, connection: int, series: DetectorSeries) -> bool:
+        """Tell whether only other endpoints have ended `series`, whose start messages the gateway has missed."""
+        ended_endpoints = {self.endpoints[other] for other in series.ended_connections}
+        return (
+            bool(ended_endpoints)
+            and not series.started_connections
+            and self.endpoints[connection] not in ended_endpoints
+        )
+
     def _list_carriers(self, series: DetectorSeries) -> list[int]:
         """Return the connections that may still deliver messages of `series`."""
         carriers = []
@@ -359,7 +386,7 @@ class SeriesTracker:
 
     def _is_deferral_over(self, deferred: _DeferredStart, now: float) -> bool:
         series, is_continued = deferred.series, deferred.has_later_image or deferred.has_end
-        timeout = self._get_start_timeout(series) if is_continued else LAGGING_START_TIMEOUT
+        timeout = self._get_start_timeout(series) if is_continued or series.ended_connections else LAGGING_START_TIMEOUT
         return series.is_ready or now - series.first_message_time >= timeout or self._fills_buffer(series)
 
     def _fills_buffer(self, series: DetectorSeries) -> bool:
@@ -373,20 +400,23 @@ class SeriesTracker:
         has delivered its share if it is ahead of the one with the end message, unless it owes an end message itself.
         """
         carriers = self._list_active_carriers(series)
-        if series.interrupted_connections and series.ended_connections:  # The last images are gaps in any case.
-            return False
+        if series.ended_connections:  # The last images of an interrupted connection are gaps.
+            carriers = [connection for connection in carriers if connection not in series.interrupted_connections]
         if len(series.ended_connections) < max(len(series.started_connections), 1):
             return bool(carriers)
         if not series.may_lack_last_images:
             return False
         end_position = min(map(series.get_position, series.ended_connections))
+        if series.ended_connections <= series.interrupted_connections:  # The image before the end message may be lost.
+            end_position += len(series.connections)
         return any(series.get_position(connection) <= end_position for connection in carriers)
 
     def _find_series_of_start(
         self, connection: int, start: StartMessage, now: float, excluded_series: DetectorSeries | None = None
     ) -> DetectorSeries | None:
         candidates = (series for series in self._open.get(start.series, ()) if series is not excluded_series)
-        return next((series for series in candidates if self._is_start_of_series(series, connection, start, now)), None)
+        matches = (series for series in candidates if self._is_start_of_series(series, connection, start, now))
+        return min(matches, key=lambda series: series.date.precedes(start, MAX_ARM_DELAY), default=None)
 
     def _may_be_reordered_start(self, series: DetectorSeries, connection: int, start: StartMessage) -> bool:
         follows_images = connection in series.connections - series.ended_connections - series.departed_connections

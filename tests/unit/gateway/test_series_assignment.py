@@ -208,6 +208,71 @@ def test_deferred_start_that_does_not_fit_is_reported_and_costs_no_image():
     assert tracker.received_frame_count == 3
 
 
+def run_schedule(schedule, image_count, endpoints="aa", unique_ids="xxx", interval=timedelta(minutes=1)):
+    """Return, for each ready series, its start message and images as text such as "As A0 A1".
+
+    The step `1:B3` delivers image 3 of series B on connection 1. `s` is a start message, `e` an end message and `x` a
+    malformed message. `wait` runs the timers for 3 s.
+    """
+    tracker, ready_series, _ = create_tracker(endpoints=endpoints, silence_timeout=300)
+    starts, now = dict(zip("ABC", create_starts(image_count, unique_ids, interval), strict=True)), 0
+    for step in [*schedule.split(), "wait"]:
+        if step == "wait":
+            run_timers(tracker, now, now := now + 3)
+        elif step[3] == "x":
+            tracker.record_interruption(int(step[0]), now)
+        else:
+            message = {"s": "start", "e": "end"}.get(step[3]) or int(step[3:])
+            deliver_message(tracker, int(step[0]), starts[step[2]], message, now)
+    labels = {start.arm_date.isoformat(): label for label, start in starts.items()}
+    return sorted(
+        " ".join(
+            ([f"{labels[series.start.arm_date.isoformat()]}s"] if series.start else [])
+            + [f"{labels[date]}{image_id}" for image_id, date in sorted(list_images(series))]
+        )
+        for series in ready_series
+    )
+
+
+@pytest.mark.parametrize(
+    ("schedule", "expected_images"),
+    [
+        ("0:A1 0:A3 0:Bs 1:A2 1:Ae", "A1 A2 A3"),
+        ("0:A1 0:A3 0:Bs 1:A0 1:A2 1:Ae", "A0 A1 A2 A3"),
+        ("0:A1 0:A2 0:Bs 1:A3 1:Ae", "A1 A2 A3"),
+    ],
+)
+def test_deferred_start_does_not_join_a_series_that_began_before_the_gateway(schedule, expected_images):
+    contents = run_schedule(f"{schedule} wait 1:B0 0:B1 1:B2 0:B3 1:Be", 4, interval=timedelta(seconds=0.5))
+    assert contents == [expected_images, "Bs B0 B1 B2 B3"]
+    assert run_schedule(schedule + " wait" * 11, 4, interval=timedelta(seconds=0.5)) == [expected_images, "Bs"]
+
+
+def test_deferral_ends_when_the_lagging_connection_has_delivered_the_end_message():
+    """`Bs` is the start message of the images, with an approximate `arm_date`."""
+    assert run_schedule("1:A0 1:A2 1:Bs 0:A1 0:A3 0:Ae", 4, interval=timedelta(seconds=0.2)) == ["Bs A0 A1 A2 A3"]
+
+
+@pytest.mark.parametrize(
+    "schedule",
+    [
+        "0:A2 1:A3 0:Ae 0:Bs 1:Ae",
+        "0:A2 1:A3 0:Ae 0:Bs 1:Ae wait",
+        "0:A2 1:A3 0:Ae 0:Bs wait 1:Ae wait",
+        "0:A2 0:A3 0:Ae 0:Bs 1:Ae",
+    ],
+)
+def test_end_message_of_a_series_without_start_does_not_end_the_next_series(schedule):
+    schedule += " 1:Bs 0:B0 1:B1 0:B2 0:Be 0:Cs 0:C0 0:C2 wait 1:B3 1:Be 1:Cs 1:C1 1:C3 0:Ce 1:Ce"
+    assert run_schedule(schedule, 4, "ab") == ["A2 A3", "Bs B0 B1 B2 B3", "Cs C0 C1 C2 C3"]
+
+
+@pytest.mark.parametrize(("endpoints", "unique_ids"), [("aa", "xxx"), ("ab", "xyz")])
+def test_malformed_image_does_not_close_a_series_before_another_connection_has_delivered(endpoints, unique_ids):
+    schedule = "0:As 1:A0 0:A1 1:A2 0:Ax 0:Ae 0:B0 0:B2 wait 1:A4 wait 1:Bs 1:B1 1:B3 0:B4 1:Be"
+    assert run_schedule(schedule, 5, endpoints, unique_ids) == ["As A0 A1 A2 A4", "Bs B0 B1 B2 B3 B4"]
+
+
 def deliver_aborted_series(tracker, connection, series_id, now):
     start = parse_start(create_series(10, series_id=series_id).encode_start())
     for message in ("start", 0, "end"):

@@ -1,0 +1,14 @@
+# A deferred start message joined the previous series
+
+**Found by** an independent tester (a model). The gateway started during a series. The detector repeated its ids and armed the next series
+within 1 s, and one of two connections lagged. The first series got the next one's start message. No release had this bug.
+
+**Cause.** A [deferred start message](bug-reordered-start-splits-series.md) joined its candidate as soon as no connection could hold another
+one, although the gateway may have missed that one.
+
+**Fix.** Unless an image of the series follows it, it starts the next series in two cases: the positions of the connections show that it was
+dealt after the end message, or the series lacks image 0 and no end message has followed on its connection.
+
+**Cost.** A start message that is really reordered in those states opens a separate run, as in 0.3.1.
+
+**Test.** `test_deferred_start_does_not_join_a_series_that_began_before_the_gateway`.

@@ -1,0 +1,14 @@
+# After a malformed message, a late image was stored in the next series
+
+**Found by** an independent tester (a model). With repeated ids, one malformed image and a lag of 2.5 s on another connection, the last image
+of a series became a frame of the next run, although their dates were a minute apart.
+
+**Cause.** After an interruption of any connection, a series with an end message waited for no connection. An image whose own series had
+closed joined the next one if its id was in order, because `series_date` may vary within a series.
+
+**Fix.** The series still waits for the connections that were not interrupted. If the one with the end message was, its position counts as
+one image later.
+
+**Cost.** If that connection lost no image and the series was aborted, the run stays open until the next series or `--silence-timeout`.
+
+**Test.** `test_malformed_image_does_not_close_a_series_before_another_connection_has_delivered`.

@@ -1,0 +1,11 @@
+# A late image cost the next series its start message
+
+**Found by** an independent tester (a model). With two addresses of one endpoint, one malformed image and a lag of 5 s, the next series became a
+run without geometry and an empty run.
+
+**Cause.** The first series [closed early](bug-late-image-joins-next-series.md). Its late image opened a series with only the lagging connection,
+which then counted as that of another detector, so no start message was awaited from it.
+
+**Fix.** The first series waits for that connection.
+
+**Test.** `test_malformed_image_does_not_close_a_series_before_another_connection_has_delivered`.
