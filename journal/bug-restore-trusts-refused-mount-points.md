@@ -10,7 +10,8 @@ as a witness of all epochs in which it had saved a record.
 `has_only_refused_disks`, and then counts like one with empty directories, until its disks are mounted or accepted.
 A second tester (a model) showed that a refused copy of a disk still counted, because it has a known id. Its mount point is now compared too.
 
-**Cost.** One optional field in `ReceiverReport`.
+**Cost.** One optional field in `ReceiverReport`. After the restore of a dump from before two disk replacements, the next restore needs
+`accept-disks` first, as that tester showed. The error now says so. Counting a refused disk that has segments would also count the outdated files below a mount.
 
 **Open.** A mount point that 0.3.1 or earlier wrote last has no list of known disks, and still counts.
 So does a directory that was a known disk at its last use, before a mount covered it. With the registry's disks lost, such files equal those of a cluster that

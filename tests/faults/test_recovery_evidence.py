@@ -67,6 +67,7 @@ def test_refused_mount_points_are_no_evidence_until_they_are_accepted(create_clu
     for arguments in (["restore", path], ["recover"]):
         result = run_cli("registry", *arguments, cluster=cluster, expected_status=1)
         assert "receiver-0, receiver-1 do not answer or have only empty data directories" in result.stderr
+        assert "refused the disks of receiver-0, receiver-1" in result.stderr and "accept-disks" in result.stderr
     cluster.start_node("coordinator-0")
     wait_until(lambda: count_serving_receivers() == 2)
     run_cli("receiver", "accept-disks", "receiver-0", cluster=cluster)

@@ -104,11 +104,18 @@ def collect_conclusive_evidence(config: ClusterConfig) -> Evidence:
     """
     evidence = collect_seen_epoch(config)
     if not evidence.is_conclusive:
-        raise PreconditionError(
+        message = (
             f"{', '.join(receiver.name for receiver in evidence.silent_receivers)} do not answer or have only empty "
             "data directories, so the ids that were issued last are unknown; start them with their disks mounted, or "
             "pass --cluster with a copy of the cluster file that omits those that are retired, unused or lost for good"
         )
+        if refused_names := [each.name for each in evidence.silent_receivers if each.name in evidence.registry_ids]:
+            message += (
+                f". The registry has refused the disks of {', '.join(refused_names)}, so they count as empty; if they "
+                "are the current disks, run `wedgeline receiver accept-disks NAME` for each, or, if no registry runs, "
+                "omit all but one of these receivers"
+            )
+        raise PreconditionError(message)
     return evidence
 
 
