@@ -134,15 +134,21 @@ def test_restore_keeps_repeats_that_only_an_earlier_archive_holds(forgotten_repe
     assert run.read_frame(WEDGE_SIZE) == payload
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the checksums come from the scanned files")
 @pytest.mark.timeout(400)
 def test_master_file_takes_no_checksum_from_a_foreign_wedge_file_of_0_2(client, archive, start_archiver, tmp_path):
     start_archiver("--release")
     release_run(client, run := create_run(client, "run", WEDGE_SIZE))
     old_lists, numbers = read_frame_lists(master_path := archive / "run/run_master.h5"), range(WEDGE_SIZE)
+    saved_frames = list(iter_intact_frames(archive / "run/run_data_000000.h5"))
     write_wedge_file(tmp_path / "foreign", "run", numbers, [(number, b"foreign") for number in numbers], None)
     (tmp_path / "foreign").rename(archive / "run/run_data_000000.h5")
     assert not verify_run(client, run).is_valid
     wait_until(lambda: (lists := read_frame_lists(master_path)) and lists.generation > old_lists.generation)
     if read_frame_lists(master_path).wedge_checksums != old_lists.wedge_checksums:
         pytest.fail("the master file has lost the checksum that makes `run import` refuse the foreign file")
+    wait_until(lambda: not read_frame_lists(master_path).exported_frames)
+    write_wedge_file(tmp_path / "own", "run", numbers, saved_frames, None)
+    (tmp_path / "own").rename(archive / "run/run_data_000000.h5")
+    wait_until(lambda: verify_run(client, run).is_valid, 180)
+    wait_until(lambda: read_frame_lists(master_path).exported_frames == old_lists.exported_frames, 180)
+    assert read_frame_lists(master_path).wedge_checksums == old_lists.wedge_checksums

@@ -23,10 +23,10 @@ from wedgeline.formats.master_file import NOT_EXPORTED_REASON, OTHER_FORMAT_REAS
 from wedgeline.formats.nxmx import Channel, get_array_types, write_entry, write_times
 from wedgeline.formats.nxmx_warnings import list_warnings
 from wedgeline.formats.stream_v2 import StartMessage
-from wedgeline.formats.wedge_file import FRAMES_PATH, FileOrigin
+from wedgeline.formats.wedge_file import FRAMES_PATH, FileOrigin, WedgeContents, read_contents
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
-from wedgeline.protocol.records import iter_ranges
+from wedgeline.protocol.records import Row, compute_checksum, iter_ranges, pack_rows
 from wedgeline.protocol.status import DISCARDED_REASON, Gap, RunStatus
 from wedgeline.storage.disk_reader import evict_file
 from wedgeline.storage.fenced_file import Staging, update_file
@@ -53,7 +53,15 @@ def get_frame_extent(status: RunStatus) -> int:
 
 
 class MasterWriter:
-    def __init__(self, directory: ExportLayout, start: StartMessage | None, origin: FileOrigin | None = None) -> None:
+    def __init__(
+        self,
+        directory: ExportLayout,
+        start: StartMessage | None,
+        origin: FileOrigin | None = None,
+        fetch_expected_rows: Callable[[WedgeContents], list[Row]] = lambda contents: contents.rows,
+    ) -> None:
+        self._fetch_expected_rows = fetch_expected_rows
+        self._confirmed_checksums: set[int] = set()  # Of files without an origin.
         self._origin = origin
         self._directory = directory
         self._start = start
@@ -91,10 +99,28 @@ class MasterWriter:
         self.scan_wedge_files()
         for wedge_index, summary in self._summaries.items():
             if frames := summary.frames & lost_frames:
-                frames -= BitMap(row[0] for row in read_intact_rows(self._directory.get_wedge_path(wedge_index)))
+                rows = read_intact_rows(self._directory.get_wedge_path(wedge_index))
+                if saved_rows := self._fetch_rows_on_conflict(wedge_index):
+                    rows.intersection_update(saved_rows)
+                frames -= BitMap(row[0] for row in rows)
                 if not frames:
                     return
                 self.corrupt_frames |= frames
+
+    def _fetch_rows_on_conflict(self, wedge_index: int) -> list[Row] | None:
+        """Return the saved rows of a wedge whose file has no origin and contradicts them, and otherwise None."""
+        summary = self._summaries[wedge_index]
+        if summary.origin or summary.rows_checksum in self._confirmed_checksums:
+            return None
+        if contents := read_contents(self._directory.get_wedge_path(wedge_index)):
+            if (rows := self._fetch_expected_rows(contents)) != contents.rows:
+                return rows
+            self._confirmed_checksums.add(contents.compute_rows_checksum())
+        return None
+
+    def _compute_expected_checksum(self, wedge_index: int) -> int:
+        saved_rows = self._fetch_rows_on_conflict(wedge_index)
+        return compute_checksum(pack_rows(saved_rows)) if saved_rows else self._summaries[wedge_index].rows_checksum
 
     def read_generation(self) -> int | None:
         """Return None unless the directory has an intact master file with a generation."""
@@ -230,8 +256,8 @@ class MasterWriter:
         excluded_rows = [(gap.first_frame, gap.last_frame, replace_nul(gap.reason)) for gap in status.excluded_frames]
         group["excluded"] = np.array(excluded_rows, GAP_DTYPE)
         checksums = [
-            (wedge_index, summary.rows_checksum)
-            for wedge_index, summary in self._summaries.items()
+            (wedge_index, self._compute_expected_checksum(wedge_index))
+            for wedge_index in self._summaries
             if wedge_index < MAX_FRAME_COUNT  # A user's copy of a wedge file can have any number in its name.
         ]
         group["wedge_checksums"] = np.array(checksums, WEDGE_CHECKSUM_DTYPE)

@@ -77,7 +77,9 @@ class RunFiles:
         self.exporter = WedgeExporter(
             self._client, self.run.info, self.directory, self._is_archive, self._awaits_receivers
         )
-        self.master_writer = MasterWriter(self.directory, self.exporter.start, self.exporter.origin)
+        self.master_writer = MasterWriter(
+            self.directory, self.exporter.start, self.exporter.origin, self.exporter.fetch_expected_rows
+        )
 
     def update_attachments(self) -> None:
         """Also write the description again if it has changed, because it has the run's metadata."""

@@ -44,6 +44,7 @@ from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import (
     FileOrigin,
     FrameStub,
+    WedgeContents,
     iter_intact_frames,
     read_contents,
     read_stub_rows,
@@ -52,6 +53,7 @@ from wedgeline.formats.wedge_file import (
 )
 from wedgeline.protocol import control
 from wedgeline.protocol.data import ARCHIVE_READ_PRIORITY
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_WEDGE_SIZE
 from wedgeline.protocol.records import (
     Row,
     find_wedges,
@@ -172,6 +174,15 @@ class WedgeExporter:
         # Only a read that follows the fence shows what the rename would replace.
         return update_file(path, lambda staging: self._replace_file(path, frame_numbers, compare_files(), staging))
 
+    def fetch_expected_rows(self, contents: WedgeContents) -> list[Row]:
+        """Return the saved rows of the file's range if one of `contents.rows` differs from them, else `contents.rows`.
+
+        A file from before 0.3.0 has no origin, so only its rows show whether it belongs to this run.
+        """
+        frame_numbers = range(MAX_FRAME_COUNT)[contents.first_frame :][: contents.frame_count][:MAX_WEDGE_SIZE]
+        saved_rows = restore_lost_rows(unpack_rows(self._fetch_table(frame_numbers).table), contents.rows)
+        return saved_rows if _find_conflicting_rows(set(contents.rows), saved_rows) else contents.rows
+
     def _fetch_table(self, frame_numbers: range) -> control.FrameTable:
         request = control.GetFrameTable(
             self._run_info.run_id,
@@ -205,7 +216,7 @@ class WedgeExporter:
         saved_rows = restore_lost_rows(unpack_rows(table.table), rows)
         saved_frames, origin = _get_numbers(saved_rows), summary and summary.origin
         # After a registry restore, a frame that the registry had forgotten can be saved again with other bytes.
-        outdated_rows = {row for row in rows.difference(saved_rows) if row[0] in saved_frames}
+        outdated_rows = _find_conflicting_rows(rows, saved_rows)
         if summary is None:  # The metadata is damaged, and that can include the number of a frame.
             rows, outdated_rows = rows.intersection(saved_rows), set()
             stubs = [stub for stub in stubs if stub.number in frame_numbers]
@@ -398,6 +409,11 @@ def preserve_replaced_file(path: Path, frame_numbers: range, successor_path: Pat
         is_superseded = len(new_rows) == len(frame_numbers) and read_intact_rows(path) <= new_rows
     if not is_superseded:
         os.link(path, path.with_name(f"{path.name}.damaged-{secrets.token_hex(4)}"))
+
+
+def _find_conflicting_rows(rows: set[Row], saved_rows: list[Row]) -> set[Row]:
+    saved_frames = _get_numbers(saved_rows)
+    return {row for row in rows.difference(saved_rows) if row[0] in saved_frames}
 
 
 def _get_numbers(rows: Iterable[Row]) -> BitMap:
