@@ -19,6 +19,9 @@ superseded that of a disk mounted later. The receiver now merges the list of eac
 drive after the dump counted as present in its old place. Of two nested mount points, the deeper one now prevails.
 The tests are `test_late_directory_adds_the_disks_that_a_recovery_has_forgotten` and `test_restore_refuses_the_copy_of_a_disk_that_was_moved_after_the_dump`.
 
+**A replaced disk stayed awaited,** as that tester also showed, because the merge made both it and its replacement known. Of two disks at one mount point,
+only an absent one now stays known: `test_restore_awaits_no_disk_that_was_replaced_after_the_dump`.
+
 **Limit.** A receiver reports no list if each of its directories is an empty mount point. That matters only if the dump lacks the receiver,
 as with `--without-dump`, the replaced registry is lost, and no mount configuration reveals the missing mounts. It then looks like a new receiver, and takes writes.
 A mount point that was refused before has the list. `test_restore_refuses_the_mount_point_of_a_receiver_that_the_dump_lacks` has both cases, and `never used` is expected to fail.

@@ -488,3 +488,17 @@ def test_restore_refuses_the_mount_point_of_a_receiver_that_the_dump_lacks(harne
     receiver.start(is_wiped=not was_refused)
     harness.advance_time(5)
     assert receiver.directive.recovery_epoch and receiver.directive.disk_refusal
+
+
+@pytest.mark.parametrize("mounted_disk_id", ["replacement", "third"])
+def test_restore_awaits_no_disk_that_was_replaced_after_the_dump(harness, admin, run, mounted_disk_id):
+    restart_with_disks(harness, {"second": "/nvme1", "third": "/nvme2"})
+    dump = dict(harness.store.values)
+    restart_with_disks(harness, disks := {"replacement": "/nvme1", "third": "/nvme2"})
+    harness.receivers[0].stop()
+    restore_registry(harness, dump)
+    restart_with_disks(harness, {mounted_disk_id: disks[mounted_disk_id]})
+    assert not is_loss_final(admin, run)
+    restart_with_disks(harness, disks)
+    assert harness.receivers[0].directive.disk_refusal is None
+    assert is_loss_final(admin, run)

@@ -24,6 +24,7 @@ from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCa
 from wedgeline.registry.replicas.identity import (
     accept_refused_disks,
     choose_failure_domain,
+    find_duplicate_disk_ids,
     needs_disk_review,
     review_disks,
 )
@@ -262,7 +263,9 @@ class Receivers:
     def _add_forgotten_disks(self, receiver: Receiver, disks: control.KnownDisks) -> None:
         new_abandoned_ids = set(disks.abandoned_disk_ids) - receiver.known_disks.keys()
         merged = merge_known_disks(self._list_known_disks(receiver), disks)
-        receiver.known_disks, receiver.abandoned_disk_ids = merged.mount_points, set(merged.abandoned_disk_ids)
+        duplicate_ids = find_duplicate_disk_ids(receiver, disks)
+        receiver.known_disks = {key: path for key, path in merged.mount_points.items() if key not in duplicate_ids}
+        receiver.abandoned_disk_ids = set(merged.abandoned_disk_ids) - duplicate_ids
         if new_abandoned_ids:
             self._await_abandoned_disks()
 
