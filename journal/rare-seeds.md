@@ -211,3 +211,9 @@ Two stale copies that are both corrupt, but not yet quarantined, still cancel a 
   frames still come from the worker's submission under the stored lease, and no assertion is changed.
 
 Still open: in that one transaction, the oracle cannot tell an accepted result from a submitted one that the registry passed on without accepting it.
+
+## Pinned seeds with patches
+
+An independent tester (a model) found that seeds 7093923 and 14197917 ran only without announced repeats. They and 2980 now run on the unchanged
+product first. There they pass but miss their events, which reseeded continuations reach. None of 550 unpatched continuations of 7093923 merged
+files, so that event uses seed 1661, and a further test removes the patches from 7093923 after 6 s.

@@ -76,21 +76,28 @@ EXPECTED_STAGE_EVENTS = [
 ]
 
 
-def run_with_original_batches(seed):
-    """Check `seed` on the unchanged product, and return the coverage of a second run that reaches the seed's race.
-
-    A write for `buffered_frame_count` alone moves a batch boundary, so the second run leaves it to the next write.
-    The report that announces a repeat also changes the schedule, so its senders announce none, as in 0.3.1.
-    """
+def restore_original_schedule(monkeypatch):
+    """Disable the write for `buffered_frame_count` alone, and the announcement of repeats. Both change schedules."""
 
     def set_frame_count(_state, record, frame_count):
         record.buffered_frame_count = frame_count
 
+    monkeypatch.setattr(report_barrier, "_store_buffered_frame_count", set_frame_count)
+    monkeypatch.setattr(FrameLedger, "is_saved_in_session", lambda *_: False)
+
+
+def run_with_original_batches(seed):
+    """Check `seed` on the unchanged product, and return the coverage of a second run that reaches the seed's race."""
     World(seed).run()
     with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setattr(report_barrier, "_store_buffered_frame_count", set_frame_count)
-        monkeypatch.setattr(FrameLedger, "is_saved_in_session", lambda *_: False)
+        restore_original_schedule(monkeypatch)
         return World(seed).run()
+
+
+def create_continuation(seed, reseed_time, continuation_seed):
+    world = World(seed)
+    Process(world, "reseeder").call_later(reseed_time, world.scheduler.random.seed, continuation_seed)
+    return world
 
 
 @pytest.mark.parametrize("first_seed", range(0, 300, SEEDS_PER_TEST))
@@ -120,9 +127,7 @@ def test_runs_end_only_on_evidence():
 def test_stage_that_returns_from_the_archive_first_is_blocked_by_a_gap_of_its_parent():
     def run_continuation(seed):
         """A restore has forgotten both runs after 4.86 s. About one continuation in seven then reaches the race."""
-        world = World(1001039653)
-        Process(world, "reseeder").call_later(4.86, world.scheduler.random.seed, seed)
-        return world.run()
+        return create_continuation(1001039653, 4.86, seed).run()
 
     assert any("check: stage blocked by its restored parent" in run_continuation(seed) for seed in range(100))
 
@@ -137,6 +142,29 @@ def test_restore_from_before_the_archive_applies_no_pending_finish():
 
 def test_link_replaces_no_last_copy_of_a_released_frame():
     assert "archiver: files merged" in run_with_original_batches(7093923)
+
+
+def test_link_replaces_no_last_copy_if_the_patches_end_before_the_race(monkeypatch):
+    def run_continuation(continuation_seed):
+        restore_original_schedule(monkeypatch)
+        world = create_continuation(7093923, 6.0, continuation_seed)
+        Process(world, "patch remover").call_later(6.0, monkeypatch.undo)
+        return world.run()
+
+    assert any("archiver: files merged" in run_continuation(seed) for seed in range(100))
+
+
+@pytest.mark.parametrize(
+    ("seed", "reseed_time", "expected_events"),
+    [
+        (1661, 2.0, {"archiver: files merged"}),
+        (14197917, 3.0, {"user: run recovered", "user: run resumed"}),
+        (2980, 2.3, {"sender: released frame repeated"}),
+    ],
+    ids=["files merged", "run recovered", "released frame repeated"],
+)
+def test_continuation_reaches_a_rare_event_on_the_unchanged_product(seed, reseed_time, expected_events):
+    assert any(expected_events <= create_continuation(seed, reseed_time, index).run().keys() for index in range(100))
 
 
 def test_run_is_archived_if_its_wedge_file_has_more_frames_than_that_of_the_oldest_run():
