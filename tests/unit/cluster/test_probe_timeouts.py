@@ -32,6 +32,7 @@ def probe_timeouts(monkeypatch):
 def test_restore_probes_with_the_command_timeout(monkeypatch, config, probe_timeouts):
     monkeypatch.setattr(backup, "decode_dump", Mock())
     monkeypatch.setattr(backup, "count_runs", Mock())
+    monkeypatch.setattr(backup, "list_draining_receivers", Mock(return_value=[]))
     monkeypatch.setattr(backup, "validate_dump", Mock())
     monkeypatch.setattr(backup, "restore_dump", AsyncMock())
     backup.restore_registry(config, Mock(), force=False)
