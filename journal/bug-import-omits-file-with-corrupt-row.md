@@ -8,5 +8,6 @@ One flipped bit in an index cost 100 frames instead of 1.
 **Fix.** The checksum decides only if each row matches its frame.
 
 **Cost.** A file of 0.2.0 that is both foreign and corrupt is not recognized, as in 0.3.1.
+`test_import_omits_a_foreign_wedge_file_of_0_2_with_a_corrupt_row` is expected to fail.
 
 **Test.** `test_corrupt_row_in_a_wedge_file_of_0_2_costs_only_its_frame`.

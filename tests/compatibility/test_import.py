@@ -185,9 +185,10 @@ def test_import_omits_a_foreign_wedge_file_of_0_2_beside_a_master_file_of_0_3(cl
     run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=1)
 
 
-def test_corrupt_row_in_a_wedge_file_of_0_2_costs_only_its_frame(cluster, tmp_path):
+def import_file_with_corrupt_row(cluster, tmp_path, prefix):
+    """Return the number of imported frames."""
     export_run(cluster, "run", directory := tmp_path / "export", frame_count=6)
-    write_file_without_origin(path := directory / "run_data_000001.h5", b"run")
+    write_file_without_origin(path := directory / "run_data_000001.h5", prefix)
     with h5py.File(path, "r+") as file:
         rows = file["/entry/frames/index"][()]
         rows["checksum"][1] ^= np.uint64(1)
@@ -195,4 +196,14 @@ def test_corrupt_row_in_a_wedge_file_of_0_2_costs_only_its_frame(cluster, tmp_pa
     append_checksum(path)  # A file of 0.2.0 has none that could reveal the change.
     run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=1)
     with wedgeline.connect(cluster.config_path) as client:
-        assert client.get_run("copy").get_status().saved_frame_count == 5
+        return client.get_run("copy").get_status().saved_frame_count
+
+
+def test_corrupt_row_in_a_wedge_file_of_0_2_costs_only_its_frame(cluster, tmp_path):
+    assert import_file_with_corrupt_row(cluster, tmp_path, b"run") == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one checksum covers all rows of a wedge file")
+@pytest.mark.timeout(300)
+def test_import_omits_a_foreign_wedge_file_of_0_2_with_a_corrupt_row(cluster, tmp_path):
+    assert import_file_with_corrupt_row(cluster, tmp_path, b"foreign") == 3
