@@ -23,8 +23,8 @@ inotify can tell a truncation from a write after all. With `IN_EXCL_UNLINK`, a w
 standard output is such a name of the result file. Header updates, appends, HDF5 and readers of the growing file are accepted.
 Rejected: tracing system calls slows every program, and a file lease cannot be taken again before the next open.
 
-**Its cost.** A program that rewrites its whole table through `/dev/stdout` now fails and needs `{output}`. So does one that calls
-`ftruncate` right before or after a further open, as `dd seek=N` does. The file needs hard links and one inotify instance.
+**Its cost.** A program that rewrites its whole table through `/dev/stdout` now fails and needs `{output}`.
+It also [refused programs that only resize the file](bug-resized-standard-output-is-refused.md).
 
 **Open.** A write over earlier output, by two descriptors with their own offsets, is the same as a header update. Through the file's real
 path, or on NFS, which renames an open file instead of unlinking it, a write and a truncation still give the same events. A kernel that
@@ -33,4 +33,5 @@ reports the truncation before the open can merge it with a write to descriptor 1
 **Tests.** `tests/unit/test_command_files.py`: `test_seek_error_that_a_file_does_not_cure_keeps_the_pipe`,
 `test_program_reopens_its_standard_output_to_update_it`, `test_transient_seek_error_truncates_nothing`,
 `test_read_error_before_the_second_start_keeps_the_pipe`, `test_result_is_refused_if_reopening_the_standard_output_truncates_it`,
-`test_reopening_the_standard_output_without_data_loss_is_accepted`, and the expected failure `test_overwritten_standard_output_is_not_accepted`.
+`test_reopening_the_standard_output_without_data_loss_is_accepted`, and the expected failures `test_overwritten_standard_output_is_not_accepted`
+and `test_reopening_the_standard_output_truncates_nothing`, which requires the whole result instead of a refusal.

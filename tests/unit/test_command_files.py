@@ -14,7 +14,7 @@ import pytest
 
 from tests.unit.test_program_run import WAIT_FOR_EXIT, create_wedge, run_script
 from wedgeline.errors import UnavailableError
-from wedgeline.worker import slot
+from wedgeline.worker import slot, stdout_file
 from wedgeline.worker.code_files import CodeFiles
 from wedgeline.worker.command import CommandError, create_command_processor
 from wedgeline.worker.scratch import create_scratch_directory
@@ -326,6 +326,13 @@ def test_seek_error_that_a_file_does_not_cure_keeps_the_pipe():
 
 
 @pytest.mark.timeout(30)
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="each open with O_TRUNC empties the file")
+def test_reopening_the_standard_output_truncates_nothing():
+    script = "for line in first last; do echo $line | dd status=none of=/dev/stdout; done"
+    assert run_script(script)[0] == b"first\nlast\n"
+
+
+@pytest.mark.timeout(30)
 @pytest.mark.parametrize("traces_signals", [True, False])
 @pytest.mark.parametrize(
     "script",
@@ -359,6 +366,116 @@ def test_reopening_the_standard_output_without_data_loss_is_accepted(source, exp
     assert run_script(f"{PYTHON} write.py /dev/stdout")[0] == expected
 
 
+@pytest.fixture
+def marker_wait_command(monkeypatch):
+    """A shell command that waits until the worker has seen data in the standard output."""
+    write_value = stdout_file._PageMarker.write_value
+
+    def write_and_notify(marker):
+        if is_written := write_value(marker):
+            Path("marked").touch()
+        return is_written
+
+    monkeypatch.setattr(stdout_file._PageMarker, "write_value", write_and_notify)
+    # The write exceeds the capacity of the pipe, so it ends only after the worker has recorded the marker.
+    return "until test -e marked; do sleep 0.01; done; head -c 2000000 /dev/zero >&2"
+
+
+@pytest.fixture
+def delay_marker(monkeypatch):
+    """The worker sees no data in the standard output until the file `done` exists."""
+    write_value = stdout_file._PageMarker.write_value
+    monkeypatch.setattr(
+        stdout_file._PageMarker, "write_value", lambda marker: Path("done").exists() and write_value(marker)
+    )
+
+
+@pytest.mark.timeout(30)
+@pytest.mark.parametrize(
+    ("script", "expected"),
+    [
+        ("printf c | dd status=none of=$path bs=4 seek=1", b"b\na\nc"),
+        ("truncate -s 5 $path; printf c", b"b\na\n\0c"),
+        ("touch -m $path; printf c", b"b\na\nc"),
+        ("sort -o $path $path", b"a\nb\n"),
+        ("exec 3< $path; text=$(cat <&3); echo $text c > $path", b"b a c\n"),
+    ],
+)
+def test_resized_standard_output_is_accepted(script, expected, marker_wait_command):
+    assert run_script(f"path=/dev/stdout; echo b; echo a; {marker_wait_command}; {script}")[0] == expected
+
+
+@pytest.mark.timeout(30)
+@pytest.mark.usefixtures("delay_marker")
+@pytest.mark.parametrize(
+    ("script", "expected"),
+    [
+        pytest.param("truncate -s %4 /dev/stdout", b"ab\0\0", id="pad"),
+        pytest.param("touch -m /dev/stdout", b"ab", id="touch"),
+        pytest.param(
+            "printf c | dd status=none of=/dev/stdout bs=2 seek=1",
+            b"abc",
+            id="write",
+            marks=pytest.mark.xfail(strict=True, raises=CommandError, reason="the events are those of O_TRUNC"),
+        ),
+    ],
+)
+def test_resize_right_after_the_first_write_is_accepted(script, expected):
+    assert run_script(f"printf ab; {script}; touch done")[0] == expected
+
+
+@pytest.mark.timeout(30)
+@pytest.mark.usefixtures("delay_marker")
+@pytest.mark.parametrize("script", ["echo last > $path", ": > $path", ": > $path; truncate -s 9 $path"])
+def test_truncation_right_after_the_first_write_is_refused(script):
+    with pytest.raises(CommandError, match="reopened its standard output and truncated"):
+        run_script(f"path=/dev/stdout; echo first; {script}; touch done")
+
+
+def run_delayed_truncation(wait_command):
+    Path("write.py").write_text(
+        "import os, sys\n"
+        "for file in [open(sys.argv[1], 'ab', 0) for _ in range(2)]:\n"
+        f"    file.truncate(0); file.write(b'panel'); file.close(); os.system({wait_command!r})\n"
+    )
+    run_script(f"{PYTHON} write.py /dev/stdout; touch done")
+
+
+@pytest.mark.timeout(30)
+def test_truncation_long_after_the_open_is_refused(marker_wait_command):
+    with pytest.raises(CommandError, match="reopened its standard output and truncated"):
+        run_delayed_truncation(marker_wait_command)
+
+
+@pytest.mark.timeout(30)
+@pytest.mark.usefixtures("delay_marker")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the events are those of a file that grows")
+def test_ftruncate_right_after_the_first_write_is_refused():
+    with pytest.raises(CommandError, match="reopened its standard output and truncated"):
+        run_delayed_truncation("true")
+
+
+@pytest.mark.timeout(60)
+def test_event_queue_overflow_fails_no_attempt(monkeypatch):
+    read_events = stdout_file.StdoutFile.read_events
+    monkeypatch.setattr(stdout_file.StdoutFile, "read_events", lambda file: Path("done").exists() and read_events(file))
+    event_count = int(Path("/proc/sys/fs/inotify/max_queued_events").read_text())
+    Path("write.py").write_text(
+        f"import os\nfile = open('/dev/fd/1', 'rb', 0)\nfor _ in range({event_count}): os.write(1, b'a'); file.read(1)"
+    )
+    assert run_script(f"{PYTHON} write.py /dev/stdout; touch done")[0] == b"a" * event_count
+
+
+@pytest.mark.timeout(30)
+@pytest.mark.parametrize("function_name", ["inotify_init1", "inotify_add_watch"])
+def test_standard_output_is_checked_without_inotify(function_name, monkeypatch, marker_wait_command):
+    monkeypatch.setattr(stdout_file._libc, function_name, lambda *_: -1)
+    script = f"path=/dev/stdout; echo first; {marker_wait_command}; rm marked; echo last"
+    assert run_script(f"{script} >> $path")[0] == b"first\nlast\n"
+    with pytest.raises(CommandError, match="reopened its standard output and truncated"):
+        run_script(f"{script} > $path")
+
+
 @pytest.mark.timeout(30)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the events are those of an update in place")
 @pytest.mark.parametrize(
@@ -366,8 +483,10 @@ def test_reopening_the_standard_output_without_data_loss_is_accepted(source, exp
     [
         "test -f /dev/stdout; path=$(realpath /proc/$$/fd/1); echo first > $path; echo last > $path",
         "path=/dev/stdout; exec 3> $path; echo first; echo last >&3",
+        f"{PYTHON} -c \"f = open('/dev/stdout', 'a'); print('first', flush=True); f.truncate(0); print('last')\"",
+        "path=/dev/stdout; echo first; read line < $path; echo last > $path",
     ],
-    ids=["realpath", "two offsets"],
+    ids=["realpath", "two offsets", "one open", "after a read"],
 )
 def test_overwritten_standard_output_is_not_accepted(script):
     with contextlib.suppress(CommandError):

@@ -83,12 +83,12 @@ class ProgramStreams:
         poller = select.poll()
         for descriptor in self._pipes:
             poller.register(descriptor, select.POLLIN)
-        if self._stdout_file:
+        if self._stdout_file and self._stdout_file.event_descriptor is not None:
             poller.register(self._stdout_file.event_descriptor, select.POLLIN)
-        for descriptor, _ in poller.poll(1000 * (timeout if self._pipes else min(timeout, EXIT_POLL_INTERVAL))):
-            if self._stdout_file and descriptor == self._stdout_file.event_descriptor:
-                self._stdout_file.read_events()
-                continue
+        poll_events = dict(poller.poll(1000 * (timeout if self._pipes else min(timeout, EXIT_POLL_INTERVAL))))
+        if self._stdout_file:
+            self._stdout_file.record_changes()
+        for descriptor in poll_events.keys() & self._pipes.keys():
             data, pipe = os.read(descriptor, READ_SIZE), self._pipes[descriptor]
             if pipe is self._stderr:
                 self.has_socket_path_error |= SOCKET_PATH_ERROR in self._stderr_tail + data
@@ -161,11 +161,6 @@ def run_program(
         raise TruncatedOutputError(
             f"{program} reopened its standard output and truncated what it had written, so its result may be partial "
             "and is discarded; append with `>>`, or write the result to {output}"
-        )
-    if stdout_file and stdout_file.has_lost_events:
-        raise CommandError(
-            f"the standard output of {program} caused more events than fs.inotify.max_queued_events, so a truncation "
-            "may have been missed and the result is discarded; write it to {output}"
         )
     return streams
 
