@@ -6,8 +6,9 @@ within 1 s, and one of two connections lagged. The first series got the next one
 **Cause.** A [deferred start message](bug-reordered-start-splits-series.md) joined its candidate as soon as no connection could hold another
 one, although the gateway may have missed that one.
 
-**Fix.** Unless an image of the series follows it, it starts the next series in two cases: the positions of the connections show that it was
-dealt after the end message, or the series lacks image 0 and no end message has followed on its connection.
+**Fix.** Unless an image of the series follows it, it starts the next series if the positions of the connections show that it was
+dealt after the end message. Unless an end message follows it, it also does so if the series lacks image 0, if a connection is interrupted, or
+if the next image of its connection is dated within 1 s after it.
 
 **Cost.** A start message that is really reordered in those states opens a separate run, as in 0.3.1.
 

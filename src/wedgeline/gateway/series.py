@@ -4,7 +4,8 @@ Rules:
 - A message belongs to the series that its own ids name, never to whichever series is current.
 - If several open series have those ids, an image belongs to the oldest that its own connection has not left. A
   connection leaves a series with its next start message, or with an image of the series which that message starts.
-  `series_date` overrules this order, unless it varies within the series.
+  `series_date` overrules this order, unless it varies within the series. An image that continues a closed series with
+  its date joins no series with another date, and gets no later start message.
 - An image is never refused for its order. Without an open series it opens one, which waits for a start message.
   Whether that series continues an earlier run is decided by its writer. A start message on a lagging connection still
   joins a series that has stopped waiting.
@@ -34,6 +35,7 @@ that has ended carries no series.
 
 import contextlib
 import math
+from collections import deque
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -43,7 +45,7 @@ from pyroaring import BitMap
 from wedgeline.errors import ProtocolError
 from wedgeline.formats.stream_v2 import SeriesKey, StartMessage
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImageQueue, create_image_queue
-from wedgeline.gateway.series_date import MAX_ARM_DELAY, SeriesDate
+from wedgeline.gateway.series_date import MAX_ARM_DELAY, SeriesDate, follows_arm_date
 from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_OBJECT_SIZE
 from wedgeline.protocol.records import Payload
@@ -72,12 +74,14 @@ class DetectorSeries:
     start: StartMessage | None = None  # It can be set after `is_ready`, and is set after `start_payload`.
     start_payload: Payload | None = None
     date: SeriesDate = field(default_factory=SeriesDate)
+    has_current_date: bool = False  # `date` agrees with the `arm_date` of the closed series that this one continues.
     received_ids: BitMap = field(default_factory=BitMap)
     received_bytes: int = 0
     connections: set[int] = field(default_factory=set)
     started_connections: set[int] = field(default_factory=set)
     ended_connections: set[int] = field(default_factory=set)
     departed_connections: set[int] = field(default_factory=set)  # They are in a later series with the same key.
+    earlier_connections: set[int] = field(default_factory=set)  # Those of the latest closed series with the same key.
     successor: "DetectorSeries | None" = None  # While this one is open: the next series on one of its connections.
     interrupted_connections: set[int] = field(default_factory=set)  # Since their latest image of this series.
     next_ids: dict[int, int] = field(default_factory=dict)  # By connection: the id after that of its latest image.
@@ -115,6 +119,21 @@ class DetectorSeries:
         return self.next_ids.get(connection, 0 if connection in self.started_connections else -1)
 
 
+@dataclass(frozen=True, slots=True)
+class _ClosedSeries:
+    key: SeriesKey
+    date: SeriesDate
+    has_current_date: bool
+    extent: int
+    connections: set[int]
+
+    def contradicts_date(self, series: DetectorSeries) -> bool:
+        """Tell whether an image with `date` cannot belong to `series`."""
+        if series.received_ids or series.start is None:
+            return series.date.text not in (None, self.date.text)
+        return self.has_current_date and self.date.precedes(series.start, MAX_ARM_DELAY)
+
+
 @dataclass(slots=True)
 class _DeferredStart:
     series: DetectorSeries  # The series that it may start.
@@ -122,15 +141,18 @@ class _DeferredStart:
     payload: Payload
     has_later_image: bool = False  # An image of `series` has followed it on its connection.
     has_end: bool = False  # An end message with its ids has followed it.
+    is_interrupted: bool = False  # The start or end message of `series` may have been lost since.
 
-    def follows_series(self, connection: int) -> bool:
-        """Tell whether the gateway has missed the start message of `series`, and this one is in the detector's order.
+    def follows_series(self, connection: int, next_date: str | None) -> bool:
+        """Tell whether `start` is in the detector's order, so that it starts the series after `series`.
 
         A connection that is ahead of the one with the end message was dealt its next message after that end message.
         """
         series = self.series
         if self.has_later_image or series.started_connections:
             return False
+        if (self.is_interrupted or follows_arm_date(next_date, self.start)) and not self.has_end:
+            return True
         end_position = min(map(series.get_position, series.ended_connections), default=math.inf)
         return end_position < series.get_position(connection) or not (self.has_end or 0 in series.received_ids)
 
@@ -148,6 +170,7 @@ class SeriesTracker:
         self._silent_connections: Collection[int] = ()  # As of the last `expire_timers`.
         self._interruption_times: dict[int, float] = {}  # By connection, until its next image or start message.
         self._open: dict[SeriesKey, list[DetectorSeries]] = {}
+        self._closed_series: deque[_ClosedSeries] = deque(maxlen=MAX_OPEN_SERIES_COUNT)  # The latest comes first.
         self._latest_series: dict[int, DetectorSeries] = {}  # By connection: the series of its latest message.
         self._deferred_starts: dict[int, _DeferredStart] = {}  # By connection.
         self.deferred_errors: list[tuple[int, str]] = []  # Connection and error of lost messages. The caller clears it.
@@ -168,6 +191,8 @@ class SeriesTracker:
 
     def record_interruption(self, connection: int, now: float) -> None:
         """Call when messages that follow the latest one of `connection` may have been lost."""
+        for deferred in self._deferred_starts.values():
+            deferred.is_interrupted = True
         self._apply_deferred_starts(now)
         self._interruption_times[connection] = now
         for series in self.list_open_series():
@@ -230,9 +255,14 @@ class SeriesTracker:
         if (deferred := self._deferred_starts.pop(connection, None)) is None:
             return
         candidate, start = deferred.series, deferred.start
+        deferred.has_later_image |= any(  # Its copy from another endpoint.
+            other.has_later_image and other.series is candidate and other.start.arm_date == start.arm_date
+            for other in self._deferred_starts.values()
+        )
         other_dates = [other.date.text for other in self._open.get(start.series, ()) if other is not candidate]
+        other_dates.append(next_date)
         series: DetectorSeries | None = candidate
-        if not candidate.date.is_nearest(start, [*other_dates, next_date]) or deferred.follows_series(connection):
+        if not candidate.date.is_nearest(start, other_dates) or deferred.follows_series(connection, next_date):
             series = self._find_series_of_start(connection, start, now, excluded_series=candidate)
         elif candidate.is_ready or not deferred.has_later_image:
             series = self._find_series_of_start(connection, start, now)
@@ -363,7 +393,7 @@ class SeriesTracker:
             if (latest := self._latest_series.get(connection)) and latest is not series:
                 has_higher_id = (latest.key.series_id or 0) > (series.key.series_id or 0)
                 is_later_series = has_higher_id and latest.first_message_time >= series.first_message_time
-                is_other_detector = latest.connections.isdisjoint(series.connections)
+                is_other_detector = series.connections.isdisjoint(latest.connections | latest.earlier_connections)
                 is_later_series |= latest is series.successor
                 if is_later_series or (is_other_detector and not self._shares_endpoint(connection, series)):
                     continue
@@ -433,7 +463,7 @@ class SeriesTracker:
         # A start message on a lagging connection is more likely than a reordered one, so the date gets no tolerance.
         max_arm_delay = 0.0 if is_reordered and self._awaits_start(series) else MAX_ARM_DELAY
         if connection in series.ended_connections or (
-            (is_reordered or series.is_ready) and series.date.precedes(start, max_arm_delay)
+            (is_reordered or series.is_ready or series.has_current_date) and series.date.precedes(start, max_arm_delay)
         ):
             return False
         if not series.is_ready:
@@ -487,8 +517,17 @@ class SeriesTracker:
             for series in self._list_candidates(connection, key)
             if image_id not in series.received_ids and not self._is_past_series(connection, series, image_id, date)
         ]
+        has_date_match = any(series.date.matches(date) for series in candidates)
+        if closed := None if has_date_match else self._find_closed_series(key, image_id, date):
+            candidates = [
+                series
+                for series in candidates
+                if connection in series.connections or not closed.contradicts_date(series)
+            ]
         candidates.sort(key=lambda series: (not series.date.matches(date), connection not in series.connections))
         series = candidates[0] if candidates else self._create_series(key, now)
+        if closed and not candidates:
+            series.has_current_date = closed.has_current_date
         is_joining = connection not in series.connections
         for other in open_series:
             if other.successor is series:
@@ -508,6 +547,11 @@ class SeriesTracker:
         is_in_doubt = is_out_of_order and not series.date.matches(date) and connection not in series.started_connections
         return has_successor and (is_past_count or is_in_doubt)
 
+    def _find_closed_series(self, key: SeriesKey, image_id: int, date: str | None) -> _ClosedSeries | None:
+        """Return the closed series that has `key` and `date`, if `image_id` is above its images."""
+        closed = next((other for other in self._closed_series if other.date.matches(date) and other.key == key), None)
+        return closed if closed and image_id >= max(closed.extent, len(self.endpoints)) else None
+
     def _create_series(self, key: SeriesKey, now: float) -> DetectorSeries:
         if self.series_count >= MAX_UNSAVED_SERIES_COUNT:
             raise ProtocolError(f"{MAX_UNSAVED_SERIES_COUNT} series are not saved yet, which is the limit")
@@ -521,6 +565,9 @@ class SeriesTracker:
         series.interrupted_connections = {
             connection for connection, time in self._interruption_times.items() if now - time < LAGGING_START_TIMEOUT
         }
+        series.earlier_connections = next(
+            (other.connections for other in self._closed_series if other.key == key), set()
+        )
         self._open.setdefault(key, []).append(series)
         return series
 
@@ -552,6 +599,13 @@ class SeriesTracker:
             if is_interrupted:
                 reason = f"{reason}; {TRUNCATION_REASON}"
         series.successor = None  # A chain of references would keep every later series in memory.
+        # A `series_date` that precedes its own `arm_date` may be the same in every series.
+        start = series.start
+        has_current_date = not series.date.precedes(start, MAX_ARM_DELAY) if start else series.has_current_date
+        connections = series.connections | series.earlier_connections
+        self._closed_series.appendleft(
+            _ClosedSeries(series.key, series.date, has_current_date, series.extent, connections)
+        )
         self._open[series.key].remove(series)
         if not self._open[series.key]:
             del self._open[series.key]

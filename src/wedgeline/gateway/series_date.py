@@ -47,6 +47,11 @@ class SeriesDate:
         return not any(abs(_compute_arm_delay(date, start)) <= distance for date in other_dates)
 
 
+def follows_arm_date(date: str | None, start: StartMessage) -> bool:
+    """Tell whether `date` is within `MAX_ARM_DELAY` after `start.arm_date`."""
+    return -MAX_ARM_DELAY <= _compute_arm_delay(date, start) <= 0
+
+
 def _compute_arm_delay(date: str | None, start: StartMessage) -> float:
     """Return the seconds from `date` to `start.arm_date`, or NaN if either is unknown."""
     if date is None or start.arm_date is None:

@@ -201,6 +201,14 @@ def test_start_that_overtakes_the_last_image_of_the_previous_series_joins_its_ow
     assert_whole_series(ready_series, [first_start, second_start], 6)
 
 
+def test_deferred_start_joins_the_next_image_of_its_connection_that_is_dated_just_after_it():
+    tracker, ready_series, image_source, start = create_ambiguous_start()
+    deliver_message(tracker, 1, image_source, 1, 0)
+    date = (start.arm_date + timedelta(seconds=0.5)).isoformat()
+    tracker.add_images(0, start.series, ImageBatch([1], [b"image"]), 0, date)
+    assert [(series.start, list(series.received_ids)) for series in ready_series] == [(start, [1])]
+
+
 def test_deferred_start_that_does_not_fit_is_reported_and_costs_no_image():
     tracker, _, _, start = create_ambiguous_start(capacity=1 << 20, payload=bytes(2 << 20))
     deliver_message(tracker, 0, start, 1, 0)
@@ -239,6 +247,7 @@ def run_schedule(schedule, image_count, endpoints="aa", unique_ids="xxx", interv
     [
         ("0:A1 0:A3 0:Bs 1:A2 1:Ae", "A1 A2 A3"),
         ("0:A1 0:A3 0:Bs 1:A0 1:A2 1:Ae", "A0 A1 A2 A3"),
+        ("0:A1 0:A3 0:Bs 1:A0 1:A2 1:Ax", "A0 A1 A2 A3"),
         ("0:A1 0:A2 0:Bs 1:A3 1:Ae", "A1 A2 A3"),
     ],
 )
@@ -246,6 +255,11 @@ def test_deferred_start_does_not_join_a_series_that_began_before_the_gateway(sch
     contents = run_schedule(f"{schedule} wait 1:B0 0:B1 1:B2 0:B3 1:Be", 4, interval=timedelta(seconds=0.5))
     assert contents == [expected_images, "Bs B0 B1 B2 B3"]
     assert run_schedule(schedule + " wait" * 11, 4, interval=timedelta(seconds=0.5)) == [expected_images, "Bs"]
+
+
+def test_deferred_start_joins_the_series_of_its_copy_from_another_endpoint():
+    contents = run_schedule("1:A1 2:A2 2:Bs 2:A5 1:Bs 1:Be 1:C1", 6, "abc", "xxy", interval=timedelta(seconds=0.2))
+    assert contents == ["Bs A1 A2 A5"]
 
 
 def test_deferral_ends_when_the_lagging_connection_has_delivered_the_end_message():
@@ -271,6 +285,33 @@ def test_end_message_of_a_series_without_start_does_not_end_the_next_series(sche
 def test_malformed_image_does_not_close_a_series_before_another_connection_has_delivered(endpoints, unique_ids):
     schedule = "0:As 1:A0 0:A1 1:A2 0:Ax 0:Ae 0:B0 0:B2 wait 1:A4 wait 1:Bs 1:B1 1:B3 0:B4 1:Be"
     assert run_schedule(schedule, 5, endpoints, unique_ids) == ["As A0 A1 A2 A4", "Bs B0 B1 B2 B3 B4"]
+
+
+@pytest.mark.parametrize("early_image_count", [0, 1, 2])
+def test_image_of_a_closed_series_does_not_join_a_series_with_another_date(early_image_count):
+    steps = ["0:B0", "0:B2"]
+    steps.insert(early_image_count, "wait 1:A3")
+    schedule = f"0:As 0:A0 1:A1 0:A2 1:Ax 0:Ae 0:Bs {' '.join(steps)} 1:B1 1:B3 0:Be"
+    assert run_schedule(f"{schedule} 0:Cs" + " wait" * 11, 4) == ["A3", "As A0 A1 A2", "Bs B0 B1 B2 B3", "Cs"]
+
+
+@pytest.mark.parametrize("interval", [timedelta(0), timedelta(minutes=1)])
+@pytest.mark.parametrize("date", [DATE, DATE - timedelta(days=1)])
+def test_series_with_the_same_ids_and_series_date_are_whole(interval, date):
+    tracker, ready_series, _ = create_tracker(endpoints="aa")
+    for index, start in enumerate(starts := create_starts(2, "xxx", interval)):
+        tracker.add_start(0, start, b"start", now := index * 3)
+        tracker.add_images(1, start.series, ImageBatch([0, 1], [b"image"] * 2), now, date.isoformat())
+        tracker.add_end(0, start.series, now)
+        run_timers(tracker, now, now + 3)
+    assert [(series.start, list(series.received_ids)) for series in ready_series] == [
+        (start, [0, 1]) for start in starts
+    ]
+
+
+def test_start_is_awaited_from_a_second_address_that_is_still_in_a_closed_series():
+    schedule = "0:As 0:A0 1:A1 0:A2 1:Ax 0:Ae 0:B0 0:B2 wait 1:A3 wait 1:Bs 1:B1 1:B3 0:Be"
+    assert "Bs B0 B1 B2 B3" in run_schedule(schedule, 4, "ab", "xyz")
 
 
 def deliver_aborted_series(tracker, connection, series_id, now):
