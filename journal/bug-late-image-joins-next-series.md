@@ -10,7 +10,8 @@ closed joined the next one if its id was in order, because `series_date` may var
 one image later. The tracker also keeps the dates of the last 512 closed series. An image above those of such a series, with its date, joins
 no series with another date, and gets no later start message.
 
-**Failed attempt.** Without the condition on the image id, a source that repeats `series_date` with a new `arm_date` lost its start message.
+**Failed attempts.** Waiting also for an endpoint that had never sent a message failed `test_reset_does_not_hide_the_last_images`.
+Without the condition on the image id, a source that repeats `series_date` with a new `arm_date` lost its start message.
 
 **Cost.** If that connection lost no image and the series was aborted, the run stays open until the next series or `--silence-timeout`.
 

@@ -18,6 +18,10 @@ repeated ids, reordered or lost start messages, and series from 0.2 s apart. 764
 assignments became splits. 24 schedules became wrong. All of those have repeated ids in series under 1 s apart, and a lost or reordered start
 message. Such streams were often assigned wrongly before, and [still are](bug-repeated-series-ids.md).
 
+After [its correction](bug-deferred-start-joins-previous-series.md) and the fixes for lagging connections, another generator compared 180,000
+schedules with 0.3.1: 17,734 became right, none became worse, and 8,256 are still assigned wrongly, all with repeated ids and a restart, an
+interruption or a reordered start message. The rules were developed on those seeds.
+
 **Still open.** The start message follows every image of its connection, and another connection lags for 30 s or into the next series. An armed
 next series with the same ids, whose predecessor's start message is on the lagging connection, has delivered the same messages by then. Waiting
 longer leaves the images unsaved. `test_reordered_start_joins_its_series_although_a_connection_lags_past_the_timeout` is expected to fail.

@@ -28,4 +28,6 @@ also with unique ids. One paused reader would then fill the buffer and cost the 
 **Tests.** `tests/unit/gateway/test_series_assignment.py::test_endpoints_with_any_delays_give_whole_series` and
 `test_round_robin_with_repeated_ids_and_any_delays_gives_whole_series`.
 
-**Open case.** `test_round_robin_with_repeated_ids_and_no_dates_gives_whole_series`, expected to fail.
+**Open cases.** `test_round_robin_with_repeated_ids_and_no_dates_gives_whole_series` is expected to fail. So is
+`test_single_image_after_a_restart_stays_out_of_the_next_series`: a restart or a lost message can leave a connection with one image of a long
+series. No fix was tried for that case.

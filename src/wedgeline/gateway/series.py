@@ -118,6 +118,10 @@ class DetectorSeries:
         """Return a number that orders the connections by their latest start message or image of this series."""
         return self.next_ids.get(connection, 0 if connection in self.started_connections else -1)
 
+    def is_past_end(self, connection: int) -> bool:
+        """Tell whether the detector dealt the end message before the next message of `connection`."""
+        return any(self.get_position(other) < self.get_position(connection) for other in self.ended_connections)
+
 
 @dataclass(frozen=True, slots=True)
 class _ClosedSeries:
@@ -144,17 +148,13 @@ class _DeferredStart:
     is_interrupted: bool = False  # The start or end message of `series` may have been lost since.
 
     def follows_series(self, connection: int, next_date: str | None) -> bool:
-        """Tell whether `start` is in the detector's order, so that it starts the series after `series`.
-
-        A connection that is ahead of the one with the end message was dealt its next message after that end message.
-        """
+        """Tell whether `start` is in the detector's order, so that it starts the series after `series`."""
         series = self.series
         if self.has_later_image or series.started_connections:
             return False
         if (self.is_interrupted or follows_arm_date(next_date, self.start)) and not self.has_end:
             return True
-        end_position = min(map(series.get_position, series.ended_connections), default=math.inf)
-        return end_position < series.get_position(connection) or not (self.has_end or 0 in series.received_ids)
+        return series.is_past_end(connection) or not (self.has_end or 0 in series.received_ids)
 
 
 class SeriesTracker:
@@ -430,8 +430,13 @@ class SeriesTracker:
         has delivered its share if it is ahead of the one with the end message, unless it owes an end message itself.
         """
         carriers = self._list_active_carriers(series)
-        if series.ended_connections:  # The last images of an interrupted connection are gaps.
-            carriers = [connection for connection in carriers if connection not in series.interrupted_connections]
+        if series.interrupted_connections and series.ended_connections:
+            # The last images are gaps, unless they are on an intact connection to an endpoint that is in use.
+            carriers = [
+                connection
+                for connection in set(carriers) - series.interrupted_connections
+                if connection in self._latest_series or self._shares_endpoint(connection, series)
+            ]
         if len(series.ended_connections) < max(len(series.started_connections), 1):
             return bool(carriers)
         if not series.may_lack_last_images:
@@ -461,7 +466,10 @@ class SeriesTracker:
             return is_same_detector and series.start.arm_date == start.arm_date
         is_reordered = connection in series.connections
         # A start message on a lagging connection is more likely than a reordered one, so the date gets no tolerance.
-        max_arm_delay = 0.0 if is_reordered and self._awaits_start(series) else MAX_ARM_DELAY
+        # Nor does it after the end message, which the positions show only on one endpoint that has lost no message.
+        has_one_endpoint = len({self.endpoints[other] for other in series.connections}) == 1
+        is_past_end = has_one_endpoint and not series.interrupted_connections and series.is_past_end(connection)
+        max_arm_delay = 0.0 if is_reordered and (self._awaits_start(series) or is_past_end) else MAX_ARM_DELAY
         if connection in series.ended_connections or (
             (is_reordered or series.is_ready or series.has_current_date) and series.date.precedes(start, max_arm_delay)
         ):

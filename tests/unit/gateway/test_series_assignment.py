@@ -248,6 +248,7 @@ def run_schedule(schedule, image_count, endpoints="aa", unique_ids="xxx", interv
         ("0:A1 0:A3 0:Bs 1:A2 1:Ae", "A1 A2 A3"),
         ("0:A1 0:A3 0:Bs 1:A0 1:A2 1:Ae", "A0 A1 A2 A3"),
         ("0:A1 0:A3 0:Bs 1:A0 1:A2 1:Ax", "A0 A1 A2 A3"),
+        ("1:A2 1:Ae 0:A1 0:A3 0:Bs", "A1 A2 A3"),
         ("0:A1 0:A2 0:Bs 1:A3 1:Ae", "A1 A2 A3"),
     ],
 )
@@ -312,6 +313,12 @@ def test_series_with_the_same_ids_and_series_date_are_whole(interval, date):
 def test_start_is_awaited_from_a_second_address_that_is_still_in_a_closed_series():
     schedule = "0:As 0:A0 1:A1 0:A2 1:Ax 0:Ae 0:B0 0:B2 wait 1:A3 wait 1:Bs 1:B1 1:B3 0:Be"
     assert "Bs B0 B1 B2 B3" in run_schedule(schedule, 4, "ab", "xyz")
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one image does not show that `series_date` is constant")
+def test_single_image_after_a_restart_stays_out_of_the_next_series():
+    assert run_schedule("1:A3 1:Ae 1:B0 1:B2 1:Be 0:A2 0:A4 0:Bs 0:B1 0:B3", 5) == ["A2 A3 A4", "Bs B0 B1 B2 B3"]
 
 
 def deliver_aborted_series(tracker, connection, series_id, now):
