@@ -19,7 +19,7 @@ assignments became splits. 24 schedules became wrong. All of those have repeated
 message. Such streams were often assigned wrongly before, and [still are](bug-repeated-series-ids.md).
 
 After [its correction](bug-deferred-start-joins-previous-series.md) and the fixes for lagging connections, another generator compared 180,000
-schedules with 0.3.1: 17,734 became right, none became worse, and 8,256 are still assigned wrongly, all with repeated ids and a restart, an
+schedules with 0.3.1: 17,728 became right, none became worse, and 8,256 are still assigned wrongly, all with repeated ids and a restart, an
 interruption or a reordered start message. The rules were developed on those seeds.
 
 **Still open.** The start message follows every image of its connection, and another connection lags for 30 s or into the next series. An armed
