@@ -186,10 +186,12 @@ class Slot:
                 raise StorageError(f"could not add frames {format_numbers(absent_frames)} of {path} to {other_path}")
         for rewritten_file in rewritten_files:
             rewritten_file.update_copy(frame_numbers, outcome)
+        listed_frames = outcome.summary.frames if outcome.summary else BitMap()
         commit = replace(
             self._create_commit(job.token, run_files),
             frames=outcome.verified_frames.serialize(),
             stub_frames=outcome.stub_frames.serialize(),
+            corrupt_frames=(listed_frames - outcome.verified_frames).serialize(),
             unsaved_table=pack_rows(outcome.unsaved_rows),
             is_complete=not outcome.skipped_frames,
             has_written_wedge=outcome.written_bytes > 0,

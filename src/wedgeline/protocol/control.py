@@ -547,7 +547,7 @@ class CommitArchiveJob(Message, frozen=True):
     is_complete: bool = True  # False if lost records were skipped.
     has_written_wedge: bool = False
     outdated_frames: bytes = EMPTY_BITMAP  # Those of a run job whose files are readable, but need a wedge job.
-    corrupt_frames: bytes = EMPTY_BITMAP  # Those `frames` of a run job that its master file masks.
+    corrupt_frames: bytes = EMPTY_BITMAP  # Listed in a wedge file, but unverified, or masked by the master file.
     undescribed_directories: dict[Text, int] = {}  # Of a scan: the frame set id of each without an intact description.
 
 

@@ -219,9 +219,12 @@ class Jobs:
             if job.is_last_attempt and job.key.wedge_index is not None:
                 bitmaps.add_numbers(self._planner.ended_wedges, job.key.export_id, BitMap([job.key.wedge_index]))
             return True
+        copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
+        if self._state.awaits_adoption(frame_set):  # A forgotten repeat that is corrupt is lost, and not discarded.
+            corrupt_frames = decode_bitmap(request.corrupt_frames) & numbers & copies.released.numbers
+            copies.discarded.update_numbers(self._state.batches, removed=corrupt_frames)
         if job.is_copy:
             return not numbers.intersect(self._planner.find_absent_frames(run, self._archive))
-        copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         copies.uncompared.update_numbers(self._state.batches, removed=numbers - unchecked_frames)
         # A file that lacks released stubs is replaced when the user puts the lost one back. That would erase the new
         # frames, but not those that were sent again and had been archived whole.
