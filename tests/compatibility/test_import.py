@@ -43,7 +43,8 @@ def test_import_ignores_a_copy_of_the_master_file(cluster, archive):
         assert client.get_run("beside-a-copy").get_status().saved_frame_count == FRAME_COUNT
 
 
-def test_import_of_a_run_that_has_only_its_master_file_takes_no_other_run(cluster, tmp_path):
+def import_incomplete_run(cluster, tmp_path, absent_names):
+    """Return the error message of the import of `dark` from a shared export without the files `absent_names`."""
     with wedgeline.connect(cluster.config_path) as client:
         for name in ("light", "dark"):
             run = client.create_run(name, None)
@@ -52,10 +53,18 @@ def test_import_of_a_run_that_has_only_its_master_file_takes_no_other_run(cluste
             run.finish()
             run_cli("export", "frames", name, tmp_path / "export", "--jobs", "1", cluster=cluster)
             run.delete()
-    for file_name in ("dark_data_000000.h5", "dark_run.json"):
+    for file_name in absent_names:
         (tmp_path / "export" / file_name).unlink()
-    process = run_cli("run", "import", tmp_path / "export", "--name", "dark", cluster=cluster, expected_status=2)
-    assert "has no wedge files of run dark" in process.stderr
+    return run_cli("run", "import", tmp_path / "export", "--name", "dark", cluster=cluster, expected_status=2).stderr
+
+
+def test_import_of_a_run_that_has_only_its_master_file_takes_no_other_run(cluster, tmp_path):
+    message = import_incomplete_run(cluster, tmp_path, ["dark_data_000000.h5", "dark_run.json"])
+    assert "has no wedge files of run dark" in message
+
+
+def test_import_of_a_run_that_has_only_its_wedge_files_takes_no_other_run(cluster, tmp_path):
+    assert "no readable dark_run.json" in import_incomplete_run(cluster, tmp_path, ["dark_master.h5", "dark_run.json"])
 
 
 def test_import_refuses_links_and_existing_names_and_reports_a_damaged_file(cluster, archive):
@@ -185,13 +194,13 @@ def test_import_omits_a_foreign_wedge_file_of_0_2_beside_a_master_file_of_0_3(cl
     run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=1)
 
 
-def import_file_with_corrupt_row(cluster, tmp_path, prefix):
+def import_file_with_corrupt_row(cluster, tmp_path, prefix, field="checksum"):
     """Return the number of imported frames."""
     export_run(cluster, "run", directory := tmp_path / "export", frame_count=6)
     write_file_without_origin(path := directory / "run_data_000001.h5", prefix)
     with h5py.File(path, "r+") as file:
         rows = file["/entry/frames/index"][()]
-        rows["checksum"][1] ^= np.uint64(1)
+        rows[field][1] ^= np.uint8(1)
         file["/entry/frames/index"][...] = rows
     append_checksum(path)  # A file of 0.2.0 has none that could reveal the change.
     run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=1)
@@ -199,8 +208,9 @@ def import_file_with_corrupt_row(cluster, tmp_path, prefix):
         return client.get_run("copy").get_status().saved_frame_count
 
 
-def test_corrupt_row_in_a_wedge_file_of_0_2_costs_only_its_frame(cluster, tmp_path):
-    assert import_file_with_corrupt_row(cluster, tmp_path, b"run") == 5
+@pytest.mark.parametrize("field", ["checksum", "number"])
+def test_corrupt_row_in_a_wedge_file_of_0_2_costs_only_its_frame(cluster, tmp_path, field):
+    assert import_file_with_corrupt_row(cluster, tmp_path, b"run", field) == 5
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one checksum covers all rows of a wedge file")

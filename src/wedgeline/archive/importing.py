@@ -21,9 +21,9 @@ from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.master_file import FrameLists, read_frame_lists
-from wedgeline.formats.wedge_file import FileOrigin, WedgeContents, iter_intact_frames, read_contents
+from wedgeline.formats.wedge_file import FileOrigin, WedgeContents, iter_intact_views, read_contents
 from wedgeline.protocol import control
-from wedgeline.protocol.records import format_numbers
+from wedgeline.protocol.records import Row, compute_checksum, format_numbers, pack_rows
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 
@@ -41,6 +41,11 @@ def import_run(client: Client, directory: Path, name: str | None) -> Run:
         data_name = lists.data_name or (info.file_run_name if info else file_name)
         if any(directory.glob(f"{data_name}_data_*.h5")):
             layout = ExportLayout(directory, file_name, data_name)
+        if name and name not in (file_name, data_name) and ExportLayout(directory, name).list_wedge_indexes():
+            raise InvalidRequestError(
+                f"{directory} has wedge files of run {name}, but no readable {name}_run.json or {name}_master.h5; "
+                f"restore one of them, or pass another --name to import run {file_name}"
+            )
         paths = _list_wedge_paths(layout)
         is_intact = read_description(layout.description_path, verifies_checksum=True) is not None
         origin = description.origin if is_intact else read_origin(paths)
@@ -136,17 +141,16 @@ def _send_frames(
             if contents and _is_foreign(contents, lists, origin):
                 omissions.append(f"{path.name}, which has the frames of another run")
                 continue
-            if (
-                contents
-                and not contents.origin
-                and checksums.get(path) not in (None, contents.compute_rows_checksum())
-                and read_intact_rows(path) == set(contents.rows)  # A corrupt row changes the checksum too.
-            ):
-                omissions.append(f"{path.name}, which names no run and has other frames than the master file lists")
-                continue
-            for number, payload in iter_intact_frames(path):
-                sender.send_frame(number, payload)
-                sent_frames.add(number)
+            misnumbered_rows: set[Row] = set()
+            if contents and not contents.origin and checksums.get(path) not in (None, contents.compute_rows_checksum()):
+                misnumbered_rows = _find_misnumbered_rows(contents, lists, checksums[path])
+                if not misnumbered_rows and read_intact_rows(path) == set(contents.rows):  # No row is corrupt.
+                    omissions.append(f"{path.name}, which names no run and has other frames than the master file lists")
+                    continue
+            for row, view in iter_intact_views(path):
+                if row not in misnumbered_rows:
+                    sender.send_frame(row[0], bytes(view))
+                    sent_frames.add(row[0])
             if contents is None or len(sent_frames) - previous_count < len(contents.rows):
                 omissions.append(f"the unreadable frames of {path.name}")
     if absent_frames := lists.exported_frames - sent_frames:
@@ -156,6 +160,13 @@ def _send_frames(
         hint = f" ({earlier_path.name} names an earlier archive)" if os.path.exists(earlier_path) else ""
         omissions.append(f"frames {format_numbers(absent_frames)}, which were saved but not written there{hint}")
     return omissions
+
+
+def _find_misnumbered_rows(contents: WedgeContents, lists: FrameLists, expected_checksum: int) -> set[Row]:
+    """Return the rows with other numbers than in `lists`, if that is their only difference from `expected_checksum`."""
+    numbers = (number for number in lists.exported_frames if number >= contents.first_frame)
+    rows = [(number, row[1], row[2]) for number, row in zip(numbers, contents.rows, strict=False)]
+    return set(contents.rows) - set(rows) if compute_checksum(pack_rows(rows)) == expected_checksum else set()
 
 
 def _is_foreign(contents: WedgeContents, lists: FrameLists, origin: FileOrigin | None) -> bool:
