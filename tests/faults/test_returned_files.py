@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 import pytest
 from pyroaring import BitMap
@@ -18,8 +19,9 @@ from tests.faults.test_archive_files import (
 from tests.faults.test_whole_directories import release_run
 from tests.support import run_cli, wait_until
 from wedgeline.archive import earlier_archives
+from wedgeline.archive.export import export_frames
 from wedgeline.client.verification import verify_run
-from wedgeline.errors import UnavailableError
+from wedgeline.errors import IncompleteRunError, UnavailableError
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.wedge_file import iter_intact_frames, write_wedge_file
 from wedgeline.protocol import control
@@ -120,10 +122,12 @@ def forgotten_repeat(cluster, client, archive, start_archiver, tmp_path):
 
 
 @pytest.mark.timeout(600)
-def test_read_of_a_forgotten_repeat_raises_while_its_archive_is_unmounted(forgotten_repeat):
+def test_read_of_a_forgotten_repeat_raises_while_its_archive_is_unmounted(forgotten_repeat, client, tmp_path):
     with pytest.raises(UnavailableError):
         list(forgotten_repeat[0].iter_frames(range(WEDGE_SIZE, WEDGE_SIZE + 1)))
     assert forgotten_repeat[0].get_status().awaits_adoption
+    with pytest.raises(IncompleteRunError, match="discarded frames were sent again"):
+        export_frames(client, "run", tmp_path / "export", job_count=1)
 
 
 @pytest.mark.timeout(600)
@@ -152,3 +156,95 @@ def test_master_file_takes_no_checksum_from_a_foreign_wedge_file_of_0_2(client, 
     wait_until(lambda: verify_run(client, run).is_valid, 180)
     wait_until(lambda: read_frame_lists(master_path).exported_frames == old_lists.exported_frames, 180)
     assert read_frame_lists(master_path).wedge_checksums == old_lists.wedge_checksums
+
+
+@pytest.fixture
+def released_gap(client, archive, start_archiver):
+    """Return a released run without frames 7-9, its archiver, the path of their wedge's file, and its content."""
+    run = client.create_run("run", "processor", WEDGE_SIZE)
+    send_frames(run, range(7))
+    run.finish(10)
+    run.exclude_gaps("not delivered yet")
+    archiver = start_archiver("--release")
+    release_run(client, commit_wedges(client, run))
+    path = archive / "run/run_data_000001.h5"
+    return run, archiver, path, path.read_bytes()
+
+
+def assert_wedge_is_merged(client, run, path):
+    verify_run(client, run)
+    expected_frames = {number: create_frame(number) for number in range(5, 10)}
+    wait_until(lambda: dict(iter_intact_frames(path)) == expected_frames)
+
+
+@pytest.mark.parametrize("case", ["corrupt", "deleted", "exported"])
+@pytest.mark.timeout(400)
+def test_returned_file_erases_no_frame_after_an_indirect_loss(cluster, client, start_archiver, released_gap, case):
+    run, archiver, path, backup = released_gap
+    stop_archiver(client, archiver)
+    if case == "corrupt":
+        path.write_bytes(backup.replace(create_frame(5)[:32], bytes(32)))
+    else:
+        path.unlink()
+        assert not verify_run(client, run).is_valid
+    if case == "deleted":
+        run_cli("run", "reprocess", "run", "again", cluster=cluster)
+        run.delete(force=True)
+        run, path = client.get_run("again"), path.parent.with_name("again") / path.name
+    send_frames(run, range(5, 10))
+    if case == "exported":
+        run_cli("export", "frames", "run", path.parent, "--jobs", "1", cluster=cluster)
+    start_archiver("--release")
+    release_run(client, commit_wedges(client, run))
+    path.write_bytes(backup)
+    assert_wedge_is_merged(client, run, path)
+
+
+def rewrite_lost_file(client, run, path):
+    path.unlink()
+    assert not verify_run(client, run).is_valid
+    send_frames(run, range(5, 10))
+    release_run(client, run)
+
+
+@pytest.mark.timeout(400)
+def test_adoption_awaits_the_copy_of_a_rewritten_file(cluster, client, start_archiver, released_gap, tmp_path):
+    run, archiver, path, backup = released_gap
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    rewrite_lost_file(client, run, path)
+    stop_archiver(client, archiver)
+    path.write_bytes(backup)
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    start_archiver("--release")
+    wait_until(lambda: not run.get_status().awaits_adoption, 180)
+    assert run.get_status().saved_frame_count == 10
+    assert run.read_frame(7) == create_frame(7)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a file that outgrows the lost one is copied")
+@pytest.mark.timeout(400)
+def test_backup_older_than_the_lost_file_erases_no_frame(client, released_gap):
+    run, _, path, backup = released_gap
+    send_frames(run, range(7, 10))
+    release_run(client, run)
+    rewrite_lost_file(client, run, path)
+    path.write_bytes(backup)
+    if not any(7 in dict(iter_intact_frames(each)) for each in path.parent.glob(f"{path.name}*")):
+        pytest.fail("no file has frame 7")
+    assert_wedge_is_merged(client, run, path)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="nothing reads the copy in an earlier archive")
+@pytest.mark.timeout(400)
+def test_frames_stay_readable_after_a_file_returns_to_an_earlier_archive(
+    client, start_archiver, released_gap, tmp_path
+):
+    run, archiver, path, backup = released_gap
+    rewrite_lost_file(client, run, path)
+    stop_archiver(client, archiver)
+    start_archiver("--release", directory=tmp_path / "second")
+    wait_until((tmp_path / "second/run/run_results.bin").exists)
+    path.write_bytes(backup)
+    deadline = time.monotonic() + 15
+    wait_until(lambda: verify_run(client, run).is_valid or time.monotonic() > deadline)
+    assert run.read_frame(7) == create_frame(7)

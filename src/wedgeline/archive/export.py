@@ -200,6 +200,9 @@ def _require_complete(status: RunStatus, master_gaps: list[Gap]) -> None:
         "" if status.is_finished else "it is not finished (--follow waits for that)",
         f"frames {format_gaps(gaps)} are missing" if gaps else "",
         f"frames {format_gaps(lost_frames)} have no reachable copy" if lost_frames else "",
+        "a registry restore may have forgotten that discarded frames were sent again, until an archiver has adopted it"
+        if status.awaits_adoption and status.discarded_frame_count
+        else "",
     ]
     if missing := "; ".join(filter(None, phrases)):
         raise IncompleteRunError(

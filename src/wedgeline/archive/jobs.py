@@ -18,7 +18,7 @@ from wedgeline.archive.drafts import remove_unneeded_drafts
 from wedgeline.archive.earlier_files import has_probed_since
 from wedgeline.archive.links import replace_with_link
 from wedgeline.archive.master import MasterContents
-from wedgeline.archive.rewritten_files import RewrittenFile
+from wedgeline.archive.rewritten_files import RewrittenFile, find_copied_frames
 from wedgeline.archive.run_files import RunFiles
 from wedgeline.archive.wedges import WedgeOutcome
 from wedgeline.backoff import compute_backoff
@@ -227,6 +227,7 @@ class Slot:
         if isinstance(self._settings, control.ArchiveSettings):
             remove_unneeded_drafts(files.directory)
             frames |= files.earlier_frames.update_list(frames, stub_frames)
+            frames |= find_copied_frames(files.run, files.directory)
             objects, is_complete = files.update_results(job.generation, validate_lease)
         return replace(
             self._create_commit(job.token, [files]),

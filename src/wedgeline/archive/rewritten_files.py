@@ -13,19 +13,33 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
-from wedgeline.archive.directory import write_verified_file
+from wedgeline.archive.directory import ExportDirectory, write_verified_file
 from wedgeline.archive.wedges import WedgeOutcome, preserve_replaced_file
 from wedgeline.client.export_audit import read_intact_rows
+from wedgeline.client.run import Run
 from wedgeline.errors import StorageError
 from wedgeline.formats.wedge_file import read_contents, read_stub_rows
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap, format_numbers
-from wedgeline.storage.fenced_file import Staging, update_file
+from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
+
+COPY_SUFFIX = ".rewritten"
+
+
+def find_copied_frames(run: Run, directory: ExportDirectory) -> BitMap:
+    """Return the intact frames of the copies in `directory` whose release a recovery may have forgotten."""
+    paths = list(directory.path.glob(f"{directory.data_name or directory.run_name}_data_*.h5{COPY_SUFFIX}"))
+    if not paths or not run.get_status(0).awaits_adoption:
+        return BitMap()
+    exports = run.registry.call(control.GetExports(run.info.run_id), control.ExportList)
+    known_frames = decode_bitmap(exports.released_frames) - decode_bitmap(exports.discarded_frames)
+    with name_path_in_errors("read", directory.path):
+        return BitMap(row[0] for path in paths for row in read_intact_rows(path)) - known_frames
 
 
 class RewrittenFile:
     def __init__(self, path: Path, history: control.FileHistory) -> None:
-        self._copy_path = path.with_name(f"{path.name}.rewritten")
+        self._copy_path = path.with_name(f"{path.name}{COPY_SUFFIX}")
         self._path = path
         self._marker_path = path.with_name(f".{path.name}.lost")
         self._has_recorded_loss = history.has_recorded_loss
@@ -51,8 +65,9 @@ class RewrittenFile:
         if self._path.exists():
             if not self._has_new_frames(frames, stub_frames):
                 return
-            contents = read_contents(self._path)
-            if contents and self._described_frames <= BitMap([*contents.stubs, *(row[0] for row in contents.rows)]):
+            with name_path_in_errors("read", self._path):
+                contents, rows = read_contents(self._path), read_intact_rows(self._path)
+            if contents and self._described_frames <= BitMap([*contents.stubs, *(row[0] for row in rows)]):
                 return
         if not self._marker_path.exists():
             update_file(self._marker_path, partial(write_verified_file, self._marker_path, b""))

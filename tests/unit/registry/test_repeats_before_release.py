@@ -8,7 +8,7 @@ from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archiving import commit_hits, get_counts, list_held_frames
 from tests.unit.registry.test_retention import overfill_receivers, release_frames, restore_registry
 from wedgeline.protocol import control
-from wedgeline.protocol.records import Series, decode_bitmap
+from wedgeline.protocol.records import Series, decode_bitmap, unpack_rows
 
 
 def assert_repeat_is_archived(harness, admin, run):
@@ -123,3 +123,20 @@ def test_corrupt_forgotten_repeat_is_lost_and_ends_the_adoption(harness, admin, 
         job = archiver.claim_wedge()
     status = admin.get_status(run)
     assert (status.awaits_adoption, status.lost_frame_count, status.discarded_frame_count) == (False, 1, 8)
+
+
+def test_returned_run_processes_a_forgotten_repeat(harness, admin, run):
+    dump = archive_repeat_after_dump(harness, admin, run)
+    run_id = admin.call(control.ReserveRun("second", 0)).run_id
+    admin.wait_for_reply(control.CreateRun(run_id, "second", "processor", 10, b"{}", {}, None, run.run_id))
+    ModelArchiver(harness, keeps_only_hits=True).complete_jobs()
+    restore_registry(harness, dump)
+    harness.advance_time(10)
+    outcome = (worker := harness.create_client()).send(worker.format_claim(wait_seconds=30))
+    job = (archiver := ModelArchiver(harness, keeps_only_hits=True)).claim_wedge()
+    harness.advance_time(2)
+    assert outcome.reply is None
+    archiver.commit_job(job)
+    harness.advance_time(10)
+    archiver.complete_jobs()
+    assert [row[0] for row in unpack_rows(outcome.get_reply().table)] == [3, 7]

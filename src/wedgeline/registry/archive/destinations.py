@@ -160,7 +160,10 @@ class Destinations:
         for other in copies.list_archive_directories() if directory.export_path and frames else ():
             paths = [location.directory.path for location in copies.locate_directory(other)]
             if directory.export_path and directory.export_path.path in paths and other.data_name == directory.data_name:
-                self.record_frames(other, frames)
+                # A frame that a lost file lacked needs an archiver's job, which alone keeps a copy of the new file.
+                losses = copies.get_losses(other).numbers
+                lost_wedges = bitmaps.find_overlapping_blocks(losses, other.wedge_size)
+                self.record_frames(other, frames - (bitmaps.expand_blocks(lost_wedges, other.wedge_size) - losses))
 
     def record_object_loss(self, directory: schema.DirectoryRecord) -> None:
         """Keep every read that has already begun from clearing `lacks_objects` of the run of `directory`."""

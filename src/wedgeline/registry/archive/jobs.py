@@ -113,9 +113,14 @@ class Jobs:
 
     def _get_file_history(self, run: Run, numbers: BitMap) -> control.FileHistory:
         copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        # The file that another run has lost, even a deleted one, can be put into this run's directory.
+        lost_frames = bitmaps.compute_union(
+            numbers & copies.get_losses(each).numbers
+            for each in copies.list_archive_directories(self._archive.archive_id)
+            if each.has_names_of(run.info)
+        )
         if (directory := copies.find_directory(run.info, self._archive.archive_id)) is None:
-            return control.FileHistory()
-        lost_frames = numbers & copies.get_losses(directory).numbers
+            return control.FileHistory(bitmaps.serialize_bitmap(lost_frames), has_recorded_loss=bool(lost_frames))
         return control.FileHistory(
             bitmaps.serialize_bitmap(lost_frames | (numbers & copies.get_frames(directory))),
             bitmaps.serialize_bitmap(numbers & copies.get_stubs(directory).numbers),
@@ -277,7 +282,12 @@ class Jobs:
         if not has_forgotten_frames and uncompared_frames <= self._adopter.find_lost_frames(frame_set):
             if not job.key.export_id:
                 copies.uncompared.update_numbers(self._state.batches, uncompared_frames)
+            awaited_adoption = self._state.awaits_adoption(frame_set)
             directory.adopted_epoch = self._state.head.recovery_epoch
+            if awaited_adoption and not self._state.awaits_adoption(frame_set):  # Stored before `adopted_epoch`.
+                runs = self._state.list_runs(frame_set)
+                discarded_frames = bitmaps.compute_union(map(copies.find_unexcluded_discards, runs))
+                self._retention.exclude_discarded_frames(frame_set, discarded_frames)
         self._state.batches.put_record(directory)
         if job.key.export_id:
             return True

@@ -16,6 +16,7 @@ from wedgeline.protocol.control import ArchiveRegistration, FrameLocation, HostP
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.batches import BatchQueue
+from wedgeline.registry.model.run import Run
 
 BLOCK_SIZE = 1 << 16  # One roaring container, of at most 8 KiB.
 NO_FRAMES = FrozenBitMap()
@@ -142,6 +143,11 @@ class FrameCopies:
     def lacks_objects(self, run_id: int) -> bool:
         """Whether a released result, attachment or stub was missed, and no run job has found them all since."""
         return any(record.lacks_objects for record in self.list_archive_directories() if record.run_id == run_id)
+
+    def find_unexcluded_discards(self, run: Run) -> BitMap:
+        """Return the discarded and released frames that `run` would process. A stage gets its parent's exclusions."""
+        frames = BitMap() if run.parent else self.discarded.numbers & self.released.numbers
+        return frames - run.excluded - bitmaps.expand_blocks(run.completed, run.info.wedge_size) if frames else frames
 
     def find_released_stubs(self) -> BitMap:
         stubs = bitmaps.compute_union(self.get_stubs(record).numbers for record in self.list_archive_directories())

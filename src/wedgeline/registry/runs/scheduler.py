@@ -127,7 +127,11 @@ class Scheduler:
                 if request.writes_drafts and run.archiving:
                     archiving_wedges = BitMap(index for index, deadline in run.archiving.items() if deadline > now)
                     omitted_wedges = archiving_wedges | (omitted_wedges or BitMap())
-                if withheld_frames := self._state.find_withheld_frames(run.frame_set):
+                withheld_frames = self._state.find_withheld_frames(run.frame_set)
+                if self._state.awaits_adoption(run.frame_set):  # Its end excludes those that are no forgotten repeats.
+                    copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+                    withheld_frames |= copies.find_unexcluded_discards(run)
+                if withheld_frames:
                     withheld_wedges = bitmaps.find_overlapping_blocks(withheld_frames, run.info.wedge_size)
                     omitted_wedges = withheld_wedges | (omitted_wedges or BitMap())
                 if (index := run.find_next_wedge(now, is_suspect, allows_repeated_failure, omitted_wedges)) is not None:
