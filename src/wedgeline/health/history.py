@@ -21,7 +21,6 @@ class Sample(NamedTuple):
     frame_extent: int
     sender_extent: int  # As `frame_extent`, for the frames that open senders have accepted.
     saved_frame_count: int
-    failed_frame_count: int  # Reported by senders.
     ready_wedge_count: int
     failing_wedge_count: int
     completed_wedge_count: int
@@ -49,7 +48,6 @@ class RunHistory:
         baseline = sample._replace(counters={}, completed_frame_count=0) if is_new_run else sample
         self._result_samples = deque([baseline])  # Those that had new results, over the last `RECENT_SECONDS`.
         self.frame_time = sample.sample_time  # Of the last sample with new frames.
-        self.loss_time = -math.inf  # Of the last sample with new failed frames.
         self.trend = Trend.STEADY
         self.insufficient_worker_count = 0  # The busy workers when the queue last reached a peak.
         self.wedge_cost: float | None = None  # Worker-seconds for one wedge.
@@ -71,8 +69,6 @@ class RunHistory:
         self._samples.append(sample)
         if sample.saved_frame_count > previous.saved_frame_count or not sample.saved_frame_count:
             self.frame_time = sample.sample_time
-        if sample.failed_frame_count > previous.failed_frame_count:
-            self.loss_time = sample.sample_time
         if sample.completed_wedge_count > previous.completed_wedge_count:
             self._result_samples.append(sample)
             while self._result_samples[1].sample_time <= sample.sample_time - RECENT_SECONDS:
@@ -156,9 +152,9 @@ class RunHistory:
             sample.sample_time > start_time and sample.ready_wedge_count >= MIN_TREND_MARGIN for sample in self._samples
         )
 
-    def get_overdue_extent(self, now: float) -> int:
+    def get_overdue_extent(self, now: float, delay: float = OVERDUE_SECONDS) -> int:
         """Return the frame number below which every frame should have been saved by now."""
-        extents = (sample.frame_extent for sample in self._samples if sample.sample_time <= now - OVERDUE_SECONDS)
+        extents = (sample.frame_extent for sample in self._samples if sample.sample_time <= now - delay)
         return max(extents, default=0)
 
     def is_sender_blocked(self, latest: Sample) -> bool:

@@ -214,8 +214,10 @@ def describe_space(cluster: ClusterStatus) -> Indicator:
 def describe_replication(cluster: ClusterStatus) -> Indicator:
     if has_unconfirmed_receiver(cluster):
         return Indicator("Copies", NO_VALUE, "waiting for the receivers")
-    if cluster.lost_record_count:
-        detail = f"{format_count(cluster.lost_record_count, 'record')} with no reachable copy"
+    # Only the runs count released records, and several runs can share them.
+    lost_counts = [cluster.lost_record_count, *(run.lost_frame_count + run.lost_result_count for run in cluster.runs)]
+    if lost_count := max(lost_counts):
+        detail = f"{format_count(lost_count, 'record')} with no reachable copy"
         return Indicator("Copies", "unreachable", detail, Level.CRITICAL)
     if not cluster.under_replicated_record_count and cluster.uncounted_record_count:
         detail = f"{format_count(cluster.uncounted_record_count, 'record')} too recent to count"

@@ -220,7 +220,9 @@ def check_integration(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
 
 def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     error_count = run.failing_wedge_count - sum(not wedge.is_processor_error for wedge in run.failing_wedges)
-    if run.is_paused or storage.is_registry_full or run.leased_wedge_count or run.backlog_wedge_count <= error_count:
+    if run.is_paused or storage.is_registry_full or run.leased_wedge_count or not run.backlog_wedge_count:
+        return
+    if run.backlog_wedge_count <= error_count and run.worker_count:
         return
     has_errors = any(wedge.is_processor_error for wedge in run.failing_wedges)
     if has_errors and run.idle_seconds < FAILURE_BACKOFF_SECONDS:
@@ -293,11 +295,17 @@ def check_sender(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         )
         yield _create_blocker(Health.WARNING, "Sender lost", detail, needs_action=True)
         return
+    if run.is_partition_missing:
+        detail = "the sender of a partition has not started or has failed, so wedges lack its frames; start that sender"
+        yield _create_blocker(Health.WARNING, "Partition missing", detail, needs_action=True)
     if run.is_finished:
         return
     remedy = f"start it again, or use `{_format_finish_command(run)}`"
-    is_partial = 0 < run.saved_frame_count + run.missing_frame_count < (run.expected_frame_count or 0)
-    is_silent = is_partial and run.seconds_since_frame >= NO_FRAMES_SECONDS
+    frame_count, expected_count = run.saved_frame_count + run.missing_frame_count, run.expected_frame_count or 0
+    is_partial = 0 < frame_count < expected_count
+    has_short_wedge = 0 < expected_count <= frame_count and frame_count % run.wedge_size > 0
+    awaits_finish = has_short_wedge and run.processor and not run.sender_count
+    is_silent = (is_partial or awaits_finish) and run.seconds_since_frame >= NO_FRAMES_SECONDS
     if run.lost_sender_count:
         detail = f"a sender was killed or cut off with {_format_saved_frames(run)} saved; {remedy}"
         yield _create_blocker(Health.WARNING, "Sender lost", detail, needs_action=True)

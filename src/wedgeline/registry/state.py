@@ -230,6 +230,8 @@ class State:
     def save_frames(self, frame_set: FrameSet, session_id: int, rows: Rows, failures: list[FailedFrames]) -> None:
         """Make sorted, unique rows durable, and release the wedges that they fill."""
         frame_set.add_failures(failures)
+        if failures:
+            frame_set.failure_time = self.clock.service
         repeats = bitmaps.convert_to_bitmap(rows["number"]) & frame_set.saved
         numbers, new_bytes = self._apply_rows(frame_set, session_id, rows)
         frame_set.log.append_report(self.batches, {session_id: rows.tobytes()}, failures, numbers, new_bytes)

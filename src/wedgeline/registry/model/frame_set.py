@@ -7,6 +7,7 @@ of size 0 stands for a saved frame whose bytes and row are both lost.
 import bisect
 import heapq
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
@@ -181,6 +182,7 @@ class FrameSet:
         self.log = FrameLog(self.frame_set_id)
         self.parts = PartIndex()
         self.version = 0  # Rises with each change of the frames, the sessions or the frame count.
+        self.failure_time = -math.inf  # The service time at which a sender last reported failed frames.
         self.frame_rate = RateMeter()
         self.byte_rate = RateMeter()
         self._gap_classes: tuple[int, list[GapClass]] = (-1, [])

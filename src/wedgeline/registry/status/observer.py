@@ -24,7 +24,7 @@ from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.protocol.status import Finding, LeaseStatus, RunStatus
 from wedgeline.registry import bitmaps
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
-from wedgeline.registry.frame_sets.partitions import is_partitioned, list_lost_sessions
+from wedgeline.registry.frame_sets.partitions import is_partitioned, list_latest_sessions, list_lost_sessions
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet, GapClass, list_gaps
@@ -197,7 +197,6 @@ class Observer:
             frame_extent=run.frame_set.extent,
             sender_extent=get_sender_extent(list_open_sessions(run.frame_set)),
             saved_frame_count=len(run.frame_set.saved),
-            failed_frame_count=sum(map(len, run.frame_set.failures.values())),
             ready_wedge_count=len(run.ready),
             failing_wedge_count=len(run.failing),
             completed_wedge_count=len(run.completed),
@@ -326,6 +325,9 @@ class Observer:
         final_classes, overdue_classes = self.classify_missing_frames(run)
         status.blocking_frames = list_gaps(final_classes, 0, LIST_LIMIT)
         self._describe_adoption(run.frame_set, status)
+        has_failed_frames = status.missing_frame_count > status.pending_frame_count
+        is_loss_recent = has_failed_frames and now - run.frame_set.failure_time < RECENT_SECONDS
+        status.is_losing_frames = is_loss_recent and (status.sender_count > 0 or run.info.on_gap == "exclude")
         if run.is_drained:
             return
         history = self._get_history(run)
@@ -334,9 +336,6 @@ class Observer:
         status.overdue_frame_limit = history.get_overdue_extent(now)
         status.overdue_frame_count = sum(len(gap_class.frames) for gap_class in overdue_classes)
         status.overdue_frames = list_gaps(overdue_classes, 0, LIST_LIMIT)
-        has_failed_frames = status.missing_frame_count > status.pending_frame_count
-        is_loss_recent = now - history.loss_time < RECENT_SECONDS
-        status.is_losing_frames = status.sender_count > 0 and has_failed_frames and is_loss_recent
         status.is_sender_blocked = history.is_sender_blocked(self._create_sample(run))
         status.is_sender_cut_off = any(
             self._sessions.is_cut_off(self._sessions.active[session_id]) for session_id in run.frame_set.active_sessions
@@ -354,6 +353,13 @@ class Observer:
             if not run.frame_set.is_closed
         )
         status.has_partitions = is_partitioned(run.frame_set, awaits_retries=True)
+        if status.has_partitions and status.sender_count:
+            frames = bitmaps.create_range(0, history.get_overdue_extent(now, RECENT_SECONDS))
+            frames -= run.frame_set.saved | run.find_optional_frames()
+            partitions = (
+                each.partition for each in list_latest_sessions(run.frame_set) if not each.is_failed_partition
+            )
+            status.is_partition_missing = bitmaps.select_partitions(frames, partitions) != frames
         status.is_recovering = self.is_recovering and run.run_id < self._first_new_run_id
         if status.is_recovering:
             status.eta_seconds = None

@@ -1,0 +1,95 @@
+"""A run that loses frames, or that cannot complete without a person, fails `status --check`."""
+
+import pytest
+from pyroaring import BitMap
+
+from tests.unit.registry.harness import Harness
+from wedgeline.health.indicators import describe_replication
+from wedgeline.protocol import control
+from wedgeline.protocol.placement import Partition
+
+
+@pytest.fixture
+def harness():
+    return Harness()
+
+
+def get_findings(client, run):
+    return {finding.title: finding for finding in client.get_status(run).findings}
+
+
+ONLY_A_WARNING = pytest.mark.xfail(strict=True, reason="the lasting warning for the gaps replaces it at the close")
+
+
+@pytest.mark.parametrize(
+    ("ending", "on_gap"),
+    [
+        ("open", "wait"),
+        ("closed", "exclude"),
+        ("finished", "exclude"),
+        pytest.param("closed", "wait", marks=ONLY_A_WARNING),
+    ],
+)
+@pytest.mark.timeout(60)
+def test_frames_that_were_just_given_up_are_critical_for_ten_seconds(harness, ending, on_gap):
+    client = harness.create_client()
+    run = client.create_run(processor=None, on_gap=on_gap)
+    failure = control.FailedFrames(BitMap(range(10)).serialize(), "the buffer is full")
+    client.report_frames(client.open_session(run), failures=[failure], is_final=ending != "open")
+    if ending == "finished":
+        client.finish_run(run)
+    harness.advance_time(2)
+    assert get_findings(client, run)["Losing frames"].health == "critical"
+    harness.advance_time(9)
+    assert "Losing frames" not in get_findings(client, run)
+
+
+def test_one_failure_does_not_hide_that_no_worker_is_left(harness):
+    client, worker = harness.create_client(), harness.create_client()
+    run = client.create_run()
+    client.save_frames(run, range(run.wedge_size))
+    worker.release_lease(worker.claim_wedge(), "OSError: transient")
+    worker.disconnect()
+    harness.advance_time(45)
+    assert get_findings(client, run)["No workers"].health == "critical"
+
+
+@pytest.mark.parametrize("other_sender", ["not started", "failed", "open"])
+def test_missing_partition_needs_action_while_another_sends(harness, other_sender):
+    client = harness.create_client()
+    run = client.create_run()
+    session_id = client.open_session(run, Partition(0, 2))
+    if other_sender != "not started":
+        other_id = client.open_session(run, Partition(1, 2))
+    if other_sender == "failed":
+        client.report_frames(other_id, is_final=True, has_sent_all=True, has_caller_failed=True)
+    for number in range(0, 40, 2):
+        harness.store_frames(run, session_id, [number])
+        client.report_frames(session_id, [number])
+        if other_sender == "open":
+            client.report_frames(other_id)
+        harness.advance_time(1)
+        assert number > 16 or "Partition missing" not in get_findings(client, run)
+    finding = get_findings(client, run).get("Partition missing")
+    assert bool(finding and finding.needs_action) == (other_sender != "open")
+
+
+def test_short_last_wedge_of_an_unfinished_run_needs_action(harness):
+    client = harness.create_client()
+    run = client.create_run(expected_frame_count=15)
+    client.save_frames(run, range(15))
+    client.complete_wedges()
+    harness.advance_time(15)
+    finding = get_findings(client, run)["No frames"]
+    assert finding.needs_action and "`wedgeline run finish run`" in finding.detail
+
+
+def test_copies_are_not_green_while_a_released_frame_is_lost(harness):
+    client = harness.create_client()
+    client.create_run()
+    harness.advance_time(10)
+    cluster = client.wait_for_reply(control.GetClusterStatus()).status
+    assert describe_replication(cluster).level == "good"
+    cluster.runs[0].lost_frame_count = 100
+    indicator = describe_replication(cluster)
+    assert (indicator.level, indicator.detail) == ("critical", "100 records with no reachable copy")
