@@ -219,6 +219,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [hidden-errors-and-growth](bug-hidden-errors-and-growth.md): Background errors were hidden or fatal, and bookkeeping grew without limit
 - [hit-rate-after-discards](bug-hit-rate-after-discards.md): The hit rate read 100% for wedges that were processed after their non-hits were discarded
 - [host-name-splits-domain](bug-host-name-splits-domain.md): Two names of one host were two failure domains
+- [hung-archive-without-frame-backlog](bug-hung-archive-without-frame-backlog.md): A hung archive stays healthy for minutes if no frame is due (open)
 - [hung-disk-blocks-export](bug-hung-disk-blocks-export.md): Exports omitted readable records of a receiver with a hung read
 - [hung-disk-holds-buffer-pool](bug-hung-disk-holds-buffer-pool.md): A hung disk held the buffers that a receiver's other disks needed
 - [hung-disk-starves-repair](bug-hung-disk-starves-repair.md): Records on a hung disk stalled the repair of the receiver's other disks
@@ -234,6 +235,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [import-accepts-corrupt-description](bug-import-accepts-corrupt-description.md): `run import` accepted a corrupt `RUN_run.json`
 - [import-drops-settings](bug-import-drops-settings.md): `run import` dropped the gap policy and the stages
 - [import-drops-uncertain-count](bug-import-drops-uncertain-count.md): An import was complete although the original may have lost its last frames
+- [import-in-exit-handler](bug-import-in-exit-handler.md): A first import inside an exit handler fails (open)
 - [import-of-renamed-run](bug-import-of-renamed-run.md): The import of a run that a restore had renamed dropped its attachments and exclusions
 - [import-omits-file-with-corrupt-number](bug-import-omits-file-with-corrupt-number.md): A corrupt frame number made `run import` omit a whole file of 0.2.0
 - [import-omits-file-with-corrupt-row](bug-import-omits-file-with-corrupt-row.md): `run import` omitted a whole file of 0.2.0 because of one corrupt row
@@ -244,6 +246,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [inotify-limits-fail-attempts](bug-inotify-limits-fail-attempts.md): The limits of inotify failed correct attempts
 - [intact-earlier-archive-called-unreadable](bug-intact-earlier-archive-called-unreadable.md): Status called an intact earlier archive unreadable
 - [intact-old-files-called-damaged](bug-intact-old-files-called-damaged.md): Intact files of 0.2.0 counted as damaged
+- [integer-options-are-rounded](bug-integer-options-are-rounded.md): An integer option rounds a fraction (open)
 - [interrupt-at-start-of-close](bug-interrupt-at-start-of-close.md): One interrupt at the start of `close` skipped the flush
 - [interrupt-raises-runtime-error](bug-interrupt-raises-runtime-error.md): Ctrl-C during a client call could raise `RuntimeError`
 - [interrupted-close](bug-interrupted-close.md): One Ctrl-C discarded the buffer without naming it, or made `close` hang

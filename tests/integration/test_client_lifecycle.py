@@ -1,6 +1,7 @@
 """Interrupts, callbacks that exit, and closing a client that is in use."""
 
 import itertools
+import subprocess
 import sys
 import threading
 from concurrent.futures import wait
@@ -174,3 +175,10 @@ def test_senders_of_one_client_share_their_threads(client):
     for run, sender in zip(runs, senders, strict=True):
         sender.close()
         assert run.read_frame(0) == run.name.encode()
+
+
+@pytest.mark.xfail(strict=True, reason="a dependency registers a handler in `threading`, which has shut down")
+@pytest.mark.timeout(120)
+def test_first_import_in_an_exit_handler_succeeds():
+    script = "import atexit, threading; atexit.register(lambda: print(__import__('wedgeline').connect.__name__))"
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True, check=True).stdout == b"connect\n"
