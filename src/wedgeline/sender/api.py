@@ -313,11 +313,11 @@ class Sender:
             )
 
     def _open_session(self) -> control.SessionOpened:
-        # An unanswered request may have opened a session. Under another key, a repeat would find the partition held.
+        # An unanswered request may have opened a session. Its cancellation seals that, so a repeat needs a new key.
         keys, target = self._registry.unanswered_request_keys, (self._run.run_id, self._partition)
-        request = control.OpenSession(
-            keys.pop(target, "") or secrets.token_hex(16), *target, frame_set_id=self._run.frame_set_id
-        )
+        if cancelled_key := keys.pop(target, ""):  # The first cancellation may have overtaken its request.
+            self._registry.start_call(control.CancelClaim(cancelled_key))
+        request = control.OpenSession(secrets.token_hex(16), *target, frame_set_id=self._run.frame_set_id)
         try:
             return self._registry.call(request, control.SessionOpened, self._call_timeout)
         except (UnavailableError, KeyboardInterrupt):
