@@ -103,6 +103,7 @@ class Sender:
         self._intake = self._driver.intake
         self._get_image_format = get_image_format
         self._gap_reasons: set[str] = set()
+        self._gap_extent = 0
         self._thread_state = threading.local()
         self._image_lock = threading.RLock()  # An `RLock` records its owner, for `_check_caller`.
         self._image_pipeline: ImagePipeline | None = None
@@ -200,6 +201,9 @@ class Sender:
                 f"this sender has reported {MAX_GAP_REASON_COUNT} distinct reasons, which is the limit; repeat one"
             )
         self._gap_reasons.add(reason)
+        if numbers:
+            with self._driver.core_lock:
+                self._gap_extent = max(self._gap_extent, numbers.max() + 1)
         self._intake.post_event(events.GapsReported(numbers, reason))
 
     def shed_frames(self, byte_count: int) -> bool:
@@ -377,7 +381,7 @@ class Sender:
 
     def _report_extent_after_abort(self) -> None:
         """An aborted sender has no session to report in, but a derived frame count must cover its later frames."""
-        core, frame_extent = self._driver.core, self._intake.frame_extent
+        core, frame_extent = self._driver.core, max(self._intake.frame_extent, self._gap_extent)
         if (request := core.abort_request) and request.frame_extent < frame_extent and not self._registry.is_closed:
             request = msgspec.structs.replace(request, frame_extent=frame_extent)
             self._registry.call(request, control.Done, self._call_timeout)

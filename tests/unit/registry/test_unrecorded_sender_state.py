@@ -1,0 +1,44 @@
+"""Open bugs: the registry misjudges a sender whose state it has not recorded."""
+
+import pytest
+
+from tests.unit.registry.test_finish_evidence import LONG_WAIT, start_sender
+from tests.unit.registry.test_forgotten_frames import recover_from
+from wedgeline.protocol import control
+
+pytestmark = pytest.mark.timeout(60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-cancelled-session-counts-as-lost-sender.md")
+def test_cancelled_session_is_no_lost_sender(harness, admin, run):
+    admin.save_frames(run, range(10))
+    request = admin.format_open(run)
+    admin.wait_for_reply(request)
+    admin.call(control.CancelClaim(request.request_key))
+    harness.advance_time(LONG_WAIT)
+    assert admin.get_status(run).lost_sender_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-count-omits-unreported-extent.md")
+@pytest.mark.parametrize("fault", ["crash during an etcd stall", "crash before a restore", "finish after an abort"])
+def test_count_covers_an_unreported_extent_or_is_uncertain(harness, admin, run, fault):
+    """The sender has accepted 20 frames, and reported 10."""
+    snapshot = dict(harness.store.values)
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    if fault == "crash during an etcd stall":
+        node = harness.active_node
+        node.is_store_reachable = False
+        sender.send(control.ReportFrames(session_id, frame_extent=11))
+        sender.disconnect()
+        node.is_store_reachable = True
+    elif fault == "crash before a restore":
+        sender.disconnect()
+        recover_from(harness, snapshot)
+    else:
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next", 10))
+    harness.advance_time(LONG_WAIT)
+    admin.finish_run(run)
+    if fault == "finish after an abort":
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next", 20))
+    status = admin.get_status(run)
+    assert status.frame_count == 20 or status.is_frame_count_uncertain
