@@ -29,13 +29,25 @@ def _select_latest_sessions(records: Iterable[SessionRecord]) -> list[SessionRec
         layout = partition.count, partition.block_size
         siblings = layouts.pop(layout, {})
         siblings[partition.index] = record
-        layouts = {
-            key: {index: other for index, other in sessions.items() if not other.partition.overlaps(partition)}
-            for key, sessions in layouts.items()
-            if sessions
-        }
+        for key, sessions in list(layouts.items()):
+            for index in _list_overlapping_indexes(partition, *key):
+                sessions.pop(index, None)
+            if not sessions:
+                del layouts[key]
         layouts[layout] = siblings
     return [record for sessions in layouts.values() for record in sessions.values()]
+
+
+def _list_overlapping_indexes(partition: Partition, count: int, block_size: int) -> Iterable[int]:
+    """Return the indexes that `partition` overlaps in the layout with `count` and `block_size`."""
+    modulus = math.gcd(partition.count * partition.block_size, count * block_size)
+    if partition.block_size + block_size > modulus:
+        return range(count)
+    return (
+        index % count
+        for start in range(partition.index * partition.block_size % modulus, count * block_size, modulus)
+        for index in range(start // block_size, (start + partition.block_size - 1) // block_size + 1)
+    )
 
 
 def _list_effective_sessions(frame_set: FrameSet, awaits_retries: bool) -> list[SessionRecord]:

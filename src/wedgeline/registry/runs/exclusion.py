@@ -69,7 +69,8 @@ class Excluder:
                 )
             self.add_exclusion(run, frames, request.reason)
             if not self._sessions.awaits_adoption(frame_set):
-                self._record_gaps(run, frames & frame_set.find_final_gaps())
+                started = (record.partition for record in frame_set.sessions.values())
+                self._record_gaps(run, bitmaps.select_partitions(frames & frame_set.find_final_gaps(), started))
             self._examined_versions[frame_set.frame_set_id] = -1
         if run.run_id == min(frame_set.run_ids):
             for run_id in frame_set.run_ids:

@@ -1,0 +1,9 @@
+# A layout change stalled the coordinator
+
+**Found by** an independent tester (a model). After 4,096 and then 2,048 partitions, status took over 60 s.
+
+**Cause.** Each session was compared with every session of the other layout.
+
+**Fix.** The overlapping indexes are computed. Large layouts whose periods have a small common divisor can still take quadratic time.
+
+**Test.** `test_overlapping_indexes_match_pairwise_comparison`.

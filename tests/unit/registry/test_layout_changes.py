@@ -1,0 +1,47 @@
+"""Finishes and exclusions with unstarted partitions and changed layouts."""
+
+import itertools
+
+import pytest
+
+from tests.unit.registry import test_gap_exclusion
+from tests.unit.registry.test_gap_exclusion import send_partition
+from tests.unit.registry.test_run_control import exclude_frames
+from wedgeline.protocol.placement import Partition
+from wedgeline.registry.frame_sets.partitions import _list_overlapping_indexes
+
+excluding_run = test_gap_exclusion.excluding_run
+pytestmark = pytest.mark.timeout(60)
+
+
+def test_overlapping_indexes_match_pairwise_comparison():
+    for count, size, other_count, other_size in itertools.product(range(1, 7), repeat=4):
+        for partition in (Partition(index, count, size) for index in range(count)):
+            others = (Partition(index, other_count, other_size) for index in range(other_count))
+            expected = {other.index for other in others if other.overlaps(partition)}
+            assert set(_list_overlapping_indexes(partition, other_count, other_size)) == expected
+
+
+def test_excluded_frames_of_an_unstarted_partition_are_not_late(harness, admin, run):
+    send_partition(harness, run, Partition(0, 2), range(20))
+    exclude_frames(admin, run, range(4))
+    send_partition(harness, run, Partition(1, 2), range(20))
+    assert admin.get_status(run).late_frame_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-layout-change-discards-closed-partitions.md")
+def test_finish_excludes_unsent_frames_after_a_repeat_in_another_layout(harness, admin, excluding_run):
+    for partition in (Partition(0, 2), Partition(1, 2), Partition(0, 3)):
+        send_partition(harness, excluding_run, partition, range(4))
+    admin.finish_run(excluding_run, 6)
+    assert admin.get_status(excluding_run).excluded_frame_count == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-finish-omits-partition-of-nested-layout.md")
+def test_finish_awaits_unstarted_partitions_of_a_nested_layout(harness, admin, run):
+    for index in (0, 1):
+        send_partition(harness, run, Partition(index, 2), range(10))
+    for index in (0, 2):
+        send_partition(harness, run, Partition(index, 4), range(10, 20))
+    admin.finish_run(run)
+    assert admin.get_status(run).frame_count is None
