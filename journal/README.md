@@ -108,6 +108,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [adoption-undoes-confirmed-count](bug-adoption-undoes-confirmed-count.md): The adoption of a master file undid the confirmation of a frame count
 - [adoption-undoes-first-finish](bug-adoption-undoes-first-finish.md): The adoption of a master file made the given count of a first finish uncertain
 - [adoption-wait-reported-as-outage](bug-adoption-wait-reported-as-outage.md): A read that awaited adoption said that the registry did not answer
+- [advance-exclusion-of-unstarted-partition](bug-advance-exclusion-of-unstarted-partition.md): Excluded frames of an unstarted partition were reported as late
 - [archive-change-skips-adoption](bug-archive-change-skips-adoption.md): A change of `DIR` after a restore dropped released frames
 - [archive-marker-without-identity](bug-archive-marker-without-identity.md): Frames were released onto the wrong file system
 - [archive-unreadable-to-group](bug-archive-unreadable-to-group.md): The archiver's service file hid the archive from the group
@@ -120,6 +121,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [buffered-frames-called-missing](bug-buffered-frames-called-missing.md): After `finish`, a live sender's buffered frames were missing, and the run was drained
 - [bursts-starve-repair](bug-bursts-starve-repair.md): A sender's bursts starved repair
 - [calls-after-main-thread](bug-calls-after-main-thread.md): Reads and commits failed once the main thread had ended
+- [cancelled-session-counts-as-lost-sender](bug-cancelled-session-counts-as-lost-sender.md): The session of a timed-out `open_sender` counts as a crashed sender (open)
 - [caught-read-error](bug-caught-read-error.md): A caught MemoryError in a frame read committed a partial result
 - [check-passes-for-stuck-run](bug-check-passes-for-stuck-run.md): `status --check` passed for runs that only an operator could end
 - [check-passes-with-missing-partition](bug-check-passes-with-missing-partition.md): `status --check` passed while a partition was missing
@@ -147,6 +149,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [corrupt-repeat-blocks-adoption](bug-corrupt-repeat-blocks-adoption.md): One corrupt forgotten repeat blocked the adoption of its run
 - [corrupt-result-index-is-accepted](bug-corrupt-result-index-is-accepted.md): The scrub and `run delete` accepted a corrupt index of results
 - [corrupt-results-file-stays-lost](bug-corrupt-results-file-stays-lost.md): A result stayed lost after a backup replaced its corrupt file without the index
+- [count-omits-unreported-extent](bug-count-omits-unreported-extent.md): A derived frame count can omit frames that a sender could not report (open)
 - [cursor-after-restore](bug-cursor-after-restore.md): A result iterator silently mixed two histories across a restore
 - [dashboard-redirect](bug-dashboard-redirect.md): The dashboard redirected a request without its secret to the secret URL
 - [dead-sender-blocks-archived-reads](bug-dead-sender-blocks-archived-reads.md): A dead sender made reads of archived hits time out without a reason
@@ -194,6 +197,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [filled-gap-excluded-by-number](bug-filled-gap-excluded-by-number.md): Status did not warn about a filled gap that was excluded by number
 - [finish-never-takes-effect](bug-finish-never-takes-effect.md): `finish` never took effect after a paused partition had closed, or on full disks
 - [finish-omits-frames](bug-finish-omits-frames.md): `finish` omitted frames without listing a gap
+- [finish-omits-partition-of-nested-layout](bug-finish-omits-partition-of-nested-layout.md): A finish does not await a partition of a nested layout
 - [finish-omits-unlisted-gaps](bug-finish-omits-unlisted-gaps.md): `finish` omitted trailing gaps that did not fit in a report
 - [finish-outdates-the-result-index](bug-finish-outdates-the-result-index.md): `run delete` refused an intact export of results
 - [finish-remedy-names-reprocessed-run](bug-finish-remedy-names-reprocessed-run.md): Status advised finishing a reprocessed run
@@ -209,6 +213,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [forked-child-blocks-finish](bug-forked-child-blocks-finish.md): The forked child of a killed sender blocked the finish
 - [frames-after-an-abort-are-no-gaps](bug-frames-after-an-abort-are-no-gaps.md): Frames that failed after a sender's abort were no gaps
 - [gap-reasons-replaced](bug-gap-reasons-replaced.md): Status replaced the reasons of `report_gaps` with a false one
+- [gaps-after-an-abort-are-dropped](bug-gaps-after-an-abort-are-dropped.md): The frame count omitted gaps that were reported after a sender's abort
 - [gateway-drops-too-many](bug-gateway-drops-too-many.md): A full gateway dropped more images than necessary
 - [gateway-silent-connect-and-json-text](bug-gateway-silent-connect-and-json-text.md): The gateway hid failed connections, and did not parse an image's JSON text
 - [given-count-omits-paused-sender](bug-given-count-omits-paused-sender.md): A finish with a frame count stopped waiting for a paused sender
@@ -263,6 +268,8 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [late-start-message](bug-late-start-message.md): A late start message split its series
 - [late-store-only](bug-late-store-only.md): A late start message did not reach continuations, and its `store_only` misses the first run (partly open)
 - [later-finish-ignores-failed-partition](bug-later-finish-ignores-failed-partition.md): A later finish treated a failed partition as complete
+- [layout-change-discards-closed-partitions](bug-layout-change-discards-closed-partitions.md): A sender of a new layout cancels the close of earlier ones
+- [layout-change-stalls-coordinator](bug-layout-change-stalls-coordinator.md): A layout change stalled the coordinator
 - [lease-names-another-run](bug-lease-names-another-run.md): A lease had the name of another run after a restore
 - [lost-data-called-complete](bug-lost-data-called-complete.md): A run with lost frames was complete, as was one without any copy just after a takeover
 - [lost-description](bug-lost-description.md): The loss of a run's description made its released frames unreadable
@@ -333,6 +340,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [repeated-deletion-removes-shared-frames](bug-repeated-deletion-removes-shared-frames.md): Repeating a deletion after a restore removed the frames of a forgotten run
 - [repeated-deletion-trusts-the-dump](bug-repeated-deletion-trusts-the-dump.md): A repeated deletion trusted the dump's record of a removed archive directory
 - [repeated-finish-excludes-idle-sender](bug-repeated-finish-excludes-idle-sender.md): A repeated finish excluded the later frames of an idle sender
+- [repeated-open-gets-sealed-session](bug-repeated-open-gets-sealed-session.md): A repeated `open_sender` returned a sender with a sealed session
 - [repeated-series-ids](bug-repeated-series-ids.md): Images were stored in the next series' run
 - [repeats-of-released-frames-dropped](bug-repeats-of-released-frames-dropped.md): Acknowledged repeats of released or discarded frames were dropped
 - [replaced-host-and-concurrent-recovery](bug-replaced-host-and-concurrent-recovery.md): Registry hosts evicted each other, and two recoveries deadlocked
