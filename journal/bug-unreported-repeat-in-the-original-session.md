@@ -18,7 +18,8 @@ that is reported twice, and now also does if one report has both rows. No messag
 | Receivers list their repeats | A retry after a timeout looks the same, and a receiver's restart forgets the list |
 | The sender opens a new session for a repeat | It interrupts the sender's other frames |
 
-**Cost.** Such a repeat takes one more registry call, and waits during a registry outage. New frames do not wait. The sender must be upgraded.
+**Cost.** Such a repeat takes one more registry call, and waits during a registry outage. Repeats [can fill the buffer](bug-repeats-fill-the-sender-buffer.md) meanwhile.
+The sender must be upgraded.
 
 **The first fix was incomplete.** An independent tester (a model) lost 20 of 20 duplicates that were submitted before their originals were
 acknowledged: only repeats of saved frames were announced. The sender now checks again when two receivers have confirmed a frame. It then announces

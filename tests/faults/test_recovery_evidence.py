@@ -346,3 +346,30 @@ def test_outdated_files_below_mount_points_are_no_evidence(create_cluster, tmp_p
     wait_until(lambda: len(collect_seen_epoch(cluster.config).registry_ids) == 2)
     with pytest.raises(wedgeline.PreconditionError, match="ids that were issued last are unknown"):
         backup.restore_registry(cluster.config, path, force=False)
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.xfail(
+    strict=True, raises=wedgeline.PreconditionError, reason="journal/bug-second-restore-lacks-evidence.md"
+)
+def test_restore_of_a_dump_from_before_two_replacements_permits_another_restore(create_cluster, tmp_path):
+    cluster = create_cluster(receiver_count=2, registry_node_count=1)
+    dump_registry(cluster.config, tmp_path / "older.dump", force=False)
+
+    def wait_for_refusals(expected_count):
+        def has_expected_refusals():
+            evidence = collect_seen_epoch(cluster.config)
+            return (len(evidence.registry_ids), len(evidence.silent_receivers)) == (2, expected_count)
+
+        wait_until(has_expected_refusals)
+
+    for receiver in cluster.config.receivers:
+        cluster.signal_node(receiver.name, signal.SIGKILL)
+        shutil.rmtree(receiver.data_directories[0])
+        receiver.data_directories[0].mkdir(mode=0o700)
+        cluster.start_node(receiver.name)
+        wait_for_refusals(0)
+    dump_registry(cluster.config, tmp_path / "newer.dump", force=False)
+    run_cli("registry", "restore", tmp_path / "older.dump", "--force", cluster=cluster)
+    wait_for_refusals(2)
+    backup.restore_registry(cluster.config, tmp_path / "newer.dump", force=True)

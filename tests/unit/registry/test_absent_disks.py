@@ -502,3 +502,31 @@ def test_restore_awaits_no_disk_that_was_replaced_after_the_dump(harness, admin,
     restart_with_disks(harness, disks)
     assert harness.receivers[0].directive.disk_refusal is None
     assert is_loss_final(admin, run)
+
+
+def test_second_restore_refuses_no_disk_that_its_dump_lists(harness):
+    dumps = []
+    for disk_name in ("second", "replacement"):
+        for index in range(2):
+            restart_with_disks(harness, {f"{disk_name}-{index}": "/nvme1"}, index)
+        dumps.append(dict(harness.store.values))
+    for epoch, dump in zip((1000, 2000), dumps, strict=True):
+        restore_registry(harness, dump, epoch)
+        harness.advance_time(10)
+    directives = [receiver.directive for receiver in harness.receivers]
+    assert all(directive.recovery_epoch >= 2000 for directive in directives)
+    assert [directive.disk_refusal for directive in directives] == [None] * 3
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-awaits-moved-disks.md")
+def test_restore_awaits_no_disk_whose_replacement_was_accepted_before_the_dump(harness, admin, run):
+    for index, receiver in enumerate(harness.receivers[:2]):
+        receiver.mount_point = "/nvme1"
+        receiver.start(is_wiped=True)
+        harness.advance_time(2)
+        admin.call(control.AcceptDisks(f"receiver-{index}"))
+    harness.advance_time(2)
+    restore_registry(harness, dict(harness.store.values))
+    harness.advance_time(30)
+    assert is_loss_final(admin, run)

@@ -106,3 +106,24 @@ def test_accepting_one_disk_lifts_no_later_refusal(harness, admin, accepted_moun
         receiver.other_disks = {"empty": "/"}
     receiver.start()
     assert list_refusals(harness)[0]
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_disk_that_is_mounted_over_its_accepted_copy_is_refused(harness, admin, is_accepted):
+    def restart_on_mount_point(mount_point):
+        harness.receivers[0].mount_point = mount_point
+        harness.receivers[0].start()
+
+    restart_on_mount_point("/")
+    assert list_refusals(harness)[0]
+    admin.call(control.AcceptDisks("receiver-0"))
+    assert list_refusals(harness) == [None] * 3
+    restart_on_mount_point("/nvme0")
+    assert "may hide the old files on /" in str(list_refusals(harness)[0])
+    harness.restart_coordinator()
+    assert list_refusals(harness)[0]
+    if is_accepted:
+        admin.call(control.AcceptDisks("receiver-0"))
+    else:
+        restart_on_mount_point("/")
+    assert list_refusals(harness) == [None] * 3

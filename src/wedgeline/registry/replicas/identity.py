@@ -8,7 +8,7 @@ Rules:
 - The second condition covers mounts that the receiver cannot see, such as a container's volume. A failure of the
   mounts of several hosts then never passes for several replacements.
 - A known disk id on a file system above its known mount point counts as a new disk: the files may have been copied to
-  a drive that is not mounted yet.
+  a drive that is not mounted yet. Once that copy is accepted, the id counts as a new disk at the old mount point.
 """
 
 import itertools
@@ -18,6 +18,8 @@ from wedgeline.protocol import control
 from wedgeline.protocol.known_disks import find_copied_disk_ids, is_below
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.registry.model.inventory import Receiver
+
+PLACEHOLDER_ID_PREFIX = "replaced:"
 
 
 def choose_failure_domain(request: control.SyncReceiver, receivers: Collection[Receiver]) -> str:
@@ -37,7 +39,12 @@ def needs_disk_review(receiver: Receiver, disks: dict[str, str]) -> bool:
 
 def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collection[Receiver]) -> None:
     """Add `disks`, the mount points by disk id, to the known disks of `receiver`, or set its `disk_refusal`."""
-    receiver.copied_disk_ids = find_copied_disk_ids(receiver.known_disks, disks)
+    receiver.copied_disk_ids = find_copied_disk_ids(receiver.known_disks, disks) | {
+        disk_id
+        for disk_id, path in disks.items()
+        if PLACEHOLDER_ID_PREFIX + path in receiver.known_disks
+        and is_below(path, receiver.known_disks.get(disk_id, ""))
+    }
     unchanged_ids = receiver.known_disks.keys() & receiver.present_disk_ids
     new_disks = {disk_id: path for disk_id, path in disks.items() if disk_id not in unchanged_ids}
     new_mount_points = set(new_disks.values())
@@ -61,12 +68,12 @@ def find_duplicate_disk_ids(receiver: Receiver, stored: control.KnownDisks) -> s
     """Return one id for each mount point at which `receiver` and `stored` differ, because a disk was replaced there.
 
     Either list may be the older. An absent disk stays known, so the mount point is awaited, and `review_disks` judges
-    the other disk as its replacement.
+    the other disk as its replacement, unless `receiver` knows that disk already: then both stay known.
     """
     duplicate_ids, known_disks = set(), receiver.known_disks
     known_ids, stored_ids = known_disks.keys() - stored.mount_points, stored.mount_points.keys() - known_disks
     for known_id, stored_id in itertools.product(known_ids, stored_ids.difference(stored.abandoned_disk_ids)):
-        if known_disks[known_id] == stored.mount_points[stored_id]:
+        if known_disks[known_id] == stored.mount_points[stored_id] and known_id not in (receiver.disk_ids or ()):
             duplicate_ids.add(stored_id if stored_id in (receiver.disk_ids or ()) else known_id)
     return duplicate_ids
 
@@ -83,7 +90,7 @@ def accept_refused_disks(receiver: Receiver) -> None:
             known_disks[disk_id] = path
         elif path and not any(new_path == path or is_below(new_path, path) for new_path in new_paths):
             may_hide_new_disk = any(is_below(path, new_path) for new_path in new_paths)
-            known_disks[f"replaced:{path}" if may_hide_new_disk else disk_id] = path
+            known_disks[PLACEHOLDER_ID_PREFIX + path if may_hide_new_disk else disk_id] = path
     receiver.known_disks, receiver.copied_disk_ids = known_disks | receiver.refused_disks, set()
 
 
