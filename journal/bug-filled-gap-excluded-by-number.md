@@ -10,3 +10,4 @@ was green.
 **Limit.** A frame that is pending at its exclusion, and that the same sender then saves, is not late: it may have been in flight.
 
 **Test.** `test_gap_that_was_excluded_by_number_is_late_when_it_is_filled`.
+The limit: `test_skipped_frame_that_its_sender_saves_after_its_exclusion_is_late` (xfail).

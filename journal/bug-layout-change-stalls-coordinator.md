@@ -7,3 +7,4 @@
 **Fix.** The overlapping indexes are computed. Large layouts whose periods have a small common divisor can still take quadratic time.
 
 **Test.** `test_overlapping_indexes_match_pairwise_comparison`.
+The quadratic case: `test_layouts_with_a_small_common_divisor_need_a_linear_lookup_count` (xfail).

@@ -16,3 +16,4 @@ such an exclusion only from the original, because its direct source is not store
 
 **Tests.** `test_exclusion_of_a_pending_frame_is_inherited_once_it_is_missing`,
 `test_frames_that_are_excluded_in_advance_are_neither_late_nor_inherited`.
+The second limit: `test_exclusion_of_a_pending_frame_is_inherited_from_a_reprocessed_run` (xfail).

@@ -280,9 +280,9 @@ def test_frame_count_of_a_sender_gives_up_no_partition_after_a_stored_finish(har
     assert exclude_frames(admin, run, None) == [1, 4, 7]
 
 
-def reprocess_open_run(client, run, session_id):
-    run_id = client.call(control.ReserveRun("second", 0)).run_id
-    outcome = client.send(control.CreateRun(run_id, "second", "processor", 10, b"{}", {}, None, run.run_id))
+def reprocess_open_run(client, run, session_id, name="second"):
+    run_id = client.call(control.ReserveRun(name, 0)).run_id
+    outcome = client.send(control.CreateRun(run_id, name, "processor", 10, b"{}", {}, None, run.run_id))
     client.confirm_reports(session_id)
     return outcome.get_reply()
 

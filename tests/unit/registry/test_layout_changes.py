@@ -8,7 +8,9 @@ from tests.unit.registry import test_gap_exclusion
 from tests.unit.registry.test_gap_exclusion import send_partition
 from tests.unit.registry.test_run_control import exclude_frames
 from wedgeline.protocol.placement import Partition
+from wedgeline.registry.frame_sets import partitions
 from wedgeline.registry.frame_sets.partitions import _list_overlapping_indexes
+from wedgeline.registry.schema import SessionRecord
 
 excluding_run = test_gap_exclusion.excluding_run
 pytestmark = pytest.mark.timeout(60)
@@ -38,10 +40,38 @@ def test_finish_excludes_unsent_frames_after_a_repeat_in_another_layout(harness,
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-finish-omits-partition-of-nested-layout.md")
-def test_finish_awaits_unstarted_partitions_of_a_nested_layout(harness, admin, run):
-    for index in (0, 1):
-        send_partition(harness, run, Partition(index, 2), range(10))
-    for index in (0, 2):
-        send_partition(harness, run, Partition(index, 4), range(10, 20))
+@pytest.mark.parametrize(("old_count", "new_count"), [(2, 4), (4, 2)])
+def test_finish_awaits_unstarted_partitions_of_a_nested_layout(harness, admin, run, old_count, new_count):
+    for index in range(old_count):
+        send_partition(harness, run, Partition(index, old_count), range(10))
+    for index in range(0, new_count, 2):
+        send_partition(harness, run, Partition(index, new_count), range(10, 20))
     admin.finish_run(run)
     assert admin.get_status(run).frame_count is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-layout-change-discards-closed-partitions.md")
+def test_finish_takes_effect_after_another_layout_fills_the_last_gap(harness, admin):
+    run = admin.create_run(expected_frame_count=10)
+    for index in (0, 1):
+        send_partition(harness, run, Partition(index, 2), set(range(10)) - {4})
+    send_partition(harness, run, Partition(0, 4), [4])
+    admin.finish_run(run)
+    assert admin.get_status(run).frame_count == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-layout-change-stalls-coordinator.md")
+def test_layouts_with_a_small_common_divisor_need_a_linear_lookup_count(monkeypatch):
+    lookup_counts = []
+
+    def count_lookups(*arguments):
+        indexes = list(_list_overlapping_indexes(*arguments))
+        lookup_counts.append(len(indexes))
+        return indexes
+
+    monkeypatch.setattr(partitions, "_list_overlapping_indexes", count_lookups)
+    history = [Partition(index, 512) for index in range(512)] + [Partition(index, 510) for index in range(0, 510, 2)]
+    partitions._select_latest_sessions(
+        SessionRecord(1, index, "client", "", each) for index, each in enumerate(history)
+    )
+    assert sum(lookup_counts) <= 10 * len(history)

@@ -119,6 +119,12 @@ def select_closed_partitions(
     return bitmaps.select_partitions(numbers, (record.partition for record in records if is_sender_closed(record)))
 
 
+def select_idle_partitions(frame_set: FrameSet, numbers: BitMap) -> BitMap:
+    """Return the `numbers` whose latest sender is idle but has not closed, so that it may open another session."""
+    records = (record for record in list_latest_sessions(frame_set) if record.sender_state == SenderState.IDLE)
+    return bitmaps.select_partitions(numbers, (record.partition for record in records if not is_sender_closed(record)))
+
+
 def has_unclosed_partition(frame_set: FrameSet, awaits_retries: bool = False) -> bool:
     """Whether the latest senders were partitioned, and some frame number has no sender among them that closed.
 

@@ -130,6 +130,7 @@ class Excluder:
         if gaps := frames & frame_set.find_final_gaps():
             started_partitions = (record.partition for record in partitions.list_latest_sessions(frame_set))
             gaps &= bitmaps.select_partitions(gaps, started_partitions) | self._find_excludable_gaps(frame_set)
+            gaps -= partitions.select_idle_partitions(frame_set, gaps - frame_set.find_failed_frames())
             for run in runs:
                 self._record_gaps(run, gaps)
         self._examined_versions[frame_set.frame_set_id] = frame_set.version

@@ -1,0 +1,69 @@
+"""Exclusions of frames that an open sender may still save."""
+
+import pytest
+
+from tests.unit.registry.test_finish_evidence import format_reopen, start_sender
+from tests.unit.registry.test_gap_exclusion import list_excluded_frames, report_gaps, reprocess_open_run, send_frames
+from tests.unit.registry.test_run_control import exclude_frames
+from wedgeline.protocol import control
+
+pytestmark = pytest.mark.timeout(60)
+
+
+def finish_with_idle_sender(admin, run, sender, session_id, has_reopened):
+    """Finish `run` with 30 frames, and return the id of the last session of `sender`, which stays open."""
+    finish = admin.send(control.FinishRun(run.run_id, 30))
+    sender.confirm_reports(session_id)
+    admin.harness.wait_until(lambda: finish.reply)
+    reply = sender.call(format_reopen(sender, run, session_id, is_idle=not has_reopened))
+    if has_reopened:
+        session_id = reply.session_id
+        sender.report_frames(session_id, is_final=True)
+    admin.harness.advance_time(5)
+    return session_id
+
+
+@pytest.mark.parametrize("has_reopened", [False, True])
+@pytest.mark.parametrize("ending", ["close", "report", "repeated_exclusion"])
+def test_exclusion_is_not_inherited_while_the_sender_is_idle(harness, admin, run, has_reopened, ending):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    exclude_frames(admin, run, [20, 21])
+    second_run = reprocess_open_run(sender, run, session_id)
+    session_id = finish_with_idle_sender(admin, run, sender, session_id, has_reopened)
+    harness.restart_coordinator()
+    assert list_excluded_frames(admin, second_run) == []
+    if ending == "close":
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
+    elif ending == "report":
+        report_gaps(sender, sender.call(format_reopen(sender, run, session_id)).session_id, [20, 21])
+    else:
+        sender.disconnect()
+        exclude_frames(admin, run, [20, 21])
+    assert list_excluded_frames(admin, second_run) == [20, 21]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-sender-exclusion-is-inherited.md")
+def test_run_that_is_reprocessed_while_the_sender_is_idle_inherits_no_exclusion(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    exclude_frames(admin, run, [20, 21])
+    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
+    assert list_excluded_frames(admin, admin.create_run("second", source=run)) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-reprocess-misses-pending-exclusion.md")
+def test_exclusion_of_a_pending_frame_is_inherited_from_a_reprocessed_run(admin, run):
+    session_id = send_frames(admin, run, set(range(10)) - {5}, is_final=False)
+    second_run = reprocess_open_run(admin, run, session_id)
+    exclude_frames(admin, second_run, [5])
+    third_run = reprocess_open_run(admin, second_run, session_id, "third")
+    admin.report_frames(session_id, is_final=True)
+    assert list_excluded_frames(admin, third_run) == [5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-filled-gap-excluded-by-number.md")
+def test_skipped_frame_that_its_sender_saves_after_its_exclusion_is_late(harness, admin, run):
+    session_id = send_frames(admin, run, set(range(10)) - {5}, is_final=False)
+    exclude_frames(admin, run, [5])
+    harness.store_frames(run, session_id, [5])
+    admin.report_frames(session_id, [5], is_final=True)
+    assert admin.get_status(run).late_frame_count == 1
