@@ -421,8 +421,10 @@ def test_repetition_of_a_refused_report_covers_later_buffered_and_failed_frames(
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-repeats-fill-the-sender-buffer.md")
 def test_unannounced_repeats_leave_buffer_space_for_new_frames():
     harness = Harness(5 * len(LARGE_FRAME))
-    for number in range(30):
-        original = harness.send_frame(number)
+    for number in range(4):
+        harness.send_frame(number)
         harness.send_frame(number)
         harness.confirm_batches()
-        assert original.exception(0) is None
+    futures = [harness.send_frame(number) for number in range(4, 8)]
+    harness.confirm_batches()
+    assert [future.exception(0) for future in futures] == [None] * 4
