@@ -236,6 +236,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [idle-claims-starve-other-fingerprint](bug-idle-claims-starve-other-fingerprint.md): Expiring claims of one fingerprint starved the claims of another
 - [idle-claims-starve-other-processor](bug-idle-claims-starve-other-processor.md): Expiring claims of one processor starved the claims of another
 - [idle-endpoint-drops-series](bug-idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
+- [idle-sender-exclusion-is-inherited](bug-idle-sender-exclusion-is-inherited.md): A reprocessed run inherited the exclusion of frames that an idle sender then saved
 - [ignored-sigchld](bug-ignored-sigchld.md): With an inherited ignored SIGCHLD, a crashed program's output was accepted
 - [import-accepts-corrupt-description](bug-import-accepts-corrupt-description.md): `run import` accepted a corrupt `RUN_run.json`
 - [import-drops-settings](bug-import-drops-settings.md): `run import` dropped the gap policy and the stages
@@ -294,6 +295,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [nothing-integrated](bug-nothing-integrated.md): A run in which every crystal failed was "ok"
 - [old-absent-disk-blocks](bug-old-absent-disk-blocks.md): A disk that had left long before blocked seals, deletions and adoption
 - [old-disk-keeps-deleted-frames](bug-old-disk-keeps-deleted-frames.md): An old disk kept the frames of a deleted run
+- [old-drive-hides-accepted-copy](bug-old-drive-hides-accepted-copy.md): An old drive hid its accepted copy
 - [old-export-blocks-deletion](bug-old-export-blocks-deletion.md): `run delete` refused every run that 0.2.0 had exported
 - [old-master-link-names](bug-old-master-link-names.md): A master file of 0.2.0 with a damaged link name passed verification
 - [old-master-with-optional-fields](bug-old-master-with-optional-fields.md): An intact master file of 0.1.0 counted as damaged
@@ -342,6 +344,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [repeated-finish-excludes-idle-sender](bug-repeated-finish-excludes-idle-sender.md): A repeated finish excluded the later frames of an idle sender
 - [repeated-open-gets-sealed-session](bug-repeated-open-gets-sealed-session.md): A repeated `open_sender` returned a sender with a sealed session
 - [repeated-series-ids](bug-repeated-series-ids.md): Images were stored in the next series' run
+- [repeats-fill-the-sender-buffer](bug-repeats-fill-the-sender-buffer.md): Duplicates fill a sender's buffer during a registry outage
 - [repeats-of-released-frames-dropped](bug-repeats-of-released-frames-dropped.md): Acknowledged repeats of released or discarded frames were dropped
 - [replaced-host-and-concurrent-recovery](bug-replaced-host-and-concurrent-recovery.md): Registry hosts evicted each other, and two recoveries deadlocked
 - [replaced-moved-archive-lists-no-loss](bug-replaced-moved-archive-lists-no-loss.md): Replacing an archive that had once been moved listed no frame as lost
@@ -360,6 +363,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [restart-with-a-host-down](bug-restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bug-restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
 - [restarted-program-counts-twice](bug-restarted-program-counts-twice.md): A program that was started again multiplied the counts of its wedge
+- [restore-awaits-moved-disks](bug-restore-awaits-moved-disks.md): A restore awaits disks whose replacements were accepted before the dump
 - [restore-denied-released-frames](bug-restore-denied-released-frames.md): After a restore, acknowledged frames read as not saved
 - [restore-discards-repeats-in-earlier-archive](bug-restore-discards-repeats-in-earlier-archive.md): A restore discarded repeats that only an earlier archive held
 - [restore-fails-open-sender](bug-restore-fails-open-sender.md): A restore that forgot a run failed its open sender
@@ -396,6 +400,8 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [sealed-repeat-counts-as-discarded](bug-sealed-repeat-counts-as-discarded.md): A repeat counted as discarded after its session had ended
 - [sealed-repeat-omitted-during-restart](bug-sealed-repeat-omitted-during-restart.md): The repeat of a sealed session was omitted while no holder had an inventory
 - [second-address-loses-start](bug-second-address-loses-start.md): A late image cost the next series its start message
+- [second-restore-lacks-evidence](bug-second-restore-lacks-evidence.md): The restore of a dump from before two disk replacements prevents the next restore
+- [second-restore-refuses-known-disk](bug-second-restore-refuses-known-disk.md): A second restore refused a disk that its dump lists
 - [sender-frame-count-abandons-partition](bug-sender-frame-count-abandons-partition.md): A sender's frame count gave up an unstarted partition
 - [sender-misses-interrupt](bug-sender-misses-interrupt.md): A waiting sender could miss Ctrl-C
 - [sender-queue-starves-repair](bug-sender-queue-starves-repair.md): A queue on a sender's own link starved repair on idle receivers

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import secrets
 import signal
 import subprocess
 
@@ -86,7 +87,7 @@ def wait_for_release(client, run):
         if status.released_frame_count == status.saved_frame_count:
             return True
         if not client.get_status().archive.is_release_due:
-            create_run(client, f"filler-{len(client.list_runs())}", WEDGE_SIZE)
+            create_run(client, f"filler-{secrets.token_hex(4)}", WEDGE_SIZE)
         return False
 
     wait_until(is_released, interval=0.5, description=f"the release of {run.name}")

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import secrets
 import shutil
 import subprocess
 
@@ -66,7 +67,7 @@ def wait_until_archived(run):
 
 def release_run(client, run):
     """Fill the receivers with later frames until `run` has left them. Each released run is older than the filler."""
-    filler = client.create_run(f"filler-{len(client.list_runs())}", None, WEDGE_SIZE)
+    filler = client.create_run(f"filler-{secrets.token_hex(4)}", None, WEDGE_SIZE)
     send_frames(filler, range(60))
     wait_until(lambda: (status := run.get_status()).released_frame_count == status.saved_frame_count)
     filler.delete(force=True)

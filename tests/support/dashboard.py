@@ -45,7 +45,8 @@ def open_page():
         browser.close()
     assert script_errors == []
     # Chromium logs each failed API request, which is expected for a deleted run or during an outage.
-    assert [message.text for message in messages if "/api/" not in message.location["url"]] == []
+    console_errors = [message.text for message in messages if "/api/" not in message.location["url"]]
+    assert console_errors == [], console_errors
 
 
 def send_request(url, path, method="GET"):

@@ -9,6 +9,7 @@ import socket
 import struct
 import subprocess
 from pathlib import Path
+from typing import ClassVar
 
 import pytest
 import zmq
@@ -40,12 +41,19 @@ def read_sample(message_type):
 
 
 class Detector:
+    used_endpoints: ClassVar[set[str]] = (
+        set()
+    )  # A gateway would finish the open runs of an earlier test with its endpoint.
+
     def __init__(self, endpoint="tcp://127.0.0.1:*"):
         self.context = zmq.Context()
         self.socket = self.context.socket(zmq.PUSH)
         self.socket.sndtimeo = 60_000
         self.socket.bind(endpoint)
+        while endpoint.endswith(":*") and self.socket.last_endpoint.decode() in self.used_endpoints:
+            self.socket.bind(endpoint)
         self.endpoint = self.socket.last_endpoint.decode()
+        self.used_endpoints.add(self.endpoint)
 
     def __enter__(self):
         return self
