@@ -9,6 +9,7 @@ from typing import NoReturn
 from cyclopts import App, CycloptsError, Parameter
 
 from wedgeline.cli.common import EXIT_FAILURE, EXIT_USAGE
+from wedgeline.cli.integers import validate_integer_tokens
 from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.errors import InvalidRequestError, PreconditionError, WedgelineError
 
@@ -42,6 +43,7 @@ def create_app() -> App:
         name="wedgeline",
         help="A replicated frame pipeline for serial crystallography.",
         default_parameter=Parameter(negative=()),
+        config=validate_integer_tokens,
         result_action="return_value",
         suppress_keyboard_interrupt=False,
     )
