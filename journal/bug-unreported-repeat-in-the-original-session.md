@@ -18,7 +18,7 @@ that is reported twice, and now also does if one report has both rows. No messag
 | Receivers list their repeats | A retry after a timeout looks the same, and a receiver's restart forgets the list |
 | The sender opens a new session for a repeat | It interrupts the sender's other frames |
 
-**Cost.** Such a repeat takes one more registry call, and waits during a registry outage. Repeats [can fill the buffer](bug-repeats-fill-the-sender-buffer.md) meanwhile.
+**Cost.** Such a repeat takes one more registry call, and waits during a registry outage. It waits in the [buffer of repeats](bug-repeats-fill-the-sender-buffer.md).
 The sender must be upgraded.
 
 **The first fix was incomplete.** An independent tester (a model) lost 20 of 20 duplicates that were submitted before their originals were

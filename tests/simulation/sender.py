@@ -141,6 +141,8 @@ class Sender(Process):
                 batch.outcome.resolve_frames(batch.outcome_indexes, error)
                 for row in unpack_rows(batch.get_table()):
                     self._record_outcome(row, error)
+            case events.DeferRepeat(batch):
+                self._intake.move_to_repeat_buffer(batch)
             case events.SendHeartbeats(session_id):
                 for stream in self._streams.values():
                     stream.send_message(data.Heartbeat(session_id, data.SenderLoad()))

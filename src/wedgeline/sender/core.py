@@ -178,6 +178,10 @@ class SenderCore:
                 error = errors.FrameRefusedError(f"{OVERFLOW_MESSAGE}: {self.describe_delay()}")
                 for batch in self.queue.shed_batches(event.byte_count, event.frame_count):
                     self._resolve_batch(batch, error)
+            case events.RepeatRefused(batch) if batch in self._unannounced:
+                error = errors.FrameRefusedError(f"{OVERFLOW_MESSAGE}: {self.describe_delay()}")
+                del self._unannounced[batch]
+                self._resolve_batch(batch, error)
             case events.FlushRequested():
                 self._is_closing |= event.is_final
                 self._frame_waiters.append((self._sequence, event))
@@ -299,6 +303,7 @@ class SenderCore:
                     else:
                         ledger.add_unreported_rows(unique_part.get_table())
                         self._unannounced[unique_part], self._is_report_urgent = ledger.change_count, True
+                        self._actions.append(events.DeferRepeat(unique_part))
             elif key is _Verdict.CONFLICT:
                 for number, frame in self._split_batch(part, part.numbers).items():
                     message = f"frame {number} of run {self._run.name} was already sent with different bytes"

@@ -180,6 +180,8 @@ class SenderDriver:
                 if self.on_outcome:
                     payloads = [batch.remote_payload] if batch.remote_payload else batch.payloads
                     self.on_outcome(batch.numbers, payloads, error)
+            case events.DeferRepeat(batch):
+                self.intake.move_to_repeat_buffer(batch)
             case events.CallRegistry(request):
                 if isinstance(request, control.OpenSession):
                     logger.info("opening a new sender session", extra={"run": self._run_name})

@@ -35,6 +35,12 @@ class SpaceRequested(NamedTuple):
     frame_count: int
 
 
+class RepeatRefused(NamedTuple):
+    """Give up the batch of a `DeferRepeat` if it still waits for the registry, because the repeat buffer is full."""
+
+    batch: FrameBatch
+
+
 class FlushRequested(NamedTuple):
     """Gets two `NotifyFlush`: when each earlier frame has its outcome, and when the registry knows that.
 
@@ -83,6 +89,7 @@ Event = (
     | FramesFailed
     | GapsReported
     | SpaceRequested
+    | RepeatRefused
     | FlushRequested
     | ReportRequested
     | RepliesReceived
@@ -107,6 +114,12 @@ class ResolveBatch(NamedTuple):
     error: WedgelineError | None  # None is the acknowledgment.
 
 
+class DeferRepeat(NamedTuple):
+    """`batch` repeats saved frames and waits for the registry, so it must not occupy the buffer of new frames."""
+
+    batch: FrameBatch
+
+
 class CallRegistry(NamedTuple):
     """Repeat `request` until it is answered. At most one call is in flight."""
 
@@ -125,4 +138,4 @@ class WarnOfDelay(NamedTuple):
     problem: str
 
 
-Action = SendBatch | ResolveBatch | CallRegistry | SendHeartbeats | NotifyFlush | WarnOfDelay
+Action = SendBatch | ResolveBatch | DeferRepeat | CallRegistry | SendHeartbeats | NotifyFlush | WarnOfDelay

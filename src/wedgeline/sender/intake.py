@@ -278,6 +278,20 @@ class Intake:
             batch.usage.frame_count -= len(batch.numbers)
             self.notify_space_waiters()
 
+    def move_to_repeat_buffer(self, batch: FrameBatch) -> None:
+        """A duplicate of a frame that was not saved at its submission is charged to `usage` until this call."""
+        with self._lock:
+            if batch.usage is self.repeat_usage:
+                return
+            if self.repeat_usage.has_space(batch.size, len(batch.numbers)):
+                self.release_batch(batch, is_saved=False)
+                batch.usage = self.repeat_usage
+                batch.usage.byte_count += batch.size
+                batch.usage.frame_count += len(batch.numbers)
+                return
+        if not self.is_blocking:
+            self.post_event(events.RepeatRefused(batch))
+
     def notify_space_waiters(self) -> None:
         with self._lock:
             for waiter in self._space_waiters:

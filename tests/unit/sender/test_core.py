@@ -40,6 +40,8 @@ class Harness:
                     self.requests.append(request)
                 case events.SendHeartbeats(session_id):
                     self.heartbeats.append(session_id)
+                case events.DeferRepeat(batch):
+                    self.intake.move_to_repeat_buffer(batch)
                 case events.ResolveBatch(batch, error):
                     self.intake.release_batch(batch, is_saved=error is None)
                     batch.outcome.resolve_frames(batch.outcome_indexes, error)
@@ -417,8 +419,6 @@ def test_repetition_of_a_refused_report_covers_later_buffered_and_failed_frames(
     assert (repetition.frame_extent, repetition.table) == (3, report.table)
 
 
-@pytest.mark.timeout(60)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-repeats-fill-the-sender-buffer.md")
 def test_unannounced_repeats_leave_buffer_space_for_new_frames():
     harness = Harness(5 * len(LARGE_FRAME))
     for number in range(4):
@@ -428,3 +428,35 @@ def test_unannounced_repeats_leave_buffer_space_for_new_frames():
     futures = [harness.send_frame(number) for number in range(4, 8)]
     harness.confirm_batches()
     assert [future.exception(0) for future in futures] == [None] * 4
+
+
+@pytest.mark.parametrize("is_blocking", [False, True])
+def test_duplicate_that_exceeds_the_repeat_buffer_is_refused_unless_the_sender_blocks(is_blocking):
+    harness = Harness(5 * len(LARGE_FRAME))
+    intake = harness.intake
+    intake.is_blocking, intake.repeat_usage.byte_limit = is_blocking, 2 * len(LARGE_FRAME)
+    duplicates = []
+    for number in range(4):
+        harness.send_frame(number)
+        duplicates.append(harness.send_frame(number))
+        harness.confirm_batches()
+        harness.drain_intake()
+    assert (intake.usage.frame_count, intake.repeat_usage.frame_count) == (2 if is_blocking else 0, 2)
+    while harness.requests:
+        harness.answer_call(RECEIPT)
+    harness.confirm_batches()
+    overflow_type = type(None) if is_blocking else errors.FrameRefusedError
+    assert [type(future.exception(0)) for future in duplicates] == [type(None)] * 2 + [overflow_type] * 2
+    assert (intake.usage.byte_count, intake.repeat_usage.byte_count) == (0, 0)
+
+
+def test_refusal_of_a_repeat_is_ignored_after_its_announcement():
+    harness = Harness()
+    harness.intake.repeat_usage.byte_limit = 0
+    futures = [harness.send_frame(0) for _ in range(3)]
+    harness.confirm_batches()
+    while harness.requests:
+        harness.answer_call(RECEIPT)
+    harness.drain_intake()
+    harness.confirm_batches()
+    assert [future.exception(0) for future in futures] == [None] * 3
