@@ -1,9 +1,18 @@
-# A finish does not await a partition of a nested layout
+# A finish did not await a partition of a nested layout
 
 **Found by** an independent tester (a model). With 4 partitions after 2, a finish took effect before 1/4 and 3/4 started.
 
-**Cause.** The closed 1/2 overlaps neither 0/4 nor 2/4, so it still covers their frames.
+**Cause.** The closed 1/2 overlaps neither 0/4 nor 2/4, so it still covered their frames.
 
-**Fix.** Open, not attempted.
+**Fix.** A layout that overlaps a sender which succeeded, and accepts a higher frame than any before it (or none), continues the run.
+It replaces all senders of other layouts that succeeded. The rule only adds waits.
 
-**Test.** `test_finish_awaits_unstarted_partitions_of_a_nested_layout` (xfail).
+**Rejected on paper.** Replacing the other layout in every case: 1/4 and 3/4 could not retry a crashed 1/2 beside a closed 0/2.
+
+**Cost.** If 0/4 and 2/4 continue after 0/2 closed, and an earlier 1/2 sends the rest, a plain finish can wait and need `frame_count`.
+
+**Limit.** A second sender of the same partition counts as a retry, so a finish does not await a second pass of its own layout.
+
+**Tests.** `test_finish_awaits_unstarted_partitions_of_a_nested_layout`,
+`test_finish_of_a_continued_run_takes_effect_when_the_nested_layout_is_complete`,
+`test_refill_in_a_nested_layout_keeps_the_other_closed_partitions`.

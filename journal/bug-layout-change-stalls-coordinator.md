@@ -4,7 +4,8 @@
 
 **Cause.** Each session was compared with every session of the other layout.
 
-**Fix.** The overlapping indexes are computed. Large layouts whose periods have a small common divisor can still take quadratic time.
+**Fix.** The overlapping indexes are computed. That alone was still quadratic for periods with a small common divisor, where each session
+overlaps many. Such sessions have few distinct offsets, so the indexes are now computed once for each offset, as a bitmap.
 
 **Test.** `test_overlapping_indexes_match_pairwise_comparison`.
-The quadratic case: `test_layouts_with_a_small_common_divisor_need_a_linear_lookup_count` (xfail).
+The quadratic case: `test_layouts_with_a_small_common_divisor_need_a_linear_lookup_count`.

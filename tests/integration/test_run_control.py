@@ -224,6 +224,23 @@ def test_stored_finish_derives_no_frame_count_from_a_failed_partition(client, na
     assert run.get_status().frame_count == (8 if has_retry else 5)
 
 
+@pytest.mark.timeout(300)
+def test_finish_after_layout_changes_awaits_only_unsent_frames(client, name):
+    run = client.create_run(name, None)
+    for count, numbers, indexes in [(2, range(8), (0, 1)), (4, range(8, 16), (0, 2, 1, 3))]:
+        for index in indexes:
+            assert not run.get_status().is_finished
+            send_frames(run, numbers[index::count], partition=wedgeline.Partition(index, count))
+            if count == 4:
+                run.finish()
+    assert run.wait_until_complete(60).frame_count == 16
+    run = client.create_run(f"{name}-refill", None, expected_frame_count=4)
+    for index, count, numbers in [(0, 2, [2]), (1, 2, [1, 3]), (0, 3, [0])]:
+        send_frames(run, numbers, partition=wedgeline.Partition(index, count))
+    run.finish()
+    assert run.wait_until_complete(60).frame_count == 4
+
+
 def fail_partition(run, partition, frame_number):
     with pytest.raises(FileNotFoundError), run.open_sender(partition=partition) as sender:
         sender.send_frame(frame_number, b"frame")

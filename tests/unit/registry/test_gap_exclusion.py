@@ -16,10 +16,10 @@ def report_gaps(client, session_id, numbers, reason="packets lost"):
     client.report_frames(session_id, failures=[control.FailedFrames(BitMap(numbers).serialize(), reason)])
 
 
-def send_frames(client, run, numbers, partition=None, is_final=True):
+def send_frames(client, run, numbers, partition=None, is_final=True, **fields):
     session_id = client.open_session(run, partition)
     client.harness.store_frames(run, session_id, numbers)
-    client.report_frames(session_id, numbers, is_final=is_final)
+    client.report_frames(session_id, numbers, is_final=is_final, **fields)
     return session_id
 
 
@@ -219,7 +219,8 @@ def test_only_a_higher_frame_of_the_same_partition_removes_the_uncertainty(
 
 def send_partition(harness, run, partition, numbers, has_crashed=False):
     sender = harness.create_client()
-    send_frames(sender, run, list(filter(partition.__contains__, numbers)), partition, is_final=not has_crashed)
+    numbers = list(filter(partition.__contains__, numbers))
+    send_frames(sender, run, numbers, partition, is_final=not has_crashed, frame_extent=max(numbers, default=-1) + 1)
     if has_crashed:
         crash_sender(harness, sender)
     return sender

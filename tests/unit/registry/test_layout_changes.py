@@ -31,7 +31,6 @@ def test_excluded_frames_of_an_unstarted_partition_are_not_late(harness, admin, 
     assert admin.get_status(run).late_frame_count == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-layout-change-discards-closed-partitions.md")
 def test_finish_excludes_unsent_frames_after_a_repeat_in_another_layout(harness, admin, excluding_run):
     for partition in (Partition(0, 2), Partition(1, 2), Partition(0, 3)):
         send_partition(harness, excluding_run, partition, range(4))
@@ -39,7 +38,6 @@ def test_finish_excludes_unsent_frames_after_a_repeat_in_another_layout(harness,
     assert admin.get_status(excluding_run).excluded_frame_count == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-finish-omits-partition-of-nested-layout.md")
 @pytest.mark.parametrize(("old_count", "new_count"), [(2, 4), (4, 2)])
 def test_finish_awaits_unstarted_partitions_of_a_nested_layout(harness, admin, run, old_count, new_count):
     for index in range(old_count):
@@ -50,17 +48,16 @@ def test_finish_awaits_unstarted_partitions_of_a_nested_layout(harness, admin, r
     assert admin.get_status(run).frame_count is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-layout-change-discards-closed-partitions.md")
-def test_finish_takes_effect_after_another_layout_fills_the_last_gap(harness, admin):
+@pytest.mark.parametrize("number", [4, 9])
+def test_finish_takes_effect_after_another_layout_fills_the_last_gap(harness, admin, number):
     run = admin.create_run(expected_frame_count=10)
     for index in (0, 1):
-        send_partition(harness, run, Partition(index, 2), set(range(10)) - {4})
-    send_partition(harness, run, Partition(0, 4), [4])
+        send_partition(harness, run, Partition(index, 2), set(range(10)) - {number})
+    send_partition(harness, run, Partition(number % 4, 4), [number])
     admin.finish_run(run)
     assert admin.get_status(run).frame_count == 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-layout-change-stalls-coordinator.md")
 def test_layouts_with_a_small_common_divisor_need_a_linear_lookup_count(monkeypatch):
     lookup_counts = []
 
@@ -75,3 +72,46 @@ def test_layouts_with_a_small_common_divisor_need_a_linear_lookup_count(monkeypa
         SessionRecord(1, index, "client", "", each) for index, each in enumerate(history)
     )
     assert sum(lookup_counts) <= 10 * len(history)
+
+
+@pytest.mark.parametrize("numbers", [[], range(10, 20)])
+def test_finish_of_a_continued_run_takes_effect_when_the_nested_layout_is_complete(harness, admin, run, numbers):
+    for index in range(2):
+        send_partition(harness, run, Partition(index, 2), range(10))
+    for index in (0, 2, 1, 3):
+        assert not admin.get_status(run).is_finished
+        send_partition(harness, run, Partition(index, 4), range(10, 20) if index % 2 else numbers).finish_run(run)
+        harness.restart_coordinator()
+    harness.wait_until(lambda: admin.get_status(run).is_finished)
+    assert admin.get_status(run).frame_count == 20
+
+
+def test_refill_in_a_nested_layout_keeps_the_other_closed_partitions(harness, admin, run):
+    for index in range(4):
+        send_partition(harness, run, Partition(index, 4), set(range(10)) - {4})
+    send_partition(harness, run, Partition(0, 2), [4])
+    admin.finish_run(run)
+    assert admin.get_status(run).frame_count == 10
+
+
+@pytest.mark.parametrize("frame_count", [None, 11])
+def test_finish_of_a_sender_that_repeats_frames_leaves_the_rest_of_its_layout(
+    harness, admin, excluding_run, frame_count
+):
+    for index in range(2):
+        send_partition(harness, excluding_run, Partition(index, 2), range(10))
+    for index in range(3):
+        send_partition(harness, excluding_run, Partition(index, 3), range(11)).finish_run(excluding_run, frame_count)
+    status = admin.get_status(excluding_run)
+    assert (status.frame_count, status.saved_frame_count, status.excluded_frame_count) == (11, 11, 0)
+
+
+@pytest.mark.parametrize("new_count", [3, 4])
+def test_given_frame_count_excludes_no_frame_of_an_unstarted_partition_of_a_continued_run(
+    harness, admin, excluding_run, new_count
+):
+    for index in range(2):
+        send_partition(harness, excluding_run, Partition(index, 2), range(10))
+    send_partition(harness, excluding_run, Partition(0, new_count), range(10, 20))
+    admin.finish_run(excluding_run, 20)
+    assert admin.get_status(excluding_run).excluded_frame_count == 0

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
@@ -11,31 +12,70 @@ from wedgeline.registry import bitmaps
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.schema import SenderState, SessionRecord, SessionState
 
+Layout = tuple[int, int]  # The count and the block size of partitions.
+
+
+@dataclass
+class _LayoutSessions:
+    """The last session of each index in one layout. `latest` and `succeeded` hold indexes."""
+
+    records: dict[int, SessionRecord] = field(default_factory=dict)
+    latest: BitMap = field(default_factory=BitMap)
+    succeeded: BitMap = field(default_factory=BitMap)
+    has_replaced_success: bool = False  # One of them has overlapped a session of another layout that had succeeded.
+    overlaps: dict[tuple[Layout, int], BitMap] = field(default_factory=dict)  # A cache, by layout and offset.
+
+    def add_session(self, record: SessionRecord) -> None:
+        index = record.partition.index
+        self.records[index] = record
+        self.latest.add(index)
+        (self.succeeded.add if _has_succeeded(record) else self.succeeded.discard)(index)
+
+    def find_overlapping_indexes(self, layout: Layout, partition: Partition) -> BitMap:
+        """Return the `latest` that `partition` overlaps. `layout` is that of these sessions."""
+        modulus = math.gcd(partition.count * partition.block_size, math.prod(layout))
+        key = (partition.count, partition.block_size), partition.index * partition.block_size % modulus
+        if key not in self.overlaps:
+            self.overlaps[key] = BitMap(_list_overlapping_indexes(partition, *layout))
+        return self.latest & self.overlaps[key]
+
 
 def list_latest_sessions(frame_set: FrameSet) -> list[SessionRecord]:
-    """Return the sessions whose partition no later session overlaps."""
+    """Return the sessions that no later session has replaced."""
     return _select_latest_sessions(frame_set.sessions.values())
 
 
-def _select_latest_sessions(records: Iterable[SessionRecord]) -> list[SessionRecord]:
+def _select_latest_sessions(records: Iterable[SessionRecord], known_extent: int | None = None) -> list[SessionRecord]:
     """A session replaces each earlier one that it overlaps, even in part, so the returned partitions are disjoint.
 
     A partial overlap shows that the frames were divided again. The close of the earlier sender then says nothing about
-    the rest of its partition, whose new sender may have crashed or may not have started.
+    the rest of its partition, whose new sender may have crashed or may not have started. If that sender had succeeded,
+    the new layout is not its retry. Unless the new sessions are *refills*, whose frames all lie below an earlier one,
+    the acquisition has continued. They then replace each session of another layout that succeeded, overlapped or not.
+
+    Pass `known_extent` only if a caller has stated where the run ends. Frames below it count as refills too, and a
+    refill that succeeded then replaces no partition of another layout that did, so the result can have overlaps.
     """
-    layouts: dict[tuple[int, int], dict[int, SessionRecord]] = {}  # By count and block size, then by index.
+    layouts: dict[Layout, _LayoutSessions] = {}
+    extent = known_extent or 0
     for record in records:
         partition = record.partition
         layout = partition.count, partition.block_size
-        siblings = layouts.pop(layout, {})
-        siblings[partition.index] = record
-        for key, sessions in list(layouts.items()):
-            for index in _list_overlapping_indexes(partition, *key):
-                sessions.pop(index, None)
-            if not sessions:
-                del layouts[key]
-        layouts[layout] = siblings
-    return [record for sessions in layouts.values() for record in sessions.values()]
+        is_refill = 0 < record.frame_extent <= extent
+        extent = max(extent, record.frame_extent)
+        keeps_closes = known_extent is not None and is_refill and _has_succeeded(record)
+        siblings = layouts.pop(layout, None) or _LayoutSessions()
+        siblings.add_session(record)
+        for (count, block_size), others in layouts.items():
+            indexes = others.find_overlapping_indexes((count, block_size), partition)
+            siblings.has_replaced_success |= indexes.intersect(others.succeeded)
+            others.latest -= indexes - others.succeeded if keeps_closes and count > 1 else indexes
+        if siblings.has_replaced_success and not is_refill:
+            siblings.has_replaced_success = False
+            for others in layouts.values():
+                others.latest -= others.succeeded
+        layouts = {key: others for key, others in layouts.items() if others.latest} | {layout: siblings}
+    return [sessions.records[index] for sessions in layouts.values() for index in sessions.latest]
 
 
 def _list_overlapping_indexes(partition: Partition, count: int, block_size: int) -> Iterable[int]:
@@ -50,13 +90,15 @@ def _list_overlapping_indexes(partition: Partition, count: int, block_size: int)
     )
 
 
-def _list_effective_sessions(frame_set: FrameSet, awaits_retries: bool) -> list[SessionRecord]:
+def _list_effective_sessions(
+    frame_set: FrameSet, awaits_retries: bool, known_extent: int | None = None
+) -> list[SessionRecord]:
     """Return the latest sessions. With `awaits_retries`, failed or lost senders of the whole run replace none."""
     records = list(frame_set.sessions.values())
     last = records[-1] if awaits_retries and records else None
     if last and (last.partition.count > 1 or last.is_failed_partition or _is_sender_lost(last)):
         records = [record for record in records if record.partition.count > 1 or _has_succeeded(record)]
-    return _select_latest_sessions(records)
+    return _select_latest_sessions(records, known_extent)
 
 
 def is_partitioned(frame_set: FrameSet, awaits_retries: bool = False) -> bool:
@@ -108,15 +150,23 @@ def has_presumed_dead_sender(frame_set: FrameSet) -> bool:
 
 
 def select_closed_partitions(
-    frame_set: FrameSet, numbers: BitMap, first_session_id: int = 0, awaits_successors: bool = False
+    frame_set: FrameSet,
+    numbers: BitMap,
+    first_session_id: int = 0,
+    awaits_successors: bool = False,
+    known_extent: int | None = None,
 ) -> BitMap:
     """Return the `numbers` whose latest sender has closed, and has a session id of at least `first_session_id`.
 
     With `awaits_successors`, omit the sessions with `may_have_successor`.
     """
-    records = (record for record in list_latest_sessions(frame_set) if record.session_id >= first_session_id)
-    records = (record for record in records if not (awaits_successors and record.may_have_successor))
-    return bitmaps.select_partitions(numbers, (record.partition for record in records if is_sender_closed(record)))
+    closed_partitions, other_partitions = list[Partition](), list[Partition]()
+    for record in _select_latest_sessions(frame_set.sessions.values(), known_extent):
+        is_awaited = record.session_id < first_session_id or (awaits_successors and record.may_have_successor)
+        (closed_partitions if is_sender_closed(record) and not is_awaited else other_partitions).append(
+            record.partition
+        )
+    return bitmaps.select_partitions(numbers, closed_partitions) - bitmaps.select_partitions(numbers, other_partitions)
 
 
 def select_idle_partitions(frame_set: FrameSet, numbers: BitMap) -> BitMap:
@@ -125,12 +175,12 @@ def select_idle_partitions(frame_set: FrameSet, numbers: BitMap) -> BitMap:
     return bitmaps.select_partitions(numbers, (record.partition for record in records if not is_sender_closed(record)))
 
 
-def has_unclosed_partition(frame_set: FrameSet, awaits_retries: bool = False) -> bool:
+def has_unclosed_partition(frame_set: FrameSet, awaits_retries: bool = False, known_extent: int | None = None) -> bool:
     """Whether the latest senders were partitioned, and some frame number has no sender among them that closed.
 
     With `awaits_retries`, a session with `is_failed_partition` does not count as closed.
     """
-    records = _list_effective_sessions(frame_set, awaits_retries)
+    records = _list_effective_sessions(frame_set, awaits_retries, known_extent)
     periods = [record.partition.count * record.partition.block_size for record in records]
     numbers = bitmaps.create_range(0, min(math.lcm(*periods), MAX_FRAME_COUNT))
     is_closed = _has_succeeded if awaits_retries else is_sender_closed

@@ -14,7 +14,8 @@ Rules:
   also waits for partitions whose sender has not started, has failed, or has stopped without closing. A stored frame
   count grows to cover the frames that senders have accepted since.
 - A failed partition is not awaited if the saved frames are exactly the expected frames. A later sender of the whole
-  run ends the wait, unless it fails or is lost too.
+  run ends the wait, unless it fails or is lost too. Nor is the rest of a layout awaited that followed closed
+  partitions, if the saved frames are exactly the expected frames.
 - A recovery that knows no archive forgets a stored request, as it forgets later ones: one may hold higher frames.
 - A derived frame count covers the expected frames, unless the caller states that the acquisition stopped early.
 - A derived frame count is *uncertain* if a sender died while two failure domains may have lost its unreported frames,
@@ -55,7 +56,9 @@ def awaits_partitions(frame_set: FrameSet, finish: PendingFinish, expected_count
         return True
     is_derived = finish.frame_count is None and not finish.stopped_early
     has_expected_frames = len(frame_set.saved) == frame_set.extent == expected_count
-    return is_derived and partitions.has_unclosed_partition(frame_set, awaits_retries=not has_expected_frames)
+    return is_derived and partitions.has_unclosed_partition(
+        frame_set, awaits_retries=not has_expected_frames, known_extent=expected_count if has_expected_frames else None
+    )
 
 
 def get_sender_extent(sessions: Iterable[SessionRecord]) -> int:
@@ -85,7 +88,8 @@ class Finisher:
             if request.force:
                 self._abandon_frames(frame_set)
             if not self._sessions.awaits_adoption(frame_set):  # Further senders may have closed since the first finish.
-                self._exclude_unsent_frames(frame_set, record.frame_count, request.stopped_early)
+                is_abandoning = self._abandons_partitions(call, frame_set, request)
+                self._exclude_unsent_frames(frame_set, record.frame_count, request.stopped_early, is_abandoning)
             return self._await_abandonment(frame_set, request)
         owner = self._state.runs[min(frame_set.run_ids)]
         if run is not owner:
@@ -212,9 +216,11 @@ class Finisher:
             self._sessions.start_sealing(self._sessions.active[record.session_id])
         return Topic(TopicKind.FINISH, frame_set.frame_set_id)
 
-    def _exclude_unsent_frames(self, frame_set: FrameSet, frame_count: int, stopped_early: bool) -> None:
+    def _exclude_unsent_frames(
+        self, frame_set: FrameSet, frame_count: int, stopped_early: bool, abandons_partitions: bool
+    ) -> None:
         numbers = bitmaps.create_range(0, frame_count) - self._find_stored_frames(frame_set)
-        self._excluder.exclude_unsent_frames(frame_set, numbers, stopped_early)
+        self._excluder.exclude_unsent_frames(frame_set, numbers, stopped_early, abandons_partitions)
 
     def record_close(self, session_id: int) -> None:
         """Exclude what a finish would have excluded, had the sender of `session_id` closed before it."""
@@ -273,7 +279,7 @@ class Finisher:
             )
             # The adoption of a master file can have set it while the run was open.
             record.is_frame_count_uncertain |= may_lack_last_frames and not has_expected_count
-        self._exclude_unsent_frames(frame_set, frame_count, finish.stopped_early)
+        self._exclude_unsent_frames(frame_set, frame_count, finish.stopped_early, finish.abandons_partitions)
         has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
         record.expects_partitions = has_unclosed_partition and not (finish.stopped_early or finish.abandons_partitions)
         record.frame_count = frame_count
