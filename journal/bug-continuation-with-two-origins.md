@@ -14,6 +14,10 @@ refuses a directory with files of both kinds. One that only 0.2.0 wrote is consi
 A second tester (a model) found `is_archived` true during the conversion, and a deletion accepted through a reprocessed run's hard links, after
 which no job converted the files. A run job with outdated files now records no current version, and the original run's deletion checks every directory.
 
+The test of that fix failed in 1 of 20 runs under load. A wedge job rewrites the original's file before it replaces the other run's link, and
+a deletion in between stopped at the first whole directory. It now checks the directories of all runs of the frame set in that archive. If the
+archiver dies in between and the job is forgotten, the deletion is refused until the scrub reaches the file.
+
 **Rejected.** Leaving the old files out of the master file, or failing them in the audit: their released frames would be listed as lost.
 
 **Cost.** One optional field of `CommitArchiveJob`, and one rewrite of each such file. The deletion of a continuation reads the metadata of

@@ -86,3 +86,24 @@ def test_links_of_a_reprocessed_run_to_files_with_two_origins_permit_no_deletion
     start_archiver()
     wait_until(lambda: test_archive.try_deletion(run))
     assert read_contents(link_path).origin is not None
+
+
+def test_deletion_waits_until_the_link_to_a_converted_file_is_replaced(client, archive, start_archiver):
+    """A wedge job rewrites the file of the original run first, and then replaces the hard link of the other run."""
+    run = create_continuation(client, 2)
+    second_run = run.reprocess("second", "processor", wedge_size=2)
+    client.claim_wedge("processor", timeout=60).commit(b"result")
+    archiver, layout = start_archiver(), ExportLayout(archive / run.name, run.name)
+    wait_until_archived(run)
+    wait_until_archived(second_run)
+    stop_archiver(client, archiver)
+    path, link_path = layout.get_wedge_path(0), archive / "second" / layout.get_wedge_path(0).name
+    replace_with_legacy_file(run, layout, 0)
+    (converted_path := archive / "converted").hardlink_to(link_path)
+    path.replace(link_path)
+    converted_path.replace(path)
+    with pytest.raises(wedgeline.PreconditionError, match=r"second/run_data_000000\.h5 has the time and angles"):
+        run.delete()
+    start_archiver()
+    wait_until(lambda: test_archive.try_deletion(run))
+    assert read_contents(link_path).origin is not None

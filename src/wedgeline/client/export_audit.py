@@ -196,12 +196,25 @@ class ExportAudit:
                     self._problems.append(f"{layout.master_path} is absent, damaged or out of date")
                 # Only the original run's jobs convert the files, also those that another run's directory links.
                 if load_start_message(file_attachments if run.original_run else attachments) and (
-                    path := self._find_other_time_origin(location, found_frames)
+                    paths := [
+                        path
+                        for each in self._list_converted_locations(location, locations)
+                        if (path := self._find_other_time_origin(each, found_frames))
+                    ]
                 ):
-                    self._problems.append(f"{path} has the time and angles of image 0, unlike the other files")
+                    self._problems.append(f"{paths[0]} has the time and angles of image 0, unlike the other files")
                     continue
                 verified_frames |= found_frames & listed_frames
         return verified_frames
+
+    def _list_converted_locations(
+        self, location: control.FrameLocation, locations: list[control.FrameLocation]
+    ) -> list[control.FrameLocation]:
+        """Return `location`, and for an original run the other runs' directories in that archive."""
+        if self._run.original_run or not location.marker_id:
+            return [location]
+        others = (each for each in locations if each != location and each.marker_id == location.marker_id)
+        return [location, *(each for each in others if self._has_run(each.run_id))]
 
     def _find_other_time_origin(self, location: control.FrameLocation, frames: BitMap) -> Path | None:
         """Return a file of a continuation from before 0.3.0, if the directory also has one of a later version."""
