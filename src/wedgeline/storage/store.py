@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from wedgeline.errors import ConfigurationError, StorageError
+from wedgeline.errors import ConfigurationError, DiskFullError, StorageError
 from wedgeline.protocol.control import merge_superseded_run_ids
 from wedgeline.protocol.known_disks import merge_known_disks
 from wedgeline.protocol.messages import Position
@@ -69,9 +69,9 @@ class Store:
                 if total_bytes > STARTUP_READ_SIZE:
                     break
             self.flush_changes()
-            registry_ids = {directory.metadata.registry_id for directory in self._get_writable_directories()}
-            if self.registry_id is not None and None in registry_ids:  # A directory was added.
-                self.save_registry_state(self.registry_id, self.seen_position)
+            added_directories = [each for each in self._get_responsive_directories() if not each.metadata.registry_id]
+            if self.registry_id is not None:
+                self._save_in_directories(added_directories, self.registry_id, self.seen_position)
             self._appender = Appender(self._directories, self._catalog, recovery.highest_sequence + 1)
             resources.callback(self.finish_appends)
             self._resources = resources.pop_all()
@@ -179,28 +179,46 @@ class Store:
         return self._catalog.corrupt_record_count
 
     def save_registry_state(self, registry_id: str, position: Position) -> None:
-        """Raises StorageError unless the state is durable in every directory that is still healthy."""
-        for directory in self._get_responsive_directories():
-            save = partial(self._save_metadata, directory, registry_id, position)
-            if (error := directory.metadata_executor.run_task(save)) and directory.problem is None:
-                raise error
+        """Raises StorageError unless the state is durable in every directory that is still healthy. Tries each."""
+        self._save_in_directories(self._get_responsive_directories(), registry_id, position)
         self.registry_id = registry_id
         self.seen_position = position
 
+    def _save_in_directories(self, directories: list[DataDirectory], registry_id: str, position: Position) -> None:
+        failure = None
+        for directory in directories:
+            save = partial(self._save_metadata, directory, registry_id, position)
+            if (error := directory.metadata_executor.run_task(save)) and directory.problem is None:
+                failure = error
+        if failure:
+            raise failure
+
     def _save_metadata(self, directory: DataDirectory, registry_id: str, position: Position) -> StorageError | None:
+        metadata = Metadata(
+            directory.metadata.disk_id,
+            registry_id,
+            position,
+            self.archive,
+            self.retired_names,
+            self.members,
+            self.known_disks,
+            self.superseded_run_ids,
+        )
+        error = self._write_metadata(directory, metadata)
+        # After a restore, this list may be the only record of a disk that was added because `directory` is full.
+        if isinstance(error, DiskFullError) and metadata.known_disks != directory.metadata.known_disks:
+            return self._write_metadata(directory, metadata, uses_filler_space=True)
+        return error
+
+    def _write_metadata(
+        self, directory: DataDirectory, metadata: Metadata, uses_filler_space: bool = False
+    ) -> StorageError | None:
         try:
-            directory.save_metadata(
-                Metadata(
-                    directory.metadata.disk_id,
-                    registry_id,
-                    position,
-                    self.archive,
-                    self.retired_names,
-                    self.members,
-                    self.known_disks,
-                    self.superseded_run_ids,
-                )
-            )
+            if uses_filler_space:
+                directory.segment_executor.run_task(directory.truncate_filler_file)
+            directory.save_metadata(metadata)
+            if uses_filler_space:
+                directory.segment_executor.run_task(directory.allocate_filler_file)
         except OSError as error:
             return handle_write_error(self._catalog, directory, error)
         return None

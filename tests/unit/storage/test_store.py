@@ -1,6 +1,7 @@
 """Appends, lookups, space, directories and concurrency."""
 
 import contextlib
+import errno
 import os
 import random
 import shutil
@@ -32,6 +33,7 @@ from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series, pack_rows
 from wedgeline.protocol.tables import view_table
 from wedgeline.storage import files, layout, segment, writer
+from wedgeline.storage.directory import FILLER_FILE_NAME, FILLER_FILE_SIZE
 from wedgeline.storage.store import EntryLocation
 
 
@@ -241,6 +243,42 @@ def test_registry_state_extends_to_new_directory_and_conflicts_are_refused(tmp_p
         RecordingStore(tmp_path / "a", tmp_path / "b")
     with pytest.raises(ConfigurationError, match="same disk id"):
         RecordingStore(tmp_path / "a", shutil.copytree(tmp_path / "a", tmp_path / "copy"))
+
+
+def simulate_full_disk(monkeypatch, directory):
+    """Fail each write in `directory` unless its filler file is truncated."""
+    write_all = files.write_all
+
+    def write_unless_full(descriptor, *arguments):
+        is_in_directory = os.readlink(f"/proc/self/fd/{descriptor}").startswith(f"{directory}/")
+        if is_in_directory and (directory / FILLER_FILE_NAME).stat().st_size:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        write_all(descriptor, *arguments)
+
+    monkeypatch.setattr(files, "write_all", write_unless_full)
+
+
+def test_full_directory_does_not_keep_the_registry_state_from_the_others(tmp_path, monkeypatch):
+    with RecordingStore(tmp_path / "full", tmp_path / "free") as store:
+        store.save_registry_state("registry", Position(1, 1))
+        simulate_full_disk(monkeypatch, tmp_path / "full")
+        with pytest.raises(DiskFullError):
+            store.save_registry_state("registry", Position(9, 1))
+    with RecordingStore(tmp_path / "free") as store:
+        assert store.seen_position == Position(9, 1)
+
+
+def test_full_directory_permits_an_added_one_and_stores_its_id(tmp_path, monkeypatch):
+    with RecordingStore(tmp_path / "full") as store:
+        store.save_registry_state("registry", Position(1, 1))
+    simulate_full_disk(monkeypatch, tmp_path / "full")
+    with RecordingStore(tmp_path / "full", tmp_path / "added") as store:
+        store.known_disks = expected_disks = KnownDisks(0, store.mount_points)
+        store.save_registry_state("registry", Position(1, 2))
+        assert (tmp_path / "full" / FILLER_FILE_NAME).stat().st_size == FILLER_FILE_SIZE
+    for name in ("full", "added"):
+        with RecordingStore(tmp_path / name) as store:
+            assert (store.registry_id, store.known_disks) == ("registry", expected_disks)
 
 
 @pytest.mark.parametrize("case", ["forgotten", "no recovery", "replaced directory"])
