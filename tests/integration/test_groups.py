@@ -99,6 +99,35 @@ def test_lease_reads_the_frames_that_its_caller_did_not(pool):
     assert_groups(run, GroupStatus(4), GroupStatus(2, 1, 1, 2), GroupStatus(2, 1, 1, 0))
 
 
+def create_ungrouped_run(pool):
+    run = pool.client.create_run(pool.name, pool.processor, 4)
+    with run.open_sender() as sender:
+        for number in range(4):
+            sender.send_frame(number, b"frame")
+    run.finish()
+    return run
+
+
+@pytest.mark.parametrize("parameter", ["crystal_counts", "indexed_frames"])
+def test_lease_of_a_run_without_groups_refuses_a_frame_outside_the_wedge(pool, parameter):
+    run = create_ungrouped_run(pool)
+    lease = claim_wedge(pool)
+    with pytest.raises(InvalidRequestError, match=f"{parameter} has 4"):
+        lease.commit(b"", **{parameter: {4: 1}})
+    lease.commit(b"", **{parameter: {3: 1}})
+    assert run.wait_until_complete(120).groups == {}
+
+
+def test_report_in_a_run_without_groups_fails_for_a_frame_outside_the_wedge(pool, tmp_path):
+    run = create_ungrouped_run(pool)
+    command = shlex.join(["sh", "-c", 'printf %s "$0" > "$1"', json.dumps({"crystal_counts": {"4": 1}})])
+    pool.start_worker("--command", command + " {report}", "--scratch", tmp_path)
+    wait_until(lambda: (status := run.get_status()).failing_wedges or status.completed_wedge_count)
+    status = run.get_status()
+    assert not status.completed_wedge_count
+    assert "crystal_counts has 4, which is not a frame number of this wedge" in status.failing_wedges[0].reason
+
+
 def test_reprocessed_run_counts_only_its_own_frames(pool):
     run = create_grouped_run(pool, METADATA[:4])
     claim_wedge(pool).commit(b"", hit_frames=[0, 1])
