@@ -51,12 +51,13 @@ def describe_finding(label: str, finding: Finding) -> Indicator:
 
 
 def select_headline(cluster: ClusterStatus, run: RunStatus | None) -> Indicator:
-    """Return the worst finding of `run` and of the cluster itself. Another run's must be critical to replace "ok"."""
+    """Return the worst finding of `run` and of the cluster itself, unless only another run has a critical one."""
     shared = [finding for finding in cluster.findings if finding.health != Health.OK and not finding.run_name]
-    if run and all(SEVERITIES[finding.health] <= SEVERITIES[run.health] for finding in shared):
+    if run and Health.CRITICAL not in (run.health, *(finding.health for finding in shared)):
         other = next((finding for finding in cluster.findings if finding.run_name not in (None, run.name)), None)
-        if run.health == Health.OK and other and other.health == Health.CRITICAL:
+        if other and other.health == Health.CRITICAL:
             return Indicator("", f"{other.title} in another run", other.detail, Level.CRITICAL)
+    if run and all(SEVERITIES[finding.health] <= SEVERITIES[run.health] for finding in shared):
         return describe_finding(run.name, run.findings[0])
     return describe_finding("", shared[0]) if shared else Indicator("", "No runs")
 

@@ -352,6 +352,21 @@ def test_run_that_loses_frames_is_the_headline_of_a_complete_one(beamline):
     assert (headline.value, headline.level) == ("Losing frames in another run", "critical")
 
 
+@pytest.mark.parametrize("warning", ["Paused", "Receiver down"])
+def test_critical_finding_of_another_run_replaces_a_warning_as_the_headline(beamline, warning):
+    refuse_frames(beamline)
+    shown_run = beamline.admin.create_run("shown")
+    if warning == "Paused":
+        beamline.admin.wait_for_reply(control.SetPaused(shown_run.run_id, True))
+    else:
+        beamline.harness.receivers[2].stop()
+    beamline.harness.advance_time(2)
+    run, cluster = beamline.admin.get_status(shown_run), beamline.admin.get_cluster_status()
+    headline = indicators.select_headline(cluster, run)
+    assert (headline.value, headline.level) == ("Losing frames in another run", "critical")
+    assert warning in [notice.value for notice in indicators.list_notices(cluster, run)]
+
+
 def test_exclusion_does_not_hide_that_frames_are_being_lost(beamline):
     refuse_frames(beamline)
     beamline.admin.wait_for_reply(
