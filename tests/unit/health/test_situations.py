@@ -30,10 +30,15 @@ def refuse_frames(beamline):
     beamline.advance_time(2)
 
 
-def finish_with_gaps(beamline):
+def finish_right_after_a_loss(beamline):
     refuse_frames(beamline)
     beamline.finish_run()
     beamline.advance_time(3)
+
+
+def finish_with_gaps(beamline):
+    finish_right_after_a_loss(beamline)
+    beamline.advance_time(6)
 
 
 def hang_processor(beamline):
@@ -190,6 +195,7 @@ SITUATIONS = [
     (preempt_one_worker, "ok", False, "Keeping up"),
     (skip_frames, "warning", False, r"Frames missing: .*\(50, 150"),
     (refuse_frames, "critical", True, r"Losing frames: 50 frames \(600-649\) not saved: the buffer is full"),
+    (finish_right_after_a_loss, "critical", True, "Losing frames: .*`wedgeline run exclude run --gaps`"),
     (finish_with_gaps, "warning", False, "Finished with gaps: .*`wedgeline run exclude run --gaps`"),
     (hang_processor, "critical", True, "Stalled: .*wedge 6 .*the processor hangs"),
     (hang_from_the_start, "warning", False, "No result yet: .*wedge 0 .*the processor hangs"),

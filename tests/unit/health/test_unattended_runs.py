@@ -18,16 +18,14 @@ def get_findings(client, run):
     return {finding.title: finding for finding in client.get_status(run).findings}
 
 
-ONLY_A_WARNING = pytest.mark.xfail(strict=True, reason="the lasting warning for the gaps replaces it at the close")
-
-
 @pytest.mark.parametrize(
     ("ending", "on_gap"),
     [
         ("open", "wait"),
         ("closed", "exclude"),
         ("finished", "exclude"),
-        pytest.param("closed", "wait", marks=ONLY_A_WARNING),
+        ("closed", "wait"),
+        ("finished", "wait"),
     ],
 )
 @pytest.mark.timeout(60)

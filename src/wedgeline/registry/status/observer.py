@@ -326,8 +326,7 @@ class Observer:
         status.blocking_frames = list_gaps(final_classes, 0, LIST_LIMIT)
         self._describe_adoption(run.frame_set, status)
         has_failed_frames = status.missing_frame_count > status.pending_frame_count
-        is_loss_recent = has_failed_frames and now - run.frame_set.failure_time < RECENT_SECONDS
-        status.is_losing_frames = is_loss_recent and (status.sender_count > 0 or run.info.on_gap == "exclude")
+        status.is_losing_frames = has_failed_frames and now - run.frame_set.failure_time < RECENT_SECONDS
         if run.is_drained:
             return
         history = self._get_history(run)
