@@ -295,7 +295,7 @@ def check_sender(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         )
         yield _create_blocker(Health.WARNING, "Sender lost", detail, needs_action=True)
         return
-    if run.is_partition_missing:
+    if run.is_partition_missing and run.sender_count:
         detail = "the sender of a partition has not started or has failed, so wedges lack its frames; start that sender"
         yield _create_blocker(Health.WARNING, "Partition missing", detail, needs_action=True)
     if run.is_finished:
@@ -306,12 +306,14 @@ def check_sender(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     has_short_wedge = 0 < expected_count <= frame_count and frame_count % run.wedge_size > 0
     awaits_finish = has_short_wedge and run.processor and not run.sender_count
     is_silent = (is_partial or awaits_finish) and run.seconds_since_frame >= NO_FRAMES_SECONDS
+    awaits_partition = (run.is_finish_pending or run.is_partition_missing) and not run.sender_count
     if run.lost_sender_count:
         detail = f"a sender was killed or cut off with {_format_saved_frames(run)} saved; {remedy}"
         yield _create_blocker(Health.WARNING, "Sender lost", detail, needs_action=True)
-    elif run.is_finish_pending and not run.sender_count and run.seconds_since_frame >= NO_FRAMES_SECONDS:
+    elif awaits_partition and run.seconds_since_frame >= NO_FRAMES_SECONDS:
         detail = (
-            "the finish waits for a partition whose sender has not started or has failed, "
+            f"the {'finish' if run.is_finish_pending else 'run'} waits "
+            "for a partition whose sender has not started or has failed, "
             f"with {_format_saved_frames(run)} saved; "
             f"start that sender, or use `{_format_finish_command(run)}`"
         )

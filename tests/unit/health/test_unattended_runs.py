@@ -72,6 +72,22 @@ def test_missing_partition_needs_action_while_another_sends(harness, other_sende
     assert bool(finding and finding.needs_action) == (other_sender != "open")
 
 
+@pytest.mark.parametrize("is_finish_pending", [False, True])
+def test_missing_partition_needs_action_after_the_other_sender_has_closed(harness, is_finish_pending):
+    client = harness.create_client()
+    run = client.create_run(expected_frame_count=40)
+    session_id, numbers = client.open_session(run, Partition(1, 2)), range(1, 40, 2)
+    harness.store_frames(run, session_id, numbers)
+    client.report_frames(session_id, numbers, is_final=True, has_sent_all=True)
+    if is_finish_pending:
+        client.finish_run(run)
+    harness.advance_time(15)
+    (finding,) = (finding for finding in client.get_status(run).findings if finding.title == "Partition missing")
+    assert finding.needs_action and "`wedgeline run finish run --stopped-early`" in finding.detail
+    client.report_frames(client.open_session(run, Partition(0, 2)))
+    assert "Partition missing" not in get_findings(client, run)
+
+
 def test_short_last_wedge_of_an_unfinished_run_needs_action(harness):
     client = harness.create_client()
     run = client.create_run(expected_frame_count=15)

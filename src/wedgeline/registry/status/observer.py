@@ -352,7 +352,7 @@ class Observer:
             if not run.frame_set.is_closed
         )
         status.has_partitions = is_partitioned(run.frame_set, awaits_retries=True)
-        if status.has_partitions and status.sender_count:
+        if status.has_partitions and (status.sender_count or not status.is_finished):
             frames = bitmaps.create_range(0, history.get_overdue_extent(now, RECENT_SECONDS))
             frames -= run.frame_set.saved | run.find_optional_frames()
             partitions = (
