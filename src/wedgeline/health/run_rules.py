@@ -201,7 +201,7 @@ def check_failures(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         fails_always = len(wedges) >= PERSISTENT_FAILURE_COUNT or (
             is_persistent and run.failing_wedge_count == run.backlog_wedge_count
         )
-    if fails_always and worst.is_processor_error:
+    if fails_always and (worst.is_processor_error or is_persistent):
         yield _create_blocker(Health.CRITICAL, "Processor failing", detail)
     else:
         yield _create_blocker(Health.WARNING, "Retrying", detail, needs_action=is_persistent)

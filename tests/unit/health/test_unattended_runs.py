@@ -88,6 +88,20 @@ def test_missing_partition_needs_action_after_the_other_sender_has_closed(harnes
     assert "Partition missing" not in get_findings(client, run)
 
 
+@pytest.mark.parametrize("wedge_count", [1, 4])
+def test_run_whose_leases_all_expire_is_critical(harness, wedge_count):
+    client = harness.create_client()
+    run = client.create_run()
+    client.save_frames(run, range(wedge_count * run.wedge_size))
+    for expected_health in (None, "warning", "critical"):
+        for _ in range(wedge_count):
+            client.wait_for_reply(client.format_claim(wait_seconds=20, duration=1))
+        harness.advance_time(2)
+        findings = get_findings(client, run)
+        finding = findings.get("Processor failing") or findings.get("Retrying")
+        assert (finding and finding.health) == expected_health
+
+
 def test_short_last_wedge_of_an_unfinished_run_needs_action(harness):
     client = harness.create_client()
     run = client.create_run(expected_frame_count=15)
