@@ -13,8 +13,8 @@ writes `.*.h5.lost` before it hides it.
 **Failed attempt.** Waiting whenever a stub is missing [stopped acquisition](bug-lost-stubs-block-release.md) after a permanent loss.
 Any wait for the lost file has that fault.
 
-**Cost.** Such a wedge takes twice its space. One more bitmap for each directory with a loss. After the old file is put back, the newer frames
-are unreadable until an archiver has run. A loss that an earlier version recorded, or that a restore has forgotten, may get no copy.
+**Cost.** Such a wedge takes twice its space. One more bitmap for each directory with a loss. A loss that an earlier version recorded, or that a restore has forgotten, may get no copy.
 
-**Test.** `test_returned_file_erases_no_frame_that_was_released_into_its_successor` puts real files back, with `mv` and `cp`. It needs an archiver's merge.
-`test_repeats_permit_no_release_of_new_frames_into_a_lost_file` demands that the newer frames stay on the receivers, and is still expected to fail.
+**Test.** `test_returned_file_erases_no_frame_that_was_released_into_its_successor` puts real files back, with `mv` and `cp`.
+It reads the newer frames while no archiver runs, since [readers use the copy](bug-returned-file-in-earlier-archive.md), and again after the merge.
+That replaces a test on a model without copies, which demanded the wait of the failed attempt.

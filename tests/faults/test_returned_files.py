@@ -22,6 +22,7 @@ from wedgeline.archive import earlier_archives
 from wedgeline.archive.export import export_frames
 from wedgeline.client.verification import verify_run
 from wedgeline.errors import IncompleteRunError, UnavailableError
+from wedgeline.formats.export_layout import get_copy_path
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.wedge_file import iter_intact_frames, write_wedge_file
 from wedgeline.protocol import control
@@ -66,11 +67,14 @@ def test_returned_file_erases_no_frame_that_was_released_into_its_successor(
         assert not verify_run(client, run).is_valid
     send_frames(run, gap)
     send_frames(run, [0, *repeats])  # The file of frame 0 grows too, but was never lost.
-    start_archiver("--release", "--keep", keep)
+    archiver = start_archiver("--release", "--keep", keep)
     test_archive_files.release_run(client, run)  # Lost stubs keep `is_archived` false.
+    stop_archiver(client, archiver)
     restore_file(tmp_path / "moved", path)
-    verify_run(client, run)
     expected_frames = {number: create_frame(number) for number in gap + repeats}
+    assert {number: run.read_frame(number) for number in expected_frames} == expected_frames  # Before any merge.
+    start_archiver("--release", "--keep", keep)
+    verify_run(client, run)
     wait_until(lambda: dict(iter_intact_frames(path)) == expected_frames)
     wait_until(lambda: verify_run(client, run).is_valid)
     assert {frame.number: frame.payload for frame in run.iter_frames(range(5, 10))} == expected_frames
@@ -221,7 +225,6 @@ def test_adoption_awaits_the_copy_of_a_rewritten_file(cluster, client, start_arc
     assert run.read_frame(7) == create_frame(7)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a file that outgrows the lost one is copied")
 @pytest.mark.timeout(400)
 def test_backup_older_than_the_lost_file_erases_no_frame(client, released_gap):
     run, _, path, backup = released_gap
@@ -234,7 +237,6 @@ def test_backup_older_than_the_lost_file_erases_no_frame(client, released_gap):
     assert_wedge_is_merged(client, run, path)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="nothing reads the copy in an earlier archive")
 @pytest.mark.timeout(400)
 def test_frames_stay_readable_after_a_file_returns_to_an_earlier_archive(
     client, start_archiver, released_gap, tmp_path
@@ -248,3 +250,46 @@ def test_frames_stay_readable_after_a_file_returns_to_an_earlier_archive(
     deadline = time.monotonic() + 15
     wait_until(lambda: verify_run(client, run).is_valid or time.monotonic() > deadline)
     assert run.read_frame(7) == create_frame(7)
+
+
+@pytest.mark.parametrize("case", ["unreported", "exported"])
+@pytest.mark.timeout(400)
+def test_outdated_backup_erases_no_frame_after_an_indirect_loss(cluster, client, start_archiver, released_gap, case):
+    run, archiver, path, backup = released_gap
+    send_frames(run, range(7, 10))
+    release_run(client, run)
+    stop_archiver(client, archiver)
+    path.write_bytes(b"truncated")
+    if case != "unreported":
+        assert not verify_run(client, run).is_valid
+    send_frames(run, range(5, 10))
+    if case == "exported":
+        run_cli("export", "frames", "run", path.parent, "--jobs", "1", cluster=cluster)
+    start_archiver("--release")
+    release_run(client, run)
+    path.write_bytes(backup)
+    assert_wedge_is_merged(client, run, path)
+
+
+@pytest.mark.timeout(400)
+def test_file_that_is_only_put_back_is_not_copied(client, start_archiver, released_gap):
+    run, archiver, path, backup = released_gap
+    stop_archiver(client, archiver)
+    path.unlink()
+    assert not verify_run(client, run).is_valid
+    path.write_bytes(backup)
+    start_archiver("--release")
+    wait_until_archived(run)
+    assert not get_copy_path(path).exists()
+
+
+@pytest.mark.timeout(400)
+def test_reprocessed_run_keeps_the_copy_of_a_rewritten_file(cluster, client, released_gap):
+    run, _, path, backup = released_gap
+    rewrite_lost_file(client, run, path)
+    run_cli("run", "reprocess", "run", "again", cluster=cluster)
+    wait_until_archived(successor := commit_wedges(client, client.get_run("again")))
+    run.delete(force=True)
+    path.parent.rename(path.parent.parent.with_name("removed"))
+    (path := path.parent.with_name("again") / path.name).write_bytes(backup)
+    assert_wedge_is_merged(client, successor, path)

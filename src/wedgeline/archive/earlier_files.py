@@ -20,7 +20,7 @@ from wedgeline.client.archive_access import PROBE_INTERVAL, PROBE_TIMEOUT, Mount
 from wedgeline.client.archive_reader import get_layout, is_mounted
 from wedgeline.client.run import Run
 from wedgeline.errors import StorageError
-from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.export_layout import ExportLayout, get_copy_path
 from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
 from wedgeline.protocol import control
@@ -128,7 +128,7 @@ class EarlierFrames:
             for location in (stored.locations if frames else ())
             if not is_hung(location, self._directory) and _has_run_files(location, wedge_index)
         ]
-        return frames, repeats, paths
+        return frames, repeats, [*paths, *map(get_copy_path, paths)]
 
     def describe_unreadable_frames(self, frames: BitMap) -> str:
         paths = ", ".join(str(get_layout(location).path) for location in self._read_list().locations)

@@ -18,7 +18,7 @@ from wedgeline.archive.drafts import remove_unneeded_drafts
 from wedgeline.archive.earlier_files import has_probed_since
 from wedgeline.archive.links import replace_with_link
 from wedgeline.archive.master import MasterContents
-from wedgeline.archive.rewritten_files import RewrittenFile, find_copied_frames
+from wedgeline.archive.rewritten_files import RewrittenFile, find_copied_frames, record_export
 from wedgeline.archive.run_files import RunFiles
 from wedgeline.archive.wedges import WedgeOutcome
 from wedgeline.backoff import compute_backoff
@@ -166,7 +166,16 @@ class Slot:
                 job.wedge_index, frame_numbers
             )
             other_paths += earlier_paths
-        outcome = files.exporter.export_wedge(job.wedge_index, frame_numbers, frames, non_hits, job.token, other_paths)
+
+        def record_replacement(old_frames: BitMap) -> None:
+            if isinstance(self._settings, control.ExportSettings):
+                record_export(path)
+            for rewritten_file in rewritten_files:
+                rewritten_file.record_replacement(old_frames)
+
+        outcome = files.exporter.export_wedge(
+            job.wedge_index, frame_numbers, frames, non_hits, job.token, other_paths, record_replacement
+        )
         files.add_outcome(outcome)
         if not outcome.written_bytes and (
             unread_frames := forgotten_frames - outcome.verified_frames - (outcome.stub_frames - forgotten_repeats)

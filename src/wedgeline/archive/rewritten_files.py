@@ -1,12 +1,16 @@
 """Keeps a second copy of a wedge file that a user may overwrite with its lost predecessor.
 
-A lost file is written again from frames that were sent again, or from an export. If the new file also gets a frame or
-a stub that the lost one lacked, putting the lost one back would erase it, and after a release it has no other copy.
-Such a file is therefore copied before the job's commit, and each later job merges that copy into the wedge file.
+A lost file is written again from the receivers, or from an export. A backup of it can be of any earlier version, so
+putting that back can erase any frame or stub, and after a release those have no other copy. Such a file is therefore
+copied before the job's commit. Readers fall back to that copy, and each later job merges it into the wedge file.
 A hard link would not do, because `cp` overwrites the inode.
+
+The replacement is marked on disk before it is published, so a job that follows a crash or a full disk still makes the
+copy. A file that was only put back has no such marker, and is not copied until it grows.
 """
 
 import glob
+import os
 import shutil
 from functools import partial
 from pathlib import Path
@@ -18,12 +22,11 @@ from wedgeline.archive.wedges import WedgeOutcome, preserve_replaced_file
 from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.run import Run
 from wedgeline.errors import StorageError
+from wedgeline.formats.export_layout import COPY_SUFFIX, MARKER_NAME, get_copy_path
 from wedgeline.formats.wedge_file import read_contents, read_stub_rows
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap, format_numbers
 from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
-
-COPY_SUFFIX = ".rewritten"
 
 
 def find_copied_frames(run: Run, directory: ExportDirectory) -> BitMap:
@@ -37,11 +40,36 @@ def find_copied_frames(run: Run, directory: ExportDirectory) -> BitMap:
         return BitMap(row[0] for path in paths for row in read_intact_rows(path)) - known_frames
 
 
+def record_export(path: Path) -> None:
+    """Call before an export replaces `path`. In an archive it may be lost, which only an archiver's job is told."""
+    if os.path.exists(path.parent.parent / MARKER_NAME):
+        _create_marker(_get_replacement_marker_path(path))
+
+
+def _get_replacement_marker_path(path: Path) -> Path:
+    return path.with_name(f".{path.name}.replaced")
+
+
+def _create_marker(path: Path) -> None:
+    if not path.exists():
+        update_file(path, partial(write_verified_file, path, b""))
+
+
+def _find_absent_frames(path: Path, outcome: WedgeOutcome) -> BitMap:
+    """Return the frames and stubs of `outcome` that are not intact in `path`."""
+    if not path.exists():
+        return outcome.verified_frames | outcome.stub_frames
+    with name_path_in_errors("read", path):
+        absent_stubs = outcome.stub_frames - BitMap(row[0] for row in read_stub_rows(path))
+        return (outcome.verified_frames | absent_stubs) - BitMap(row[0] for row in read_intact_rows(path))
+
+
 class RewrittenFile:
     def __init__(self, path: Path, history: control.FileHistory) -> None:
-        self._copy_path = path.with_name(f"{path.name}{COPY_SUFFIX}")
+        self._copy_path = get_copy_path(path)
         self._path = path
         self._marker_path = path.with_name(f".{path.name}.lost")
+        self._replacement_marker_path = _get_replacement_marker_path(path)
         self._has_recorded_loss = history.has_recorded_loss
         self._frames = decode_bitmap(history.frames)
         self._described_frames = self._frames | decode_bitmap(history.stub_frames)
@@ -69,19 +97,26 @@ class RewrittenFile:
                 contents, rows = read_contents(self._path), read_intact_rows(self._path)
             if contents and self._described_frames <= BitMap([*contents.stubs, *(row[0] for row in rows)]):
                 return
-        if not self._marker_path.exists():
-            update_file(self._marker_path, partial(write_verified_file, self._marker_path, b""))
+        _create_marker(self._marker_path)
+
+    def record_replacement(self, old_frames: BitMap) -> None:
+        """Call before a new file replaces one whose intact frames and stubs are `old_frames`."""
+        if self._described_frames - old_frames:
+            _create_marker(self._marker_path)
+        if self._was_lost():
+            _create_marker(self._replacement_marker_path)
 
     def update_copy(self, frame_numbers: range, outcome: WedgeOutcome) -> None:
         def copy_file(staging: Staging) -> None:
             shutil.copyfile(self._path, temporary_path := staging.get_temporary_path(self._copy_path))
-            absent_frames = outcome.verified_frames | (
-                outcome.stub_frames - BitMap(row[0] for row in read_stub_rows(temporary_path))
-            )
-            if absent_frames := absent_frames - BitMap(row[0] for row in read_intact_rows(temporary_path)):
+            if absent_frames := _find_absent_frames(temporary_path, outcome):
                 raise StorageError(f"could not copy frames {format_numbers(absent_frames)} to {self._copy_path}")
             preserve_replaced_file(self._copy_path, frame_numbers, temporary_path)
             staging.publish_file(self._copy_path)
 
-        if self._has_new_frames(outcome.verified_frames, outcome.stub_frames) and self._was_lost():
+        if not self._was_lost():
+            return
+        if self._has_new_frames(outcome.verified_frames, outcome.stub_frames) or (
+            self._replacement_marker_path.exists() and _find_absent_frames(self._copy_path, outcome)
+        ):
             update_file(self._copy_path, copy_file)

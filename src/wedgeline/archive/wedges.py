@@ -19,7 +19,7 @@ import logging
 import os
 import secrets
 import shutil
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial, reduce
 from pathlib import Path
@@ -38,6 +38,7 @@ from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.lease import Frame, iter_table_frames
 from wedgeline.errors import StorageError
 from wedgeline.formats.continuation import get_first_image_id
+from wedgeline.formats.export_layout import get_copy_path
 from wedgeline.formats.legacy_files import is_complete_file
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.stream_v2 import StartMessage
@@ -148,10 +149,12 @@ class WedgeExporter:
         non_hits: AbstractBitMap = NO_FRAMES,
         token: int | None = None,
         other_paths: Sequence[Path] = (),
+        record_replacement: Callable[[BitMap], None] = lambda _: None,
     ) -> WedgeOutcome:
         """Add the saved `frames` (default: `frame_numbers`) and the stubs of `non_hits`, except what is lost.
 
         Conflicting frames are reported under the job's `token`. The frames and stubs of `other_paths` are merged.
+        Before a new file is published, `record_replacement` gets the intact frames and stubs of the old one.
         """
         path = self._directory.get_wedge_path(wedge_index)
         compare_file = partial(
@@ -172,7 +175,9 @@ class WedgeExporter:
                 if not (comparison.absent_rows or comparison.absent_stub_rows or comparison.needs_rewrite):
                     return _keep_file(path, comparison)
         # Only a read that follows the fence shows what the rename would replace.
-        return update_file(path, lambda staging: self._replace_file(path, frame_numbers, compare_files(), staging))
+        return update_file(
+            path, lambda staging: self._replace_file(path, frame_numbers, compare_files(), staging, record_replacement)
+        )
 
     def fetch_expected_rows(self, contents: WedgeContents) -> list[Row]:
         """Return the saved rows of the file's range if one of `contents.rows` differs from them, else `contents.rows`.
@@ -274,8 +279,19 @@ class WedgeExporter:
             merged_stubs=old.merged_stubs + stubs,
         )
 
-    def _replace_file(self, path: Path, frame_numbers: range, old: _Comparison, staging: Staging) -> WedgeOutcome:
-        if outcome := self._publish_draft(path, frame_numbers, old, staging):
+    def _replace_file(
+        self,
+        path: Path,
+        frame_numbers: range,
+        old: _Comparison,
+        staging: Staging,
+        record_replacement: Callable[[BitMap], None],
+    ) -> WedgeOutcome:
+        def publish_file() -> None:
+            record_replacement(_get_numbers(old.rows) | BitMap(stub.number for stub in old.stubs))
+            staging.publish_file(path)
+
+        if outcome := self._publish_draft(path, frame_numbers, old, staging, publish_file):
             return outcome
         rows = old.rows.union(*old.merged_rows.values())
         new_stubs, new_frames = self._fetch_stubs(old), self._fetch_frames(old.table, old.absent_rows, rows)
@@ -308,12 +324,12 @@ class WedgeExporter:
             logger.warning("%s is damaged or incomplete, and is written again", path, extra={"event": "file_replaced"})
         preserve_replaced_file(path, frame_numbers, temporary_path)
         summary = create_summary(get_file_version(temporary_path), contents, self._required_start)
-        staging.publish_file(path)
+        publish_file()
         new = dataclasses.replace(old, rows=rows, stubs=list(contents.stubs.values()), summary=summary)
         return new.create_outcome(sum(row[1] for row in rows) or path.stat().st_size)
 
     def _publish_draft(
-        self, path: Path, frame_numbers: range, old: _Comparison, staging: Staging
+        self, path: Path, frame_numbers: range, old: _Comparison, staging: Staging, publish_file: Callable[[], None]
     ) -> WedgeOutcome | None:
         if os.path.lexists(path) or old.needs_rewrite or old.absent_stub_rows or not old.absent_rows:
             return None
@@ -330,7 +346,7 @@ class WedgeExporter:
             return None
         shutil.copymode(self._directory.description_path, temporary_path)  # The worker can have another umask.
         summary = create_summary(get_file_version(temporary_path), contents, self._required_start)
-        staging.publish_file(path)
+        publish_file()
         return dataclasses.replace(old, rows=set(contents.rows), summary=summary).create_outcome(path.stat().st_size)
 
     def _fetch_stubs(self, old: _Comparison) -> list[FrameStub]:
@@ -340,8 +356,9 @@ class WedgeExporter:
         for location in old.table.archived.locations if old.table.archived else ():
             for wedge_index in find_wedges(_get_numbers(absent_rows), location.wedge_size):
                 path = get_layout(location).get_wedge_path(wedge_index)
-                stubs += [stub for stub in read_stubs(path) if stub.row in absent_rows]
-            absent_rows -= {stub.row for stub in stubs}
+                for source_path in (path, get_copy_path(path)):
+                    stubs += [stub for stub in read_stubs(source_path) if stub.row in absent_rows]
+                    absent_rows -= {stub.row for stub in stubs}
         return stubs
 
     def _fetch_frames(

@@ -10,7 +10,7 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError, WedgelineError
-from wedgeline.formats.export_layout import ExportLayout, read_marker
+from wedgeline.formats.export_layout import ExportLayout, get_copy_path, read_marker
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, decode_bitmap
 from wedgeline.rpc.registry_client import RegistryClient
@@ -114,8 +114,8 @@ def iter_archived_frames(archived: control.ArchivedFrames, rows: list[Row]) -> I
     read_count = 0
     while read_count < len(rows):
         first_count = read_count
-        for location in archived.locations:
-            for frame in _iter_file_frames(location, rows, read_count):
+        for location, path in _iter_source_files(archived, rows[read_count][0]):
+            for frame in _iter_file_frames(location, path, rows, read_count):
                 read_count += 1
                 yield frame
             if read_count > first_count:
@@ -124,11 +124,18 @@ def iter_archived_frames(archived: control.ArchivedFrames, rows: list[Row]) -> I
             raise _create_error(archived, rows, read_count)
 
 
-def _iter_file_views(location: control.FrameLocation, rows: list[Row]) -> Iterator[tuple[Row, memoryview]]:
-    """Yield those of `rows` that are intact in the wedge file of the first."""
+def _iter_source_files(archived: control.ArchivedFrames, number: int) -> Iterator[tuple[control.FrameLocation, Path]]:
+    """Yield each file that can hold frame `number`. A copy has it after a backup has overwritten the wedge file."""
+    for location in archived.locations:
+        path = get_layout(location).get_wedge_path(number // location.wedge_size)
+        yield location, path
+        yield location, get_copy_path(path)
+
+
+def _iter_file_views(location: control.FrameLocation, path: Path, rows: list[Row]) -> Iterator[tuple[Row, memoryview]]:
+    """Yield those of `rows` that are intact in `path`."""
     from wedgeline.formats.wedge_file import iter_intact_views  # Importing h5py would slow the start of every worker.
 
-    path = get_layout(location).get_wedge_path(rows[0][0] // location.wedge_size)
     if not os.path.isfile(path):
         return
     expected_rows = {row[0]: row for row in select_trusted_rows(location, rows)}
@@ -137,10 +144,12 @@ def _iter_file_views(location: control.FrameLocation, rows: list[Row]) -> Iterat
             yield row, view
 
 
-def _iter_file_frames(location: control.FrameLocation, rows: list[Row], start: int) -> Iterator[tuple[int, bytes]]:
+def _iter_file_frames(
+    location: control.FrameLocation, path: Path, rows: list[Row], start: int
+) -> Iterator[tuple[int, bytes]]:
     """Yield the frames of `rows` from the index `start` on, for as long as one wedge file has them."""
     wedge_rows = rows[start : start + location.wedge_size]
-    for expected_row, (row, view) in zip(wedge_rows, _iter_file_views(location, wedge_rows), strict=False):
+    for expected_row, (row, view) in zip(wedge_rows, _iter_file_views(location, path, wedge_rows), strict=False):
         if row[0] != expected_row[0]:
             return
         yield row[0], bytes(view)
@@ -152,7 +161,8 @@ def _find_unreadable_frames(archived: control.ArchivedFrames, rows: list[Row], s
     stops = ((first_frame // location.wedge_size + 1) * location.wedge_size for location in archived.locations)
     stop = min(stops, default=rows[-1][0] + 1)
     wedge_rows = [row for row in rows[start : start + stop - first_frame] if row[0] < stop]
-    readable = {row[0] for location in archived.locations for row, _ in _iter_file_views(location, wedge_rows)}
+    sources = _iter_source_files(archived, first_frame)
+    readable = {row[0] for location, path in sources for row, _ in _iter_file_views(location, path, wedge_rows)}
     return {first_frame} | ({row[0] for row in wedge_rows} - readable)
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 MARKER_NAME = ".wedgeline-archive"
 MAX_MARKER_LENGTH = 256
 DRAFT_SUFFIX = ".draft"
+COPY_SUFFIX = ".rewritten"
 
 
 def get_wedge_file_name(run_name: str, wedge_index: int) -> str:
@@ -17,6 +18,11 @@ def get_wedge_file_name(run_name: str, wedge_index: int) -> str:
 def get_draft_path(wedge_path: Path, token: int | None = None) -> Path:
     """A draft has the `token` of its worker's lease in its name until it is complete."""
     return wedge_path.with_name(f"{wedge_path.name}{'' if token is None else f'.{token}'}{DRAFT_SUFFIX}")
+
+
+def get_copy_path(wedge_path: Path) -> Path:
+    """An archiver copies a wedge file that was written again after a loss, because a backup can overwrite it."""
+    return wedge_path.with_name(f"{wedge_path.name}{COPY_SUFFIX}")
 
 
 def get_results_file_name(run_name: str) -> str:

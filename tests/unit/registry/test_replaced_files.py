@@ -64,19 +64,3 @@ def test_lost_stubs_block_only_releases_that_a_returned_file_would_erase(
         harness.advance_time(10)
         release_frames(harness, keeps_only_hits=True, files=files)
     assert list_held_frames(harness) == ([] if is_released else numbers)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeats end the wait for the lost file")
-@pytest.mark.timeout(300)
-@pytest.mark.parametrize("repeats", [range(10, 15), range(15, 20)], ids=["discarded frames", "new frames"])
-def test_repeats_permit_no_release_of_new_frames_into_a_lost_file(harness, admin, repeats):
-    run = create_run_with_a_gap(admin)
-    stub_rows = release_frames(harness, keeps_only_hits=True).files.stub_rows[run.frame_set_id]
-    for number in range(10, 15):
-        del stub_rows[number]
-    admin.save_frames(run, range(15, 20))
-    admin.save_frames(run, repeats)
-    for _ in range(3):
-        harness.advance_time(10)
-        release_frames(harness, keeps_only_hits=True)
-    assert set(range(15, 20)) <= set(list_held_frames(harness))
