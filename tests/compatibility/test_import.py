@@ -11,7 +11,8 @@ from tests.compatibility import archived_run, linked_runs
 from tests.compatibility.linked_runs import FIRST_VALUES, FRAME_COUNT
 from tests.support import run_cli
 from wedgeline.formats.file_checksum import append_checksum
-from wedgeline.formats.wedge_file import FileOrigin, write_wedge_file
+from wedgeline.formats.wedge_file import FileOrigin, measure_rows, write_wedge_file
+from wedgeline.synthetic.stream_v2 import SyntheticSeries
 
 
 @pytest.fixture
@@ -208,12 +209,23 @@ def import_file_with_corrupt_row(cluster, tmp_path, prefix, field="checksum"):
         return client.get_run("copy").get_status().saved_frame_count
 
 
-@pytest.mark.parametrize("field", ["checksum", "number"])
+@pytest.mark.parametrize("field", ["checksum", "number", "size", "offset"])
 def test_corrupt_row_in_a_wedge_file_of_0_2_costs_only_its_frame(cluster, tmp_path, field):
     assert import_file_with_corrupt_row(cluster, tmp_path, b"run", field) == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one checksum covers all rows of a wedge file")
 @pytest.mark.timeout(300)
 def test_import_omits_a_foreign_wedge_file_of_0_2_with_a_corrupt_row(cluster, tmp_path):
     assert import_file_with_corrupt_row(cluster, tmp_path, b"foreign") == 3
+
+
+def test_measured_rows_ignore_the_sizes_and_checksums_of_the_index(tmp_path):
+    series = SyntheticSeries(1, (16, 20), channels=("one", "two"))
+    frames = [(3, series.encode_image(3)), (4, b"no image"), (6, series.encode_image(6))]
+    contents = write_wedge_file(path := tmp_path / "run_data_000000.h5", "run", range(2, 8), frames, None)
+    with h5py.File(path, "r+") as file:
+        rows = file["/entry/frames/index"][()]
+        rows["size"], rows["checksum"] = 1, 0
+        file["/entry/frames/index"][...] = rows
+    assert contents.image_frame_numbers == [3, 6]
+    assert measure_rows(path) == dict(enumerate(contents.rows))
