@@ -6,11 +6,11 @@ its open sender was idle for 3 s and then saved those frames. The reprocessed ru
 **Cause.** After a finish, an idle sender has no session, so its unsent frames are final gaps. The
 [inheritance of pending frames](bug-reprocess-misses-pending-exclusion.md) took that for the end of the sender.
 
-**Fix.** That inheritance omits the unreported gaps of an idle sender until it closes.
+**Fix.** That inheritance omits the unreported gaps of an idle sender until it closes. So does `reprocess`, and so does `exclude_frames`
+while that sender's client is connected. The first version of the fix missed those two.
 
 **Cost.** The registry does not record the crash of an idle sender. The reprocessed run then waits until the exclusion is repeated.
 
-**Open.** A `reprocess` or `exclude_frames` that is called while the sender is idle still treats its unsent frames as missing.
-
 **Tests.** `test_exclusion_is_not_inherited_while_the_sender_is_idle`,
-`test_run_that_is_reprocessed_while_the_sender_is_idle_inherits_no_exclusion` (xfail).
+`test_run_that_is_reprocessed_while_the_sender_is_idle_inherits_no_exclusion`,
+`test_exclusion_while_the_sender_is_idle_is_inherited_at_its_close`.

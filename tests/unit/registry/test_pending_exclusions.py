@@ -42,12 +42,28 @@ def test_exclusion_is_not_inherited_while_the_sender_is_idle(harness, admin, run
     assert list_excluded_frames(admin, second_run) == [20, 21]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-sender-exclusion-is-inherited.md")
 def test_run_that_is_reprocessed_while_the_sender_is_idle_inherits_no_exclusion(harness, admin, run):
     sender, session_id = start_sender(harness, run, range(10), 10)
     exclude_frames(admin, run, [20, 21])
     finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
     assert list_excluded_frames(admin, admin.create_run("second", source=run)) == []
+
+
+@pytest.mark.parametrize("is_reprocessed_first", [False, True])
+def test_exclusion_while_the_sender_is_idle_is_inherited_at_its_close(harness, admin, run, is_reprocessed_first):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
+    if is_reprocessed_first:
+        second_run = admin.create_run("second", source=run)
+    exclude_frames(admin, run, [20, 21])
+    if not is_reprocessed_first:
+        second_run = admin.create_run("second", source=run)
+    assert list_excluded_frames(admin, second_run) == []
+    session_id = sender.call(format_reopen(sender, run, session_id)).session_id
+    harness.store_frames(run, session_id, [20])
+    sender.report_frames(session_id, [20], is_final=True)
+    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
+    assert list_excluded_frames(admin, second_run) == [21]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-reprocess-misses-pending-exclusion.md")

@@ -169,10 +169,10 @@ def select_closed_partitions(
     return bitmaps.select_partitions(numbers, closed_partitions) - bitmaps.select_partitions(numbers, other_partitions)
 
 
-def select_idle_partitions(frame_set: FrameSet, numbers: BitMap) -> BitMap:
-    """Return the `numbers` whose latest sender is idle but has not closed, so that it may open another session."""
-    records = (record for record in list_latest_sessions(frame_set) if record.sender_state == SenderState.IDLE)
-    return bitmaps.select_partitions(numbers, (record.partition for record in records if not is_sender_closed(record)))
+def list_idle_sessions(frame_set: FrameSet) -> list[SessionRecord]:
+    """Return the latest sessions whose sender is idle but has not closed, so that it may open another session."""
+    records = list_latest_sessions(frame_set)
+    return [record for record in records if record.sender_state == SenderState.IDLE and not is_sender_closed(record)]
 
 
 def has_unclosed_partition(frame_set: FrameSet, awaits_retries: bool = False, known_extent: int | None = None) -> bool:

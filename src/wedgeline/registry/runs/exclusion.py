@@ -9,6 +9,7 @@ Rules:
 - After a recovery, no unsaved frame is excluded on request before the adoption of forgotten frames is complete.
 - A gap is excluded only when no sender is expected to save it. If one saves it nevertheless, the frame is *late*.
 - A frame that is excluded by number is a gap too if it is missing then, or once its sender has ended without it.
+  An idle sender has not ended: it may open another session.
 - A reprocessed run inherits the exclusions of frames that are still missing, and those that the oldest run over its
   frames makes afterwards. It processes the frames that were late for its source.
 - A stage gets each exclusion of its parent, after the parent. A takeover between the two repeats the second.
@@ -18,6 +19,8 @@ Rules:
   and a gap of a sender that closes without `has_sent_all` while a finish is pending, or of a partition that closes
   with `has_caller_failed`, because a retry may follow.
 """
+
+from collections.abc import Iterable
 
 from pyroaring import BitMap
 
@@ -33,7 +36,7 @@ from wedgeline.registry.model.frame_set import MAX_REASON_COUNT, UNREPORTED_REAS
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.scheduler import Scheduler
-from wedgeline.registry.schema import ExclusionRecord
+from wedgeline.registry.schema import ExclusionRecord, SessionRecord
 from wedgeline.registry.state import State
 
 OTHER_REASON = "excluded"  # Replaces a new reason once a run has `MAX_REASON_COUNT` of them.
@@ -70,7 +73,10 @@ class Excluder:
             self.add_exclusion(run, frames, request.reason)
             if not self._sessions.awaits_adoption(frame_set):
                 started = (record.partition for record in frame_set.sessions.values())
-                self._record_gaps(run, bitmaps.select_partitions(frames & frame_set.find_final_gaps(), started))
+                gaps = bitmaps.select_partitions(frames & frame_set.find_final_gaps(), started)
+                idle_sessions = partitions.list_idle_sessions(frame_set)
+                connected = (record for record in idle_sessions if self._state.connection_counts[record.client_id])
+                self._record_gaps(run, gaps - self._select_unreported_gaps(frame_set, gaps, connected))
             self._examined_versions[frame_set.frame_set_id] = -1
         if run.run_id == min(frame_set.run_ids):
             for run_id in frame_set.run_ids:
@@ -84,6 +90,12 @@ class Excluder:
         if not partitions.is_partitioned(frame_set) or not (record.frame_count is None or record.expects_partitions):
             return gaps
         return (gaps & frame_set.find_failed_frames()) | partitions.select_closed_partitions(frame_set, gaps)
+
+    @staticmethod
+    def _select_unreported_gaps(frame_set: FrameSet, gaps: BitMap, records: Iterable[SessionRecord]) -> BitMap:
+        """Return the `gaps` in the partitions of `records` that no sender has reported."""
+        unreported_gaps = gaps - frame_set.find_failed_frames()
+        return bitmaps.select_partitions(unreported_gaps, (record.partition for record in records))
 
     def _awaits_frames(self, call: PendingCall, frame_set: FrameSet, gaps: BitMap) -> bool:
         """Whether one of `gaps` may be about to be reported or adopted, or a pending frame about to become a gap."""
@@ -103,7 +115,10 @@ class Excluder:
         )
 
     def inherit_exclusions(self, run: Run, source: Run) -> None:
-        gaps = source.excluded_gaps | (source.excluded & source.frame_set.find_final_gaps())
+        frame_set = source.frame_set
+        gaps = source.excluded & frame_set.find_final_gaps()
+        gaps -= self._select_unreported_gaps(frame_set, gaps, partitions.list_idle_sessions(frame_set))
+        gaps |= source.excluded_gaps
         for reason, frames in list(source.exclusions.items()):
             self._exclude_gaps(run, frames & gaps, reason)
         self.exclude_reported_gaps(run.frame_set)
@@ -130,7 +145,7 @@ class Excluder:
         if gaps := frames & frame_set.find_final_gaps():
             started_partitions = (record.partition for record in partitions.list_latest_sessions(frame_set))
             gaps &= bitmaps.select_partitions(gaps, started_partitions) | self._find_excludable_gaps(frame_set)
-            gaps -= partitions.select_idle_partitions(frame_set, gaps - frame_set.find_failed_frames())
+            gaps -= self._select_unreported_gaps(frame_set, gaps, partitions.list_idle_sessions(frame_set))
             for run in runs:
                 self._record_gaps(run, gaps)
         self._examined_versions[frame_set.frame_set_id] = frame_set.version
