@@ -11,9 +11,11 @@ as a gap. The frames of an unstarted partition, and those that await adoption, a
 **Rejected on paper.** Treating every unsaved frame as a gap at once. Frames that are excluded in advance, or while they are in flight,
 would then be missing from the reprocessed run too, and status would call them late.
 
-**Limits.** The reprocessed run's wedge waits until the sender ends or reports the gap. A run that reprocesses a reprocessed run gets
-such an exclusion only from the original, because its direct source is not stored.
+**Format.** A run that reprocessed a reprocessed run at first got such an exclusion only from the original. The `run` record now has
+an optional `source_run_id`, and every descendant inherits. A run that an earlier version created, or that returned from the archive, has none.
+
+**Limit.** The reprocessed run's wedge waits until the sender ends or reports the gap.
 
 **Tests.** `test_exclusion_of_a_pending_frame_is_inherited_once_it_is_missing`,
-`test_frames_that_are_excluded_in_advance_are_neither_late_nor_inherited`.
-The second limit: `test_exclusion_of_a_pending_frame_is_inherited_from_a_reprocessed_run` (xfail).
+`test_frames_that_are_excluded_in_advance_are_neither_late_nor_inherited`,
+`test_exclusion_of_a_pending_frame_is_inherited_from_a_reprocessed_run`.

@@ -328,6 +328,7 @@ class RunRecord(Record):
     fingerprint: str | None = None
     is_paused: bool = False
     run_files_digest: bytes | None = None
+    source_run_id: int | None = None  # The run that it reprocesses.
 
 
 class ExclusionRecord(Record):

@@ -66,14 +66,18 @@ def test_exclusion_while_the_sender_is_idle_is_inherited_at_its_close(harness, a
     assert list_excluded_frames(admin, second_run) == [21]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-reprocess-misses-pending-exclusion.md")
-def test_exclusion_of_a_pending_frame_is_inherited_from_a_reprocessed_run(admin, run):
+def test_exclusion_of_a_pending_frame_is_inherited_from_a_reprocessed_run(harness, admin, run):
     session_id = send_frames(admin, run, set(range(10)) - {5}, is_final=False)
     second_run = reprocess_open_run(admin, run, session_id)
     exclude_frames(admin, second_run, [5])
     third_run = reprocess_open_run(admin, second_run, session_id, "third")
+    fourth_run = reprocess_open_run(admin, third_run, session_id, "fourth")
+    sibling_run = reprocess_open_run(admin, run, session_id, "sibling")
+    harness.restart_coordinator()
+    assert list_excluded_frames(admin, third_run) == []
     admin.report_frames(session_id, is_final=True)
-    assert list_excluded_frames(admin, third_run) == [5]
+    runs = third_run, fourth_run, run, sibling_run
+    assert [list_excluded_frames(admin, each) for each in runs] == [[5], [5], [], []]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-filled-gap-excluded-by-number.md")

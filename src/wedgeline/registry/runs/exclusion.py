@@ -11,7 +11,8 @@ Rules:
 - A frame that is excluded by number is a gap too if it is missing then, or once its sender has ended without it.
   An idle sender has not ended: it may open another session.
 - A reprocessed run inherits the exclusions of frames that are still missing, and those that the oldest run over its
-  frames makes afterwards. It processes the frames that were late for its source.
+  frames makes afterwards. It processes the frames that were late for its source. It also inherits each
+  exclusion of a pending frame from its source, and from the sources of that run, when the frame becomes a gap.
 - A stage gets each exclusion of its parent, after the parent. A takeover between the two repeats the second.
 - With `on_gap="exclude"`, a gap is excluded when its sender reports it, or once the run is finished and that sender
   has closed. A gap that a crashed sender leaves is excluded only on request, or by a finish with `stopped_early`.
@@ -20,7 +21,7 @@ Rules:
   with `has_caller_failed`, because a retry may follow.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from pyroaring import BitMap
 
@@ -147,17 +148,25 @@ class Excluder:
             gaps &= bitmaps.select_partitions(gaps, started_partitions) | self._find_excludable_gaps(frame_set)
             gaps -= self._select_unreported_gaps(frame_set, gaps, partitions.list_idle_sessions(frame_set))
             for run in runs:
-                self._record_gaps(run, gaps)
+                self._record_gaps(run, gaps, self._list_descendants(run))
         self._examined_versions[frame_set.frame_set_id] = frame_set.version
 
-    def _record_gaps(self, run: Run, gaps: BitMap) -> None:
+    def _list_descendants(self, run: Run) -> list[Run]:
+        """Return the runs that reprocess `run`, directly or through others. A source has the lower id."""
+        runs = {run.run_id: run}
+        for run_id in sorted(run.frame_set.run_ids):
+            if (other := self._state.runs[run_id]).record.source_run_id in runs:
+                runs[run_id] = other
+        return list(runs.values())[1:]
+
+    def _record_gaps(self, run: Run, gaps: BitMap, descendants: Sequence[Run] = ()) -> None:
         """Mark the excluded frames among `gaps` as missing. Other runs inherit first, so a takeover omits none."""
         gaps = gaps - run.excluded_gaps - run.frame_set.find_retried_frames()
         for reason, frames in list(run.exclusions.items()):
             if reason_gaps := frames & gaps:
-                if run.run_id == min(run.frame_set.run_ids):
-                    for other in self._state.list_runs(run.frame_set):
-                        self._exclude_gaps(other, reason_gaps, reason)
+                is_oldest = run.run_id == min(run.frame_set.run_ids)
+                for other in self._state.list_runs(run.frame_set) if is_oldest else descendants:
+                    self._exclude_gaps(other, reason_gaps, reason)
                 for record in self._create_records(run, reason_gaps, reason_gaps, reason):
                     self._state.batches.put_record(record)
                     self._state.batches.end_group()

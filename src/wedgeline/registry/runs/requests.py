@@ -79,7 +79,8 @@ class RunRequests:
             group_by=group_by,
             stage_names=[stage.name for stage in request.stages],
         )
-        state.batches.put_record(state.add_run(schema.RunRecord(request.run_id, info, state.clock.wall)).record)
+        run_record = schema.RunRecord(request.run_id, info, state.clock.wall, source_run_id=request.source_run_id)
+        state.batches.put_record(state.add_run(run_record).record)
         for stage in request.stages:
             self._add_stage(info, stage)
         self._inherit_exclusions(request)
