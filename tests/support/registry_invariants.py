@@ -133,6 +133,7 @@ def describe_durable_state(machine: StateMachine) -> dict[str, Any]:
                 run.counters,
                 run.exclusions,
                 run.excluded_gaps,
+                run.overdue_frames,
                 run.full,
                 run.awaiting_parent,
                 run.completed,

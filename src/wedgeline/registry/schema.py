@@ -340,6 +340,7 @@ class ExclusionRecord(Record):
     reason: str
     frames: bytes  # Roaring bitmap.
     gaps: bytes | None = None  # Roaring bitmap of the `frames` that were excluded because they were missing.
+    overdue_frames: bytes | None = None  # Roaring bitmap. See `Run.overdue_frames`.
 
 
 class RunSummaryRecord(Record):

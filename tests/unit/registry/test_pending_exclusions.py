@@ -3,9 +3,16 @@
 import pytest
 
 from tests.unit.registry.test_finish_evidence import format_reopen, start_sender
-from tests.unit.registry.test_gap_exclusion import list_excluded_frames, report_gaps, reprocess_open_run, send_frames
+from tests.unit.registry.test_gap_exclusion import (
+    list_excluded_frames,
+    report_gaps,
+    reprocess_open_run,
+    send_frames,
+    send_partition,
+)
 from tests.unit.registry.test_run_control import exclude_frames
 from wedgeline.protocol import control
+from wedgeline.protocol.placement import Partition
 
 pytestmark = pytest.mark.timeout(60)
 
@@ -80,10 +87,27 @@ def test_exclusion_of_a_pending_frame_is_inherited_from_a_reprocessed_run(harnes
     assert [list_excluded_frames(admin, each) for each in runs] == [[5], [5], [], []]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-filled-gap-excluded-by-number.md")
 def test_skipped_frame_that_its_sender_saves_after_its_exclusion_is_late(harness, admin, run):
     session_id = send_frames(admin, run, set(range(10)) - {5}, is_final=False)
     exclude_frames(admin, run, [5])
     harness.store_frames(run, session_id, [5])
     admin.report_frames(session_id, [5], is_final=True)
     assert admin.get_status(run).late_frame_count == 1
+
+
+def test_missing_frames_of_an_unstarted_partition_are_late_when_it_saves_them(harness, admin, run):
+    send_partition(harness, run, Partition(1, 2), range(20))
+    exclude_frames(admin, run, [0, 2, 4])
+    exclude_frames(admin, run, [6, 7])  # It rewrites the record, and names a saved frame.
+    harness.restart_coordinator()
+    send_partition(harness, run, Partition(0, 2), range(20))
+    assert admin.get_status(run).late_frame_count == 3
+
+
+def test_late_frame_that_was_pending_is_not_inherited(harness, admin, run):
+    session_id = send_frames(admin, run, set(range(10)) - {5}, is_final=False)
+    exclude_frames(admin, run, [5])
+    second_run = reprocess_open_run(admin, run, session_id)
+    harness.store_frames(run, session_id, [5])
+    admin.report_frames(session_id, [5], is_final=True)
+    assert (admin.get_status(run).late_frame_count, list_excluded_frames(admin, second_run)) == (1, [])

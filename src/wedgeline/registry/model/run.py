@@ -65,6 +65,7 @@ class Run:
         # The same frames, by reason. The order of the reasons is part of the keys of their records.
         self.exclusions: dict[str, BitMap] = {} if self.info.parent_run_id is None else {NON_HIT_REASON: BitMap()}
         self.excluded_gaps = BitMap()  # Those that were excluded because they were missing.
+        self.overdue_frames = BitMap()  # Those that were excluded as gaps by number, perhaps while a sender was due.
         self.skipped = BitMap()  # Wedges that are known to exist, and whose frames are all excluded.
         self._empty: tuple[int | None, BitMap] = (None, BitMap())  # A frame count, and `find_empty_wedges` at it.
         self.parent: Run | None = None
@@ -186,6 +187,9 @@ class Run:
         self.awaiting_parent -= self._empty[1]
         self.ready -= self._empty[1]
         return self.discover_wedges(frames.min(), frames.max())
+
+    def count_late_frames(self) -> int:
+        return (self.excluded_gaps | self.overdue_frames).intersection_cardinality(self.frame_set.saved)
 
     def advance_watermark(self) -> None:
         if self.watermark in self.completed:  # Results that arrive in order need no bitmap operation.

@@ -10,6 +10,8 @@ Rules:
 - A gap is excluded only when no sender is expected to save it. If one saves it nevertheless, the frame is *late*.
 - A frame that is excluded by number is a gap too if it is missing then, or once its sender has ended without it.
   An idle sender has not ended: it may open another session.
+- A request that names only listed gaps, pending or not, excludes them for their absence. They are *overdue*: late if
+  they are saved, but inherited only as gaps. One that also names other frames excludes them for their content.
 - A reprocessed run inherits the exclusions of frames that are still missing, and those that the oldest run over its
   frames makes afterwards. It processes the frames that were late for its source. It also inherits each
   exclusion of a pending frame from its source, and from the sources of that run, when the frame becomes a gap.
@@ -72,6 +74,8 @@ class Excluder:
                     f"adoption from the receivers and the archive; see `wedgeline status {run.info.name}`"
                 )
             self.add_exclusion(run, frames, request.reason)
+            if frames and frames.max() < frame_set.extent and not frames.intersect(frame_set.saved):
+                self._record_overdue_frames(run, frames)
             if not self._sessions.awaits_adoption(frame_set):
                 started = (record.partition for record in frame_set.sessions.values())
                 gaps = bitmaps.select_partitions(frames & frame_set.find_final_gaps(), started)
@@ -172,6 +176,15 @@ class Excluder:
                     self._state.batches.end_group()
                 run.excluded_gaps |= reason_gaps
 
+    def _record_overdue_frames(self, run: Run, frames: BitMap) -> None:
+        """`frames` are excluded. If a takeover loses these writes, the repeated request makes them."""
+        frames = frames - run.overdue_frames
+        run.overdue_frames |= frames
+        for reason, excluded_frames in run.exclusions.items():
+            for record in self._create_records(run, frames & excluded_frames, BitMap(), reason):
+                self._state.batches.put_record(record)
+                self._state.batches.end_group()
+
     def exclude_reported_gaps(self, frame_set: FrameSet) -> None:
         """Call after a report with failures, and after a takeover, which may have lost the writes that followed one."""
         for run in self._list_excluding_runs(frame_set):
@@ -231,7 +244,8 @@ class Excluder:
         gaps = frames if is_gap else BitMap()
         records = self._create_records(run, frames, gaps, reason)
         if is_atomic:
-            size = sum(len(record.frames) + len(record.gaps or b"") + len(reason.encode()) for record in records)
+            fields = ((record.frames, record.gaps, record.overdue_frames, reason.encode()) for record in records)
+            size = sum(len(data) for values in fields for data in values if data)
             limits.validate_range("the size of the bitmap of excluded frames", size, 0, MAX_GROUP_SIZE)
         wedge_indexes = bitmaps.find_overlapping_blocks(frames, run.info.wedge_size)
         self._scheduler.reset_wedges(run, wedge_indexes, f"frames were excluded: {reason}")
@@ -257,7 +271,9 @@ class Excluder:
         for index in bitmaps.find_overlapping_blocks(frames, BLOCK_SIZE):
             block = reason_frames & bitmaps.create_range(index * BLOCK_SIZE, (index + 1) * BLOCK_SIZE)
             data = bitmaps.serialize_bitmap(block), bitmaps.serialize_bitmap(block & all_gaps)
-            records.append(ExclusionRecord(run.run_id, first_index + index, reason, *data))
+            overdue_frames = block & run.overdue_frames
+            overdue_data = bitmaps.serialize_bitmap(overdue_frames) if overdue_frames else None
+            records.append(ExclusionRecord(run.run_id, first_index + index, reason, *data, overdue_data))
         return records
 
     def attach_stages(self, frame_set: FrameSet) -> None:
@@ -288,4 +304,6 @@ class Excluder:
         gaps = decode_bitmap(record.gaps) if record.gaps else BitMap()
         run = self._state.runs[record.run_id]
         run.add_exclusion(decode_bitmap(record.frames), gaps, record.reason)
+        if record.overdue_frames:
+            run.overdue_frames |= decode_bitmap(record.overdue_frames)
         self._examined_versions[run.frame_set.frame_set_id] = -1

@@ -165,7 +165,7 @@ class RunReporter:
             excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),
             excluded_frames=list_gaps(exclusions, 0, gap_limit),
             blocking_frame_count=len(blocking_frames),
-            late_frame_count=run.excluded_gaps.intersection_cardinality(frame_set.saved) if info.processor else 0,
+            late_frame_count=run.count_late_frames() if info.processor else 0,
             is_frame_count_uncertain=frame_set.record.is_frame_count_uncertain,
             skipped_wedge_count=len(run.skipped),
             counters=dict(run.counters),
