@@ -1,15 +1,15 @@
-"""Open bugs: the registry misjudges a sender whose state it has not recorded."""
+"""Senders whose state the registry has not recorded."""
 
 import pytest
 
 from tests.unit.registry.test_finish_evidence import LONG_WAIT, start_sender
 from tests.unit.registry.test_forgotten_frames import recover_from
 from wedgeline.protocol import control
+from wedgeline.protocol.placement import Partition
 
 pytestmark = pytest.mark.timeout(60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-cancelled-session-counts-as-lost-sender.md")
 def test_cancelled_session_is_no_lost_sender(harness, admin, run):
     admin.save_frames(run, range(10))
     request = admin.format_open(run)
@@ -17,6 +17,35 @@ def test_cancelled_session_is_no_lost_sender(harness, admin, run):
     admin.call(control.CancelClaim(request.request_key))
     harness.advance_time(LONG_WAIT)
     assert admin.get_status(run).lost_sender_count == 0
+
+
+def cancel_session(client, run, partition=None):
+    request = client.format_open(run, partition)
+    client.wait_for_reply(request)
+    client.call(control.CancelClaim(request.request_key))
+
+
+def test_partition_of_a_cancelled_session_is_unstarted_after_a_takeover(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(0, 20, 2), 19, Partition(0, 2, 1))
+    sender.report_frames(session_id, is_final=True)
+    cancel_session(admin, run, Partition(1, 2, 1))
+    harness.restart_coordinator()
+    harness.advance_time(LONG_WAIT)
+    assert list(harness.active_node.core.machine.sessions.records) == [session_id]
+    admin.finish_run(run)
+    status = admin.get_status(run)
+    assert (status.lost_sender_count, status.frame_count) == (0, None)
+
+
+@pytest.mark.parametrize("is_awaited", [False, True])
+def test_cancelled_session_hides_no_crashed_sender(harness, admin, run, is_awaited):
+    sender, _ = start_sender(harness, run, range(10), 20)
+    if is_awaited:
+        harness.advance_time(LONG_WAIT)
+    sender.disconnect()
+    cancel_session(admin, run)
+    harness.advance_time(LONG_WAIT)
+    assert admin.get_status(run).lost_sender_count == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-count-omits-unreported-extent.md")

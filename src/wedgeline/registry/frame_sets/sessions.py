@@ -359,12 +359,35 @@ class Sessions:
         self._update_sender(record, SenderState.ACTIVE, request.frame_extent)
 
     def seal_unused_session(self, client_id: str, request_key: str) -> None:
-        """Free the partition of a cancelled request. A sender that has repeated it opens its next session."""
-        for session in self.active.values():
+        """Free the partition of a cancelled request. Its client has discarded the reply, so the session has no frame.
+
+        The session is deleted, unless it has replaced a sender that may have crashed. That sender is no longer awaited,
+        so only the sealed session shows that the partition has lost its sender.
+        """
+        for session in list(self.active.values()):
             record = session.record
             is_cancelled = (record.client_id, record.request_key) == (client_id, request_key)
             if is_cancelled and record.sender_state == SenderState.UNKNOWN:
-                self.start_sealing(session)
+                if self._has_idle_predecessor(session):
+                    self.start_sealing(session)
+                else:
+                    self._delete_session(session)
+
+    @staticmethod
+    def _has_idle_predecessor(session: ActiveSession) -> bool:
+        partition, records = session.record.partition, session.frame_set.sessions.values()
+        others = [other for other in records if other is not session.record and other.partition.overlaps(partition)]
+        latest_records = {other.partition: other for other in others}.values()
+        return any(other.sender_state == SenderState.IDLE and not is_sender_closed(other) for other in latest_records)
+
+    def _delete_session(self, session: ActiveSession) -> None:
+        session_id, frame_set = session.record.session_id, session.frame_set
+        del self.active[session_id], frame_set.active_sessions[session_id]
+        del self.records[session_id], frame_set.sessions[session_id]
+        frame_set.report_progress.pop(session_id, None)
+        self._state.batches.delete_key(session.record.key)
+        self._state.notify_frame_set_waiters(frame_set)
+        self._freed_frame_set_ids.add(frame_set.frame_set_id)
 
     def close_sender(self, request: control.CloseSender) -> FrameSet | None:
         """Return the sender's frame set, or None if the registry has none of its sessions."""
