@@ -8,5 +8,6 @@
 **Fix.** `flush` and `close` repeat that request if the frame extent has risen, and wait for the answer. The registry takes the extent of a repeat.
 
 **Limit.** A finish by another client before that `flush` or `close` still fixes the lower count, as it does for any frame that is sent after a finish.
+The repeated request then [makes it uncertain](bug-count-omits-unreported-extent.md).
 
 **Test.** `test_frame_count_covers_the_frames_that_fail_after_an_abort`.

@@ -10,7 +10,7 @@ waiting also omitted the buffer of a live sender.
 extent, a finish awaits the sender, and [its crash makes the count uncertain](bug-quota-forgets-buffered-frames.md).
 
 **Limits.** Frames that a crashed sender accepted during the wait are not gaps: the count is only uncertain. A sender that dies before
-the restored registry has its run and can record its request leaves no trace of its buffer.
+the restored registry has its run and can record its request leaves no trace of its buffer, so [the count is uncertain](bug-count-omits-unreported-extent.md).
 
 **Rejected on paper.** Refusing a waiting request, so that each repetition has a new extent. That delays every slow reopening, and a
 crash between two repetitions would give a certain count with an old extent.

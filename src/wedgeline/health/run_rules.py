@@ -356,7 +356,7 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             "detector, a sender died while it waited for the registry or "
             "while two failure domains restarted or lost records, a sender vanished without "
             "closing its connection and may be paused or cut off, a sender has returned with such frames, which were "
-            "refused, or the archive's files hold "
+            "refused, a registry restore forgot how a sender ended, or the archive's files hold "
             "such frames after a registry restore; "
             "if the detector took no more, confirm that with "
             f"`wedgeline run finish {run.name} --frame-count {run.frame_count}`"

@@ -179,6 +179,7 @@ class CoordinatorCore:
             return
         if elapsed >= OUTAGE_SECONDS:
             machine.restart_timers()
+            machine.sessions.record_outage_end()
         if in_flight and in_flight.age >= self._suspension_timeout and not self._is_suspended:
             self._is_suspended = True
             self._close_connections()
@@ -450,6 +451,7 @@ class CoordinatorCore:
                 self._outputs.append(SendAnswer(connection_id, data))
         if latency >= OUTAGE_SECONDS:
             machine.restart_timers()
+            machine.sessions.record_outage_end()
         # On a uniformly slow etcd, answers must still get out before their connections are closed.
         self._suspension_timeout = min(max(MIN_SUSPENSION_TIMEOUT, 3 * latency), MAX_SUSPENSION_TIMEOUT)
         self._is_suspended = False

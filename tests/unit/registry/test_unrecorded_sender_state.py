@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.unit.registry.test_finish_evidence import LONG_WAIT, start_sender
+from tests.unit.registry.test_finish_evidence import LONG_WAIT, format_reopen, start_sender
 from tests.unit.registry.test_forgotten_frames import recover_from
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
@@ -48,8 +48,10 @@ def test_cancelled_session_hides_no_crashed_sender(harness, admin, run, is_await
     assert admin.get_status(run).lost_sender_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-count-omits-unreported-extent.md")
-@pytest.mark.parametrize("fault", ["crash during an etcd stall", "crash before a restore", "finish after an abort"])
+@pytest.mark.parametrize(
+    "fault",
+    ["crash during an etcd stall", "crash during a pause", "crash before a restore", "finish after an abort"],
+)
 def test_count_covers_an_unreported_extent_or_is_uncertain(harness, admin, run, fault):
     """The sender has accepted 20 frames, and reported 10."""
     snapshot = dict(harness.store.values)
@@ -58,8 +60,18 @@ def test_count_covers_an_unreported_extent_or_is_uncertain(harness, admin, run, 
         node = harness.active_node
         node.is_store_reachable = False
         sender.send(control.ReportFrames(session_id, frame_extent=11))
+        harness.advance_time(1)
         sender.disconnect()
+        harness.advance_time(1)
         node.is_store_reachable = True
+    elif fault == "crash during a pause":
+        node = harness.active_node
+        node.is_paused = True
+        harness.advance_time(2)
+        node.is_paused = False
+        harness.advance_time(0.1)
+        sender.report_frames(session_id, frame_extent=11)
+        sender.disconnect()
     elif fault == "crash before a restore":
         sender.disconnect()
         recover_from(harness, snapshot)
@@ -71,3 +83,20 @@ def test_count_covers_an_unreported_extent_or_is_uncertain(harness, admin, run, 
         sender.call(control.CloseSender(run.frame_set_id, session_id, "next", 20))
     status = admin.get_status(run)
     assert status.frame_count == 20 or status.is_frame_count_uncertain
+
+
+@pytest.mark.parametrize("evidence", ["close", "next session"])
+def test_count_is_certain_if_a_forgotten_sender_states_its_extent(harness, admin, run, evidence):
+    snapshot = dict(harness.store.values)
+    _, session_id = start_sender(harness, run, range(10), 10)
+    recover_from(harness, snapshot)
+    harness.advance_time(LONG_WAIT)
+    sender = harness.create_client()
+    if evidence == "close":
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next", 10))
+    else:
+        opened = sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=10))
+        sender.report_frames(opened.session_id, is_final=True)
+    admin.finish_run(run)
+    status = admin.get_status(run)
+    assert (status.frame_count, status.is_frame_count_uncertain) == (10, False)

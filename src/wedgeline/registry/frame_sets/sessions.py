@@ -11,7 +11,8 @@ A seal ends a session, but not its sender, which may have buffered frames. A sen
 sender, or has lost its connection. The kernel keeps the connection of a paused process, so silence alone never ends it.
 A recovery may have forgotten its close, so the wait also ends if its client keeps making calls, and it makes none.
 The exit of a process closes its connection. A sender that is given up without such a close is only *presumed* dead.
-So is one that exits while its request is parked, because it could not report the frames that it has accepted since.
+So is one that exits while its request is parked, or during an outage of the registry, because it could not report the
+frames that it has accepted since.
 """
 
 import math
@@ -63,6 +64,8 @@ FORGOTTEN_FRAMES_TIMEOUT = 60.0
 CLIENT_ACTIVITY_SECOND_COUNT = 5
 ADOPTION_REASON = "a registry restore may have forgotten it; it awaits adoption from the receivers or the archive"
 PEER_CLOSE_TIMEOUT = 30.0  # A sender that is given up later than this after a close has outlived that connection.
+# Service time stops in an outage, so a close this near to its end may have happened during it.
+OUTAGE_CLOSE_MARGIN = 0.5
 
 
 @dataclass(eq=False, slots=True)
@@ -101,6 +104,7 @@ class Sessions:
         self.calling_client_ids: set[str] = set()  # With a call or a ping since the last `seal_silent_sessions`.
         self._client_activity_seconds: dict[int, set[int]] = {}  # While a sender is silent, by session id.
         self._peer_close_times: OrderedDict[str, float] = OrderedDict()  # By client id, oldest first.
+        self._outage_end_time = -math.inf
 
     def finish_restore(self) -> None:
         """Seal the sessions from before `registry recover`. Their senders would not repeat a forgotten report."""
@@ -146,6 +150,29 @@ class Sessions:
             self.has_two_absent_domains(frame_set.frame_set_id)
             or self._is_adopting_forgotten_frames(frame_set)
             or bool(self.find_quarantined_forgotten_frames(frame_set))
+        )
+
+    def has_forgotten_sender(self, frame_set: FrameSet) -> bool:
+        """Whether a recovery forgot a session with adopted frames, and its sender may have accepted higher ones.
+
+        A later session of that partition, the sender's close or a master file can state an extent that covers them.
+        """
+        last_frames = (
+            (series.origin, numbers.max())
+            for series, numbers in self._state.locations.required.items()
+            if series.collection_id == frame_set.frame_set_id
+            and series.holds_frames
+            and series.origin not in frame_set.sessions
+            and self._predates_recovery(series.origin)
+            and numbers
+        )
+        return any(
+            not any(
+                record.session_id > session_id and record.frame_extent > number and number in record.partition
+                for record in frame_set.sessions.values()
+            )
+            for session_id, number in last_frames
+            if number >= frame_set.record.sender_extent
         )
 
     def has_two_absent_domains(self, collection_id: int | None = None) -> bool:
@@ -240,9 +267,10 @@ class Sessions:
             self._state.batches.put_record(record)
 
     def _record_omitted_frames(self, record: SessionRecord, frame_extent: int) -> None:
-        """Mark the frame count as uncertain if a sender that the finish presumed dead has frames past it."""
+        """Mark the frame count as uncertain if a sender that the finish presumed dead or closed has frames past it."""
         frame_set = self._state.frame_sets[record.frame_set_id]
-        if record.session_id in frame_set.record.lost_session_ids and frame_extent > frame_set.extent:
+        is_aborted = record.sender_state == SenderState.CLOSED and frame_set.record.frame_count is not None
+        if (is_aborted or record.session_id in frame_set.record.lost_session_ids) and frame_extent > frame_set.extent:
             frame_set.record.is_frame_count_uncertain = True
             self._state.batches.put_record(frame_set.record)
             self._state.notify_frame_set_waiters(frame_set)
@@ -679,7 +707,16 @@ class Sessions:
 
     def record_peer_close(self, client_id: str) -> None:
         """Call when the host of `client_id` has closed its last connection."""
-        self._peer_close_times[client_id] = self._state.clock.service
+        now = self._state.clock.service
+        if now - self._outage_end_time > OUTAGE_CLOSE_MARGIN:
+            self._peer_close_times[client_id] = now
+
+    def record_outage_end(self) -> None:
+        """Discard the closes during a stall of the coordinator or etcd, in which senders could not report."""
+        now = self._outage_end_time = self._state.clock.service
+        self._peer_close_times = OrderedDict(
+            (client_id, time) for client_id, time in self._peer_close_times.items() if now - time > OUTAGE_CLOSE_MARGIN
+        )
 
     def record_connection(self, client_id: str) -> None:
         self._peer_close_times.pop(client_id, None)

@@ -22,7 +22,7 @@ Rules:
   if only a timeout says that it died, or if the caller states `may_lack_last_frames`. Nothing can show that such
   frames existed, so status says so until a caller confirms the count. Any count becomes uncertain if a sender that
   was given up, replaced or not asked returns with higher frames. A given count is uncertain if the same request
-  states `may_lack_last_frames`.
+  states `may_lack_last_frames`. A derived count is also uncertain if a recovery has forgotten how a sender ended.
 """
 
 from collections.abc import Iterable
@@ -275,6 +275,7 @@ class Finisher:
                 finish.may_lack_last_frames
                 or partitions.has_presumed_dead_sender(frame_set)
                 or partitions.may_have_lost_last_frames(frame_set)
+                or self._sessions.has_forgotten_sender(frame_set)
                 or (record.abandoned_epoch > 0 and self._sessions.has_two_absent_domains(frame_set.frame_set_id))
             )
             # The adoption of a master file can have set it while the run was open.
