@@ -537,6 +537,15 @@ def test_program_that_needs_a_file_is_started_once_for_each_later_wedge():
     "arguments", ["a \\\n  -t 50", "a\\\nb", "'a\\\nb'", '"a\\\nb"', "\"'a\\\nb'\"", '"a\\\\\nb"', "\\' a \\\n b \\'"]
 )
 def test_line_continuation_is_split_as_by_the_shell(arguments):
+    assert_split_as_by_the_shell(arguments)
+
+
+@pytest.mark.parametrize("arguments", [r'"\$n \`a\`"', r"'\$n \`'", r"\$n \`", r'"\\\$n \n \" \\"', r""""'\$n'" """])
+def test_escape_is_removed_as_by_the_shell(arguments):
+    assert_split_as_by_the_shell(arguments)
+
+
+def assert_split_as_by_the_shell(arguments):
     command = f"printf '<%s>' {arguments}"
     assert create_command_processor(command, None, None)(create_wedge()) == subprocess.check_output(
         ["sh", "-c", command]

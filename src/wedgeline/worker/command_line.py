@@ -3,10 +3,10 @@
 import re
 import shlex
 
-_ESCAPE = re.compile(r"\\\n|(\\.)")  # Group 1 is any escape but a line continuation.
+_ESCAPE = re.compile(r"\\\n|\\([$`])|(\\.)")  # Group 2 is any escape that `shlex` handles as the shell does.
 _QUOTED_TEXT = re.compile(r"""('[^']*')|"(?:\\.|[^"\\])*"|\\.""", re.DOTALL)  # Group 1 has no escapes.
 
 
 def split_command(command: str) -> list[str]:
-    """Split `command` into arguments. `shlex` alone would keep the newline of a line continuation."""
-    return shlex.split(_QUOTED_TEXT.sub(lambda match: match[1] or _ESCAPE.sub(r"\1", match[0]), command))
+    """`shlex` alone would keep a line continuation, and in double quotes the backslash before `$` or a backtick."""
+    return shlex.split(_QUOTED_TEXT.sub(lambda match: match[1] or _ESCAPE.sub(r"\1\2", match[0]), command))
