@@ -552,6 +552,26 @@ def assert_split_as_by_the_shell(arguments):
     )
 
 
+@pytest.mark.parametrize("name", ["run.py", "run"])
+@pytest.mark.parametrize(
+    "source",
+    [
+        "import os, other as alias  # (",
+        "def main[T]():\n    import os, \\\n        other",
+        "from other import (\n    first,  # A comment.\n    second,\n)",
+        "try: import other\nexcept ImportError: pass",
+        "ROOT = Path(__file__).parent\nsys.path.insert(\n    0, str(ROOT / 'library')\n)\nimport other",
+    ],
+)
+def test_digest_covers_the_imports_of_a_script_with_the_syntax_of_another_python(name, source):
+    Path(name).write_text(f"#!/usr/bin/env python\n{source}\nprint 'Python 2'\n")
+    (module_path := Path("library/other.py" if "library" in source else "other.py")).parent.mkdir(exist_ok=True)
+    module_path.write_text("")
+    digest = load_files(f"python {name}").compute_digest()
+    module_path.write_text("# edited")
+    assert load_files(f"python {name}").compute_digest() != digest
+
+
 def test_tmpdir_is_short_for_any_host_name(monkeypatch, tmp_path):
     monkeypatch.setattr("socket.gethostname", lambda: "h" * 64)
     with create_scratch_directory(tmp_path) as directory:

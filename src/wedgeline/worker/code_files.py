@@ -30,6 +30,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from wedgeline.worker.bytecode_cache import remove_stale_bytecode
+from wedgeline.worker.python_source import parse_source
 from wedgeline.worker.search_paths import iter_search_paths
 
 PARAMETER_SUFFIXES = (".phil", ".geom", ".cell")
@@ -233,7 +234,8 @@ class CodeFiles:
         if path.suffix == ".py" and not _is_installed(path):  # An installer replaces both files.
             remove_stale_bytecode(path, content)
         may_be_python = path.suffix == ".py" or (path.suffix not in CODE_SUFFIXES and b"\0" not in content)
-        nodes = _parse_source(content) if may_be_python else []
+        is_python = path.suffix == ".py" or b"python" in content.partition(b"\n")[0]
+        nodes = parse_source(content, is_python) if may_be_python else []
         for search_path, is_inserted in iter_search_paths(nodes, path.resolve()):
             if is_inserted:
                 self._inserted_paths.insert(0, search_path)
@@ -278,12 +280,6 @@ def _expand_path(directory: Path, name: str, run_name: str | None) -> Path:
 
 def _split_python_path(text: str | None) -> list[Path]:
     return [_expand_path(Path(), name, None) for name in text.split(os.pathsep)] if text else []
-
-
-def _parse_source(source: bytes) -> list[ast.AST]:
-    with contextlib.suppress(SyntaxError, ValueError, RecursionError, MemoryError):  # Another language or version.
-        return list(ast.walk(ast.parse(source)))
-    return []
 
 
 def _iter_imported_names(nodes: list[ast.AST], package: list[str]) -> Iterator[list[str]]:
