@@ -395,6 +395,16 @@ def test_copies_on_a_read_only_disk_do_not_abandon_that_disk(harness, admin, run
     assert not is_loss_final(admin, run)
 
 
+def test_read_only_disk_does_not_block_the_abandonment_of_another_disk(harness, admin, run):
+    restart_with_disks(harness, {"second": "/nvme1"})
+    admin.save_frames(run, range(10))
+    harness.receivers[0].lists_failed_disk = True
+    restart_with_disks(harness, {})
+    add_and_remove_disk(harness, 2)
+    harness.advance_time(30)
+    assert [receiver.directive.known_disks.abandoned_disk_ids for receiver in harness.receivers] == [[], [], ["second"]]
+
+
 def test_outdated_copy_below_the_mount_point_does_not_stand_for_its_disk(harness, admin, run):
     admin.save_frames(run, range(10))
     disable_repair(harness)

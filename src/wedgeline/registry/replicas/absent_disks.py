@@ -13,7 +13,7 @@ from pyroaring import BitMap
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.registry.frame_sets.sessions import Sessions
-from wedgeline.registry.model.inventory import find_second_copies
+from wedgeline.registry.model.inventory import Receiver, find_second_copies
 from wedgeline.registry.state import State
 
 
@@ -35,10 +35,16 @@ class AbsentDisks:
             self._start_position = self._state.batches.position
         elif locations.has_inventories_since(self._start_position):
             self._start_position = None
-            if not (self._may_hold_unreported_frames() or self._may_hold_forgotten_frames()) and self._has_all_copies():
-                for receiver in receivers:
-                    receiver.abandon_absent_disks()
-                self._state.save_membership()
+            if self._may_hold_unreported_frames() or self._may_hold_forgotten_frames():
+                return
+            # A failed disk that is still needed stays awaited, so its copies count for the other receivers' disks.
+            if not self._has_all_copies_without(receivers):
+                receivers = [receiver for receiver in receivers if not receiver.lists_failed_disk]
+                if not receivers or not self._has_all_copies_without(receivers):
+                    return
+            for receiver in receivers:
+                receiver.abandon_absent_disks()
+            self._state.save_membership()
 
     def _may_abandon_disks(self) -> bool:
         locations = self._locations
@@ -67,14 +73,14 @@ class AbsentDisks:
             if frame_set.run_ids and frame_set.frame_set_id >> ID_COUNTER_BITS < recovery_epoch
         )
 
-    def _has_all_copies(self) -> bool:
+    def _has_all_copies_without(self, absent_receivers: list[Receiver]) -> bool:
         """Count anew, because the assessments may lag. An unsettled record was reported after `_start_position`.
 
-        A copy does not count if it may be on a failed disk that would be abandoned.
+        A copy does not count if it may be on a failed disk of `absent_receivers`, which would be abandoned.
         """
         locations = self._locations
         receivers = [
-            each for each in locations.receivers.values() if not (each.lists_failed_disk and each.has_absent_disk)
+            each for each in locations.receivers.values() if not (each.lists_failed_disk and each in absent_receivers)
         ]
         locations.settle_records()
         return all(
