@@ -11,8 +11,12 @@ first. Only the oldest run of each part counts, and no stage. A held run gets a 
 that image by whichever gateway finishes it.
 If the detectors of several endpoints each have an open run with those ids, the images join one only if they contradict the others.
 
-**Cost.** One more listing of the runs at a finish without an end message.
+A second tester deleted the original before the import, which made the import the oldest run: a gateway finished it, or stored another
+series with the same ids in it. `run import` now adds `is_imported` to a gateway's metadata, and gateways ignore such runs.
+
+**Cost.** One more listing of the runs at a finish without an end message. Imports by earlier versions lack the key.
 
 **Tests.** `tests/integration/test_gateway_continuations.py::test_series_resumes_in_its_own_run_after_a_repeated_image`,
-`test_images_of_a_run_that_another_sender_holds_go_to_a_continuation`, `test_copy_of_a_run_does_not_take_its_images` and
+`test_images_of_a_run_that_another_sender_holds_go_to_a_continuation`, `test_copy_of_a_run_does_not_take_its_images`,
+`test_import_of_a_deleted_run_takes_no_images` and
 `test_stage_of_a_deleted_run_is_not_continued`.

@@ -15,9 +15,11 @@ from tests.integration.test_gateway import detector, start_gateway, wait_for_sav
 from tests.integration.test_gateway_writer import serve_gateway
 from tests.support import run_cli, wait_until
 from tests.support.gateway import Detector, assert_images, create_series, list_gaps
+from wedgeline.archive.importing import import_run
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway import abandoned
 from wedgeline.gateway.attachments import AttachmentReader
+from wedgeline.gateway.earlier_runs import list_gateway_runs
 
 
 def start_series_and_kill_gateway(start_gateway, detector, client, series, repeated_ids=()):
@@ -176,6 +178,23 @@ def test_copy_of_a_run_does_not_take_its_images(start_gateway, detector, client)
     gateway.wait_for_events("run_finished")
     assert_images(run, series, range(30))
     assert not imported_run.get_status().saved_frame_count
+
+
+def test_import_of_a_deleted_run_takes_no_images(start_gateway, detector, client, shared_cluster, tmp_path):
+    prefix, series = f"gateway-{secrets.token_hex(4)}", create_series(10)
+    gateway = start_gateway("--stage", f"index={prefix}.index", prefix=prefix)
+    detector.send_series(series, range(5))
+    run = gateway.wait_for_finished_runs(client, 1)["1"]
+    for name in (run.name, f"{run.name}.index"):
+        run_cli("export", "frames", name, tmp_path / name, cluster=shared_cluster)
+    for name in (f"{run.name}.index", run.name):
+        client.get_run(name).delete(force=True)
+    imported_run = import_run(client, tmp_path / run.name, f"imported-{run.name}")
+    assert not [other for other in list_gateway_runs(client) if other.name.startswith(imported_run.name)]
+    detector.send_messages(*map(series.encode_image, range(5, 10)), series.encode_end())
+    assert gateway.wait_for_events("run_finished", 2)[1]["run"] != imported_run.name
+    status = imported_run.get_status()
+    assert (status.saved_frame_count, status.is_finished) == (5, False)
 
 
 def test_stage_of_a_deleted_run_is_not_continued(start_gateway, detector, client):

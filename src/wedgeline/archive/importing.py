@@ -20,6 +20,7 @@ from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.run import Run
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, StorageError
+from wedgeline.formats.continuation import mark_imported
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.master_file import FrameLists, read_frame_lists
 from wedgeline.formats.wedge_file import FileOrigin, WedgeContents, iter_intact_views, measure_rows, read_contents
@@ -57,7 +58,7 @@ def import_run(client: Client, directory: Path, name: str | None) -> Run:
         name or description.name,
         description.processor,
         description.wedge_size,
-        description.metadata,
+        mark_imported(description.metadata),
         attachments,
         expected_frame_count=max(lists.frame_count, 0 if lists.is_finished else lists.expected_frame_count) or None,
         on_gap=info.on_gap if info else "wait",

@@ -10,6 +10,8 @@ import msgspec
 from wedgeline.formats.stream_v2 import GoniometerAxis, StartMessage
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 
+IMPORTED_KEY = "is_imported"  # No gateway continues or finishes a run that has it in its metadata.
+
 
 class _GatewayMetadata(msgspec.Struct):
     source: Literal["stream-v2"]
@@ -24,6 +26,11 @@ def get_first_image_id(metadata: Mapping[str, Any] | bytes) -> int:
         return msgspec.convert(dict(metadata), _GatewayMetadata).first_image_id
     except (msgspec.DecodeError, RecursionError):
         return 0
+
+
+def mark_imported(metadata: dict[str, Any]) -> dict[str, Any]:
+    """Return the metadata for an import of a run, which a gateway could otherwise not tell from the original."""
+    return metadata | {IMPORTED_KEY: True} if metadata.get("source") == "stream-v2" else metadata
 
 
 @functools.lru_cache(maxsize=2)

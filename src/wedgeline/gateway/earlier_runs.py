@@ -11,6 +11,7 @@ from pyroaring import BitMap
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import WedgelineError
+from wedgeline.formats.continuation import IMPORTED_KEY
 from wedgeline.formats.stream_v2 import SeriesKey
 from wedgeline.gateway.buffer import HeldImage, ImagePayload
 from wedgeline.gateway.messages import get_series_date
@@ -29,7 +30,7 @@ def list_gateway_runs(client: Client) -> list[Run]:
     """Return the runs that any gateway created, oldest first."""
     originals: dict[object, Run] = {}  # A stage, an import and a reprocessed run inherit the metadata of the original.
     for run in client.list_runs(NO_TIMEOUT):
-        if run.metadata.get("source") == SOURCE:
+        if run.metadata.get("source") == SOURCE and IMPORTED_KEY not in run.metadata:
             frame_set_id, chain_id = run.info.frame_set_id, run.metadata.get("chain_id")
             originals.setdefault(f"{chain_id}/{run.metadata.get('part')}" if chain_id else frame_set_id, run)
     return list(originals.values())
