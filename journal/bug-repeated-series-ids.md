@@ -30,4 +30,12 @@ also with unique ids. One paused reader would then fill the buffer and cost the 
 
 **Open cases.** `test_round_robin_with_repeated_ids_and_no_dates_gives_whole_series` is expected to fail. So is
 `test_single_image_after_a_restart_stays_out_of_the_next_series`: a restart or a lost message can leave a connection with one image of a long
-series. No fix was tried for that case.
+series.
+
+**Failed attempt for that case.** Even a `series_date` that varies does not fall as the ids rise. So an image with a later date and a lower
+id than a series' only image, or the reverse, was taken for another series. The test passed. Old and new code were compared on 60,000 seeded
+schedules of three series of up to 12 images on two or three connections, with restarts, lost and reordered messages, and six kinds of date.
+Of 16,523 schedules with a wrong assignment, 13,144 remained, and none without one got one. But 609 that were already wrong became
+worse, 453 of them with more wrong images: the extra series without a start message takes that of the next series, which shifts the later ones.
+Five narrower variants, such as only after the connection's own end message or only for dates over 1 s apart, still made 158 to 316 worse.
+A sixth, which also kept a start message from a series that lacks its first images, made 177 worse. The change was not kept.
