@@ -9,8 +9,12 @@ its open sender was idle for 3 s and then saved those frames. The reprocessed ru
 **Fix.** That inheritance omits the unreported gaps of an idle sender until it closes. So does `reprocess`, and so does `exclude_frames`
 while that sender's client is connected. The first version of the fix missed those two.
 
-**Cost.** The registry does not record the crash of an idle sender. The reprocessed run then waits until the exclusion is repeated.
+**Regression.** Another independent tester (a model) killed the idle sender, and the reprocessed run waited forever. An idle sender now
+ends when its host has closed its last registry connection and 10 s have passed without a new one.
+
+**Cost.** A coordinator that did not see that close, as after a takeover, a relayed connection or a power loss, cannot tell a crash from
+an idle sender. The reprocessed run then waits until the exclusion is repeated.
 
 **Tests.** `test_exclusion_is_not_inherited_while_the_sender_is_idle`,
 `test_run_that_is_reprocessed_while_the_sender_is_idle_inherits_no_exclusion`,
-`test_exclusion_while_the_sender_is_idle_is_inherited_at_its_close`.
+`test_exclusion_while_the_sender_is_idle_is_inherited_at_its_close`, `test_exclusion_is_inherited_once_the_idle_sender_has_exited`.

@@ -13,6 +13,7 @@ from tests.unit.registry.test_gap_exclusion import (
 from tests.unit.registry.test_run_control import exclude_frames
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
+from wedgeline.registry.frame_sets.sessions import SENDER_SILENCE_TIMEOUT
 
 pytestmark = pytest.mark.timeout(60)
 
@@ -47,6 +48,24 @@ def test_exclusion_is_not_inherited_while_the_sender_is_idle(harness, admin, run
         sender.disconnect()
         exclude_frames(admin, run, [20, 21])
     assert list_excluded_frames(admin, second_run) == [20, 21]
+
+
+@pytest.mark.parametrize("ending", ["exit", "reconnect", "takeover"])
+def test_exclusion_is_inherited_once_the_idle_sender_has_exited(harness, admin, run, ending):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    exclude_frames(admin, run, [20, 21])
+    second_run = reprocess_open_run(sender, run, session_id)
+    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
+    if ending == "takeover":
+        harness.restart_coordinator()
+    else:
+        sender.disconnect()
+    harness.advance_time(1)
+    assert list_excluded_frames(admin, second_run) == []
+    if ending == "reconnect":
+        sender.get_status(run)
+    harness.advance_time(SENDER_SILENCE_TIMEOUT)
+    assert list_excluded_frames(admin, second_run) == ([20, 21] if ending == "exit" else [])
 
 
 def test_run_that_is_reprocessed_while_the_sender_is_idle_inherits_no_exclusion(harness, admin, run):

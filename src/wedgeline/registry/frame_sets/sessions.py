@@ -718,6 +718,11 @@ class Sessions:
             (client_id, time) for client_id, time in self._peer_close_times.items() if now - time > OUTAGE_CLOSE_MARGIN
         )
 
+    def has_client_exited(self, client_id: str) -> bool:
+        """Whether `client_id` has closed its last connection and not returned. False after `PEER_CLOSE_TIMEOUT`."""
+        now = self._state.clock.service
+        return now - self._peer_close_times.get(client_id, now) >= SENDER_SILENCE_TIMEOUT
+
     def record_connection(self, client_id: str) -> None:
         self._peer_close_times.pop(client_id, None)
 

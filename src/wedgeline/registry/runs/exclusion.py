@@ -9,7 +9,7 @@ Rules:
 - After a recovery, no unsaved frame is excluded on request before the adoption of forgotten frames is complete.
 - A gap is excluded only when no sender is expected to save it. If one saves it nevertheless, the frame is *late*.
 - A frame that is excluded by number is a gap too if it is missing then, or once its sender has ended without it.
-  An idle sender has not ended: it may open another session.
+  An idle sender may open another session, so it ends only by its close, or when its process is seen to exit.
 - A request that names only listed gaps, pending or not, excludes them for their absence. They are *overdue*: late if
   they are saved, but inherited only as gaps. One that also names other frames excludes them for their content.
 - A reprocessed run inherits the exclusions of frames that are still missing, and those that the oldest run over its
@@ -55,6 +55,7 @@ class Excluder:
         self._sessions = sessions
         # Of the frame sets that may have an excluded frame which is neither saved nor recorded as a gap, by id.
         self._examined_versions: dict[int, int] = {}
+        self._idle_client_ids: dict[int, set[str]] = {}  # Of the idle senders that may save such a frame, likewise.
 
     def exclude_frames(self, call: PendingCall, request: control.ExcludeFrames) -> control.Reply | Topic:
         run = self._state.get_run(request.run_id)
@@ -132,12 +133,15 @@ class Excluder:
         """Mark as missing the frames that were pending at their exclusion, and whose sender has ended since."""
         for frame_set_id, version in list(self._examined_versions.items()):
             frame_set = self._state.frame_sets.get(frame_set_id)
+            idle_client_ids = self._idle_client_ids.get(frame_set_id, ())
             if frame_set is None:
                 del self._examined_versions[frame_set_id]
-            elif frame_set.version != version:
+                self._idle_client_ids.pop(frame_set_id, None)
+            elif frame_set.version != version or any(map(self._sessions.has_client_exited, idle_client_ids)):
                 self._examine_frame_set(frame_set)
 
     def _examine_frame_set(self, frame_set: FrameSet) -> None:
+        self._idle_client_ids.pop(frame_set.frame_set_id, None)
         runs = self._state.list_runs(frame_set)
         frames = frame_set.select_unsaved_frames(
             bitmaps.compute_union(run.excluded - run.excluded_gaps for run in runs)
@@ -150,7 +154,10 @@ class Excluder:
         if gaps := frames & frame_set.find_final_gaps():
             started_partitions = (record.partition for record in partitions.list_latest_sessions(frame_set))
             gaps &= bitmaps.select_partitions(gaps, started_partitions) | self._find_excludable_gaps(frame_set)
-            gaps -= self._select_unreported_gaps(frame_set, gaps, partitions.list_idle_sessions(frame_set))
+            idle_sessions = partitions.list_idle_sessions(frame_set)
+            idle_sessions = [each for each in idle_sessions if not self._sessions.has_client_exited(each.client_id)]
+            self._idle_client_ids[frame_set.frame_set_id] = {record.client_id for record in idle_sessions}
+            gaps -= self._select_unreported_gaps(frame_set, gaps, idle_sessions)
             for run in runs:
                 self._record_gaps(run, gaps, self._list_descendants(run))
         self._examined_versions[frame_set.frame_set_id] = frame_set.version
