@@ -108,7 +108,7 @@ class Sender(Process):
             self._handle_event(event)
 
     def _run_tick(self):
-        self._handle_event(events.Tick())
+        self._handle_event(events.Tick(self._intake.has_frames))
         self.call_later(TICK_INTERVAL if self._core.has_work else IDLE_TICK_INTERVAL, self._run_tick)
 
     def _handle_event(self, event):
@@ -197,7 +197,7 @@ class Sender(Process):
 
     def _answer_call(self, request):
         reply = yield from self._call_registry(request)
-        self._handle_event(events.RegistryAnswered(reply, self._intake.frame_extent))
+        self._handle_event(events.RegistryAnswered(reply, self._intake.frame_extent, self._intake.has_frames))
         if self.is_alive:
             self._update_membership((yield from self._registry.get_membership()))
 

@@ -135,6 +135,7 @@ class SenderCore:
         self._report_waiters: deque[tuple[int, events.FlushRequested]] = deque()  # With the awaited change count.
         self._request: control.Request | None = None  # Unanswered.
         self._retry_time: float | None = None  # When to repeat `_request`, which the registry could not serve.
+        self._has_intake_frames = False  # Such as images that are being encoded. The sender is not idle then.
         self._is_closing = False
         self._is_reopened = False
         self._is_close_unreported = False  # The last session was sealed or ended when idle, so a close needs a request.
@@ -164,8 +165,10 @@ class SenderCore:
                 for batch in event.batches:
                     self._admit_batch(batch)
             case events.Tick():
+                self._has_intake_frames = event.has_intake_frames
                 self._handle_tick()
             case events.RegistryAnswered():
+                self._has_intake_frames = event.has_intake_frames
                 self.ledger.frame_extent = max(self.ledger.frame_extent, event.frame_extent)
                 self._handle_answer(event.reply)
             case events.FramesFailed():
@@ -208,7 +211,7 @@ class SenderCore:
 
     @property
     def has_work(self) -> bool:
-        return bool(self._unresolved) or self.ledger.has_unreported_changes
+        return bool(self._unresolved) or self._has_intake_frames or self.ledger.has_unreported_changes
 
     @property
     def queue_delay(self) -> float:
@@ -600,11 +603,20 @@ class SenderCore:
                 self._is_close_unreported = not self._is_closing
             self._report_time = self._now
             self._is_report_urgent = False
-            report = ledger.create_report(self.session_id, self.stripe_size, is_final, self._pending_numbers)
+            report = ledger.create_report(self.session_id, self.stripe_size, is_final, self._find_buffered_frames())
             if is_final and self._is_closing:
                 has_sent_all = not self.may_have_successor
                 report = replace(report, has_sent_all=has_sent_all, has_caller_failed=self.has_caller_failed)
             self._call_registry(report)
+
+    def _find_buffered_frames(self) -> BitMap:
+        """The failure of a batch removes its numbers from `_pending_numbers`, even those that another batch holds."""
+        if not self.ledger.has_pinned_gaps:
+            return self._pending_numbers
+        frames = BitMap()
+        for batch in itertools.chain.from_iterable(self._unresolved.values()):
+            frames |= batch.number_set
+        return frames
 
     def _handle_answer(self, reply: control.Reply) -> None:
         if self.state is State.CLOSED:

@@ -123,7 +123,7 @@ class SenderDriver:
 
     def handle_tick(self) -> None:
         self.drain_intake()  # Also collects a frame whose caller was interrupted before it could wake this thread.
-        self.handle_event(events.Tick())
+        self.handle_event(events.Tick(self.intake.has_frames))
         with self.core_lock:
             self.intake.delay_description = self.core.describe_delay()
 
@@ -165,7 +165,7 @@ class SenderDriver:
         return self.core.delays.compute_load(receiver, self._queue_delay, occupancy)
 
     def _handle_answer(self, reply: control.Reply) -> None:
-        self.handle_event(events.RegistryAnswered(reply, self.intake.frame_extent))
+        self.handle_event(events.RegistryAnswered(reply, self.intake.frame_extent, self.intake.has_frames))
 
     def _perform_action(self, action: events.Action) -> None:
         match action:

@@ -68,6 +68,7 @@ class StreamLost(NamedTuple):
 class RegistryAnswered(NamedTuple):
     reply: control.Reply
     frame_extent: int = 0  # One more than the highest number that callers have passed, even if no event had it yet.
+    has_intake_frames: bool = False  # Callers have passed frames that no event had yet.
 
 
 class MembershipChanged(NamedTuple):
@@ -75,7 +76,7 @@ class MembershipChanged(NamedTuple):
 
 
 class Tick(NamedTuple):
-    pass
+    has_intake_frames: bool = False  # As in `RegistryAnswered`.
 
 
 class Aborted(NamedTuple):

@@ -5,6 +5,7 @@ that only around calls and loops, so changes that belong together have no call b
 """
 
 import itertools
+import math
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -228,6 +229,12 @@ class Intake:
         return bool(self._batches)
 
     @property
+    def has_frames(self) -> bool:
+        """Whether it has accepted a frame that the core does not have yet."""
+        with self._lock:
+            return bool(self._reservations or self._batches)
+
+    @property
     def frame_extent(self) -> int:
         """One more than the highest frame number so far."""
         with self._lock:
@@ -251,6 +258,11 @@ class Intake:
         """A batch that is still filling is taken only if it was created before `creation_limit`."""
         with self._lock:
             taken, self._events = self._events, []
+            # A refused duplicate is no gap. The core must have its original first, and a reservation reports itself.
+            for event in taken:
+                if isinstance(event, events.FramesFailed):
+                    creation_limit = math.inf
+                    event.numbers.difference_update(BitMap(entry.number for entry in self._reservations))
             batches, remaining = [], []
             for entry in self._batches:
                 batch, key, creation_time = entry

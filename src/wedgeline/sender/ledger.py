@@ -143,7 +143,16 @@ class FrameLedger:
         """Return as many rows as one request may hold."""
         return bytes(self._unreported_table[: MAX_REPORT_ROW_COUNT * ROW.size])
 
+    @property
+    def has_pinned_gaps(self) -> bool:
+        return any(map(self._pinned_numbers.intersect, self._unreported_gaps.values()))
+
+    def _remove_gaps(self, frames: BitMap) -> None:
+        gaps = {reason: numbers - frames for reason, numbers in self._unreported_gaps.items()}
+        self._unreported_gaps = defaultdict(BitMap, {reason: gaps[reason] for reason in gaps if gaps[reason]})
+
     def _encode_gaps(self) -> list[control.FailedFrames]:
+        self._remove_gaps(self.saved_frames)  # The registry may learn of an acknowledgment later than of these gaps.
         gaps = []
         if len(self._unreported_gaps) > MAX_FAILURE_REASON_COUNT:
             self._in_flight_change_count = None
@@ -169,9 +178,8 @@ class FrameLedger:
     def create_report(
         self, session_id: int, stripe_size: int | None, is_final: bool, buffered_frames: BitMap | None = None
     ) -> control.ReportFrames:
-        if buffered_frames and self._unreported_gaps:  # A refused repeat is no gap while the original may be saved.
-            gaps = {reason: numbers - buffered_frames for reason, numbers in self._unreported_gaps.items()}
-            self._unreported_gaps = defaultdict(BitMap, {reason: gaps[reason] for reason in gaps if gaps[reason]})
+        if buffered_frames:  # A refused repeat is no gap while the original may be saved.
+            self._remove_gaps(buffered_frames)
         table = self.get_unreported_table()
         self._in_flight_change_count = self.change_count if len(table) == len(self._unreported_table) else None
         failures = self._encode_gaps()
