@@ -1,5 +1,6 @@
 """Creates a run: checks its parameters, stores its attachments under reserved ids, and only then makes it visible."""
 
+import json
 import time
 from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, get_args
@@ -21,6 +22,8 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 if TYPE_CHECKING:
     from wedgeline.formats.image_format import ImageFormat
 
+BINARY_TYPES = (bytes, bytearray, memoryview)
+
 
 class StageRequest(NamedTuple):
     name: str  # Without the prefix `PARENT.`.
@@ -28,10 +31,19 @@ class StageRequest(NamedTuple):
     attachments: Mapping[str, Payload]
 
 
+def _validate_unique_keys(pairs: list[tuple[str, object]]) -> None:
+    if len(dict(pairs)) < len(pairs):
+        raise ValueError('two keys of one mapping have the same text, as 1 and "1" do')
+
+
 def _encode_metadata(metadata: Mapping[str, Any]) -> bytes:
     try:
         metadata_json = msgspec.json.encode(dict(metadata), enc_hook=convert_number)
         values = [msgspec.json.decode(metadata_json)]
+        # msgspec encodes NaN and infinity as null, and bytes as Base64. `json` refuses them.
+        data = msgspec.to_builtins(dict(metadata), builtin_types=BINARY_TYPES, enc_hook=convert_number)
+        json.dumps(data, allow_nan=False)
+        json.loads(metadata_json, object_pairs_hook=_validate_unique_keys)
     except (TypeError, ValueError, RecursionError) as error:
         raise InvalidRequestError(f"metadata is not JSON data: {error}") from None
     validate_range("the size of metadata", len(metadata_json), 0, limits.MAX_METADATA_SIZE)

@@ -1,0 +1,25 @@
+"""Run metadata is stored as it was given, or refused."""
+
+import datetime
+import math
+
+import numpy as np
+import pytest
+
+from wedgeline.client.creation import build_run_request
+from wedgeline.errors import InvalidRequestError
+
+
+def encode_metadata(value):
+    return build_run_request("run", None, 100, {"a": value}, None).metadata_json
+
+
+@pytest.mark.parametrize("value", [math.inf, [math.nan], np.float32("nan"), b"lyso", {1: 0.5, "1": 2.0}])
+def test_metadata_that_json_would_change_is_refused(value):
+    with pytest.raises(InvalidRequestError, match="metadata is not JSON data"):
+        encode_metadata(value)
+
+
+def test_metadata_with_a_json_equivalent_is_accepted():
+    value = (None, 1e300, np.int64(3), np.float64(0.5), {1: "x"}, datetime.date(2027, 1, 9))
+    assert encode_metadata(value) == b'{"a":[null,1e300,3,0.5,{"1":"x"},"2027-01-09"]}'
