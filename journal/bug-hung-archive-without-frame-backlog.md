@@ -1,9 +1,11 @@
-# A hung archive stays healthy for minutes if no frame is due (open)
+# A hung archive stayed healthy for minutes if no frame was due
 
 **Found by** an independent tester (a model). With six slots, status was healthy for about 5 minutes, and then said that no archiver was running.
 
-**Cause.** The warning needs a backlog of frames, and a slot that finds no work resets the time since the last progress.
+**Cause.** The warning needed a backlog of frames. The time since the last progress was right: an idle slot resets it only while no job is leased.
 
-**Not fixed.** No fix was tried. It needs the age of the oldest unfinished job.
+**Fix.** A run that is not archived counts as work too. Once every slot has lost its lease, the message names a hung file system as a cause.
 
-**Test.** `test_archive_that_hangs_with_only_results_due_is_reported`, which is expected to fail, shows the first cause.
+**Cost.** Status also warns if the only job, such as a very large results file, takes over 120 s.
+
+**Test.** `test_archive_that_hangs_with_only_results_due_is_reported`.

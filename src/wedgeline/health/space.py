@@ -105,10 +105,15 @@ class SpaceHistory:
 def describe_archive_fault(archive: ArchiveStatus) -> str | None:
     """Return why the archive makes no progress, if that is so."""
     if not archive.slot_count:
-        return "no archiver is running; start `wedgeline archive`, or end the archive with its option --forget"
+        return (
+            "no archiver is running, or its file system hangs; start `wedgeline archive`, "
+            "or end the archive with its option --forget"
+        )
     if archive.error:
         return archive.error
-    if archive.stalled_seconds >= ARCHIVE_STALL_TIMEOUT and archive.backlog_frame_count:
+    if archive.stalled_seconds >= ARCHIVE_STALL_TIMEOUT and (
+        archive.backlog_frame_count or archive.unarchived_run_count
+    ):
         return f"no file was completed for {format_duration(archive.stalled_seconds)}; check its file system"
     return None
 

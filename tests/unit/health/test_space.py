@@ -162,7 +162,6 @@ def test_nearly_full_disks_are_the_headline_between_runs(beamline):
     assert set_space(beamline, 4 * 10**9, 96 * 10**9)[2].value == "Disks nearly full"
 
 
-@pytest.mark.xfail(strict=True, reason="only a backlog of frames counts as work")
 @pytest.mark.timeout(60)
 def test_archive_that_hangs_with_only_results_due_is_reported():
     archive = create_archive(unarchived_run_count=1, stalled_seconds=200)
