@@ -293,3 +293,18 @@ def test_reprocessed_run_keeps_the_copy_of_a_rewritten_file(cluster, client, rel
     path.parent.rename(path.parent.parent.with_name("removed"))
     (path := path.parent.with_name("again") / path.name).write_bytes(backup)
     assert_wedge_is_merged(client, successor, path)
+
+
+@pytest.mark.timeout(400)
+def test_outdated_backup_erases_no_frame_of_a_file_that_was_linked_again(cluster, client, released_gap):
+    run, _, path, backup = released_gap
+    send_frames(run, range(7, 10))
+    release_run(client, run)
+    run_cli("run", "reprocess", "run", "again", cluster=cluster)
+    wait_until_archived(commit_wedges(client, client.get_run("again")))
+    assert not list(path.parent.parent.glob("*/*.rewritten"))
+    path.unlink()
+    verify_run(client, run)
+    wait_until(path.exists)
+    path.write_bytes(backup)  # Overwrites the inode that both directories share.
+    assert_wedge_is_merged(client, run, path)

@@ -22,7 +22,8 @@ from wedgeline.archive.wedges import WedgeOutcome, preserve_replaced_file
 from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.run import Run
 from wedgeline.errors import StorageError
-from wedgeline.formats.export_layout import COPY_SUFFIX, MARKER_NAME, get_copy_path
+from wedgeline.formats.export_layout import COPY_SUFFIX, MARKER_NAME, ExportLayout, get_copy_path
+from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.wedge_file import read_contents, read_stub_rows
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap, format_numbers
@@ -38,6 +39,25 @@ def find_copied_frames(run: Run, directory: ExportDirectory) -> BitMap:
     known_frames = decode_bitmap(exports.released_frames) - decode_bitmap(exports.discarded_frames)
     with name_path_in_errors("read", directory.path):
         return BitMap(row[0] for path in paths for row in read_intact_rows(path)) - known_frames
+
+
+def copy_lost_files(source: ExportLayout, directory: ExportLayout, wedge_indexes: list[int]) -> None:
+    """Call before files of `source` are linked in place of lost ones, because `cp` would overwrite both names."""
+
+    def copy_file(source_path: Path, copy_path: Path, staging: Staging) -> None:
+        shutil.copyfile(source_path, staging.get_temporary_path(copy_path))
+        staging.publish_file(copy_path)
+
+    absent_indexes = [
+        index
+        for index in wedge_indexes
+        if not directory.get_wedge_path(index).exists() and source.get_wedge_path(index).exists()
+    ]
+    lists = read_frame_lists(directory.master_path) if absent_indexes else None
+    for index in lists.wedge_checksums.keys() & absent_indexes if lists else ():
+        source_path, copy_path = source.get_wedge_path(index), get_copy_path(directory.get_wedge_path(index))
+        if not (copy_path.exists() or get_copy_path(source_path).exists()):
+            update_file(copy_path, partial(copy_file, source_path, copy_path))
 
 
 def record_export(path: Path) -> None:
