@@ -5,6 +5,8 @@
 **Cause.** "Partition missing" needed a pending finish and no open sender.
 
 **Fix.** It is also shown when frames of such a partition are 10 s overdue. A second tester found that this ended when the other sender
-closed. It now lasts until the run is finished. After `finish(frame_count)` and that close, the frames are ordinary gaps, which fail only `--strict`.
+closed. It now lasts until the run is finished. After `finish(frame_count)`, the warning for the gaps needs action while they wait for
+the sender of a partition, and names `--stopped-early`, without which `run exclude --gaps` omits them.
 
-**Tests.** `test_missing_partition_needs_action_while_another_sends` and `test_missing_partition_needs_action_after_the_other_sender_has_closed`.
+**Tests.** `test_missing_partition_needs_action_while_another_sends`, `test_missing_partition_needs_action_after_the_other_sender_has_closed`
+and `test_missing_partition_needs_action_after_a_finish_with_a_frame_count`.

@@ -336,10 +336,14 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             f"{_format_frames(run.blocking_frame_count, run.blocking_frames)} not saved{reason}; "
             f"send the frames again, or process the rest with `wedgeline run exclude {run.parent or run.name} --gaps`"
         )
+        if awaits_partition := run.is_finished and run.is_partition_missing:
+            command = f"{_format_finish_command(run)} --stopped-early"
+            detail += f"; the sender of a partition has not closed, so start it, or first use `{command}`"
         if run.is_losing_frames:
             yield _create_blocker(Health.CRITICAL, "Losing frames", detail)
         else:
-            yield _create_blocker(Health.WARNING, "Finished with gaps" if run.is_drained else "Frames missing", detail)
+            title = "Finished with gaps" if run.is_drained else "Frames missing"
+            yield _create_blocker(Health.WARNING, title, detail, needs_action=awaits_partition)
     elif run.is_losing_frames:  # An exclusion lets the wedges complete, but does not save the frames.
         frames = format_count(run.missing_frame_count - run.pending_frame_count, "frame")
         detail = f"{frames} not saved, and excluded; `wedgeline gaps {run.name}` lists them with their cause"

@@ -88,6 +88,30 @@ def test_missing_partition_needs_action_after_the_other_sender_has_closed(harnes
     assert "Partition missing" not in get_findings(client, run)
 
 
+@pytest.mark.parametrize("remedy", ["stopped early", "exclusion", "sender"])
+@pytest.mark.parametrize("other_sender", ["not started", "killed"])
+def test_missing_partition_needs_action_after_a_finish_with_a_frame_count(harness, other_sender, remedy):
+    client, other_client = harness.create_client(), harness.create_client()
+    run = client.create_run()
+    session_id, numbers = client.open_session(run, Partition(1, 2)), range(1, 40, 2)
+    if other_sender == "killed":
+        other_client.open_session(run, Partition(0, 2))
+    harness.store_frames(run, session_id, numbers)
+    client.report_frames(session_id, numbers, is_final=True, has_sent_all=True)
+    client.finish_run(run, 40)
+    other_client.disconnect()
+    harness.advance_time(20)
+    finding = get_findings(client, run)["Finished with gaps"]
+    assert finding.needs_action and "`wedgeline run finish run --stopped-early`" in finding.detail
+    if remedy == "stopped early":
+        client.finish_run(run, stopped_early=True)
+    elif remedy == "exclusion":
+        client.wait_for_reply(control.ExcludeFrames(run.run_id, BitMap(range(0, 40, 2)).serialize(), "missing"))
+    else:
+        client.report_frames(client.open_session(run, Partition(0, 2)), is_final=True, has_sent_all=True)
+    assert not any(finding.needs_action for finding in client.get_status(run).findings)
+
+
 @pytest.mark.parametrize("wedge_count", [1, 4])
 def test_run_whose_leases_all_expire_is_critical(harness, wedge_count):
     client = harness.create_client()

@@ -24,7 +24,12 @@ from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.protocol.status import Finding, LeaseStatus, RunStatus
 from wedgeline.registry import bitmaps
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
-from wedgeline.registry.frame_sets.partitions import is_partitioned, list_latest_sessions, list_lost_sessions
+from wedgeline.registry.frame_sets.partitions import (
+    is_partitioned,
+    list_latest_sessions,
+    list_lost_sessions,
+    select_closed_partitions,
+)
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet, GapClass, list_gaps
@@ -327,6 +332,10 @@ class Observer:
         self._describe_adoption(run.frame_set, status)
         has_failed_frames = status.missing_frame_count > status.pending_frame_count
         status.is_losing_frames = has_failed_frames and now - run.frame_set.failure_time < RECENT_SECONDS
+        expects_partitions = run.frame_set.record.expects_partitions and not status.sender_count
+        if expects_partitions and status.blocking_frames and is_partitioned(run.frame_set):
+            gaps = bitmaps.compute_union(each.frames for each in final_classes) - run.frame_set.find_failed_frames()
+            status.is_partition_missing = select_closed_partitions(run.frame_set, gaps) != gaps
         if run.is_drained:
             return
         history = self._get_history(run)
