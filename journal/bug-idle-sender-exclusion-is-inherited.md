@@ -11,10 +11,14 @@ while that sender's client is connected. The first version of the fix missed tho
 
 **Regression.** Another independent tester (a model) killed the idle sender, and the reprocessed run waited forever. An idle sender now
 ends when its host has closed its last registry connection and 10 s have passed without a new one.
+That tester also closed a reopened sender by an exception, and it stayed idle. A final report with `has_caller_failed` is now a close.
+
+**Limit.** The plain close of a reopened session carries neither flag if its sender opened after the finish. That sender ends with its client.
 
 **Cost.** A coordinator that did not see that close, as after a takeover, a relayed connection or a power loss, cannot tell a crash from
 an idle sender. The reprocessed run then waits until the exclusion is repeated.
 
 **Tests.** `test_exclusion_is_not_inherited_while_the_sender_is_idle`,
 `test_run_that_is_reprocessed_while_the_sender_is_idle_inherits_no_exclusion`,
-`test_exclusion_while_the_sender_is_idle_is_inherited_at_its_close`, `test_exclusion_is_inherited_once_the_idle_sender_has_exited`.
+`test_exclusion_while_the_sender_is_idle_is_inherited_at_its_close`, `test_exclusion_is_inherited_once_the_idle_sender_has_exited`,
+`test_exclusion_is_inherited_when_a_reopened_sender_closes_by_an_exception`.

@@ -130,3 +130,16 @@ def test_late_frame_that_was_pending_is_not_inherited(harness, admin, run):
     harness.store_frames(run, session_id, [5])
     admin.report_frames(session_id, [5], is_final=True)
     assert (admin.get_status(run).late_frame_count, list_excluded_frames(admin, second_run)) == (1, [])
+
+
+def test_exclusion_is_inherited_when_a_reopened_sender_closes_by_an_exception(harness, admin):
+    run = admin.create_run(on_gap="exclude")
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    exclude_frames(admin, run, [20, 21])
+    second_run = reprocess_open_run(sender, run, session_id)
+    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
+    session_id = sender.call(format_reopen(sender, run, session_id)).session_id
+    sender.report_frames(session_id, is_final=True, has_caller_failed=True)
+    harness.restart_coordinator()
+    admin.finish_run(run, 30)  # A retry may send the other frames, so this excludes none.
+    assert [list_excluded_frames(admin, each) for each in (run, second_run)] == [[20, 21]] * 2

@@ -504,6 +504,8 @@ class Sessions:
         session.is_disconnected, session.restart_count = False, 0
         if request.is_final:
             self._record_possible_successor(record, request)
+            if request.has_caller_failed and record.may_end_when_idle:  # Only a close reports that failure.
+                record.may_end_when_idle, record.may_have_successor = False, True
         self._update_sender(record, SenderState.IDLE if request.is_final else SenderState.ACTIVE, request.frame_extent)
         # A repeated report has the position of the original, and shows nothing about the time since.
         if is_new := request.receipt_position > session.receipt_position and is_whole_report(request):
