@@ -13,4 +13,7 @@ loses nothing, and was not attempted. It would have to defer the trailers, the f
 dropped and quarantined records, and the removal of duplicates. Asking the registry once before recovery is smaller, but misses a
 receiver that starts with its cluster, and delays each restart during an outage.
 
+**Also rejected without a trial.** A digest of the cluster secret in `metadata`, or a read-only start after the registry has named another id. After the loss
+of the registry's hosts, a receiver's own directory can fail both checks until the restore, which needs that receiver's answer.
+
 **Test.** `tests/faults/test_foreign_directory.py`, expected to fail.

@@ -21,14 +21,18 @@ frames to a later run, and each receiver stores them in its `metadata`. A restor
 Only the 64 highest are kept, and a full list stands for every lower id too. The frames also stay while a receiver or a disk is absent, because it may have the id.
 The list is an optional field of `membership`, `metadata`, `SyncReceiver` and `ReceiverDirective`.
 
-**Limit.** A deletion leaves no evidence if no receiver learns of it and the registry's disks are then lost. The disks are then those of a cluster
-in which the run was never deleted. The case `none` of `test_repeated_deletion_learns_of_the_first` is expected to fail.
+**A deletion leaves no evidence** if no receiver learns of it and the registry's disks are then lost. The receivers' disks are then those of a cluster
+in which the run was never deleted. A restore that finds no membership to replace therefore writes a full list of unused ids, which stands for every earlier run.
+That is the case `none` of `test_repeated_deletion_learns_of_the_first`.
+
+**Limit.** The same holds if the registry's disks are rolled back to before that deletion. The replaced registry then has a membership, and equals one
+in which the run was never deleted. Only the rejected rule below would cover it. The case `rolled-back registry` is expected to fail.
 
 **Rejected.** A `recovered-*` run after every forced deletion of a run from before the restore:
 `--force` would free no space for any of them.
 
 **Cost.** Such a deletion needs an archiver, or `archive --forget`. A run from before a restore needs two forced deletions if the receivers
-hold none of its results and attachments, have lost one, or are not all up. `run delete` names the run that remains.
+hold none of its results and attachments, have lost one, or are not all up, and after the loss of every registry disk. `run delete` names the run that remains.
 
 **Tests.** `test_forced_deletion_keeps_the_frames_of_a_forgotten_run_in_the_archive`, `test_repeated_deletion_keeps_the_frames_of_a_forgotten_run` and
 `test_repeated_deletion_keeps_the_frames_of_receivers_that_are_down`. For the missed deletion, `test_repeated_deletion_keeps_the_frames_if_a_receiver_missed_the_first`

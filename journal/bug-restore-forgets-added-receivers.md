@@ -25,6 +25,8 @@ receiver which only that cluster file names is awaited too, even if it never sta
 **Still open.** If the registry's disks are lost as well, and the restore and the registry nodes have an old cluster file, nothing that is
 asked knows the added receivers. Waiting for any one absent receiver would cover the tested case, but would block the finish after every
 recovery with one receiver down. It would still miss two receivers that were added while all the others were down.
+The evidence is in four places: the registry's disks, which are lost; the present cluster file, which is not used; and the `metadata` of the added receivers and of
+those that have synced since the addition, which are all down. All that can be read equals a cluster to which no receiver was added.
 
 **Tests.** `test_restore_awaits_receivers_that_were_added_after_the_dump`, `test_evidence_includes_receivers_that_the_cluster_file_omits`,
 `test_restore_awaits_added_receivers_that_no_running_receiver_knows` and `test_restore_on_empty_disks_awaits_added_receivers`, whose case

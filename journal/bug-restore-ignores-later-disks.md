@@ -22,8 +22,14 @@ The tests are `test_late_directory_adds_the_disks_that_a_recovery_has_forgotten`
 **A replaced disk stayed awaited,** as that tester also showed, because the merge made both it and its replacement known. Of two disks at one mount point,
 only an absent one now stays known: `test_restore_awaits_no_disk_that_was_replaced_after_the_dump`.
 
-**Limit.** A receiver reports no list if each of its directories is an empty mount point. That matters only if the dump lacks the receiver,
-as with `--without-dump`, the replaced registry is lost, and no mount configuration reveals the missing mounts. It then looks like a new receiver, and takes writes.
+**A receiver reports no list if each of its directories is an empty mount point.** That matters only if the dump lacks the receiver,
+as with `--without-dump`, the replaced registry is lost, and no mount configuration reveals the missing mounts. It then looked like a new receiver, and took writes.
+Such a restore now gives the known disk `unknown` to each receiver of the dump or its cluster file that has none. So that receiver's disks are refused and awaited,
+until one of them is in its own stored list. The cost is `accept-disks` for such a receiver if it is really new, or last ran 0.3.1 or earlier.
+The test is `test_restore_on_empty_disks_refuses_the_mount_point_of_a_configured_receiver`.
+
+**Limit.** If the restore's cluster file lacks the receiver too, the restore has no record of it, and its messages equal those of a receiver that is added
+after the restore. Refusing it would refuse every receiver that is ever added to a restored cluster. The members that other receivers store would reveal it only if one of those reports first.
 A mount point that was refused before has the list. `test_restore_refuses_the_mount_point_of_a_receiver_that_the_dump_lacks` has both cases, and `never used` is expected to fail.
 
 **Tests.** `test_restore_awaits_disks_that_were_mounted_after_the_dump`, `test_no_disk_replaces_an_absent_one_that_the_dump_lacks` and

@@ -15,6 +15,9 @@ A second tester (a model) showed that a refused copy of a disk still counted, be
 
 **Open.** A mount point that 0.3.1 or earlier wrote last has no list of known disks, and still counts.
 So does a directory that was a known disk at its last use, before a mount covered it. With the registry's disks lost, such files equal those of a cluster that
-stopped when they were written, so refusing them would refuse that cluster's restore too. Those two cases of `test_outdated_files_below_mount_points_are_no_evidence` are expected to fail.
+stopped when they were written, so refusing them would refuse that cluster's restore too. The later epoch is stored only on the registry's disks, which are lost, and on the
+unmounted disks. A receiver cannot write it below a mount, and a dump can predate it. Taking the epoch from the clock would need no evidence, but was not tried:
+a count of seconds puts ids above 2^53, which JSON readers round, a coarser unit can fall behind takeovers and `EPOCH_MARGIN`, and a wrong clock reuses ids too.
+Those two cases of `test_outdated_files_below_mount_points_are_no_evidence` are expected to fail.
 
 **Test.** `test_refused_mount_points_are_no_evidence_until_they_are_accepted`.

@@ -15,6 +15,7 @@ from wedgeline.cluster import backup, layout, probes
 from wedgeline.cluster.backup import dump_registry
 from wedgeline.cluster.recovery import collect_seen_epoch
 from wedgeline.protocol.control import KnownDisks
+from wedgeline.protocol.known_disks import UNKNOWN_DISK_ID
 from wedgeline.storage.directory import METADATA_NAME
 
 JOURNAL_PATH = "journal/bug-restore-forgets-added-receivers.md"
@@ -189,6 +190,42 @@ def test_restore_on_empty_disks_awaits_added_receivers(create_cluster, tmp_path,
             run.finish(timeout=30)
 
 
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("remedy", ["mount", "accept-disks"])
+def test_restore_on_empty_disks_refuses_the_mount_point_of_a_configured_receiver(create_cluster, tmp_path, remedy):
+    cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
+    dump_registry(cluster.config, path, force=False)
+    name = cluster.add_receiver()
+    directory = cluster.config.get_receiver(name).data_directories[0]
+    with wedgeline.connect(cluster.config_path) as client:
+
+        def wait_for_health(is_expected):
+            wait_until(
+                lambda: any(
+                    each.name == name and each.is_up and is_expected(each.health)
+                    for each in client.get_status(120).receivers
+                )
+            )
+
+        wait_for_health(lambda health: health.accepts_frames)
+        cluster.signal_node(name, signal.SIGKILL)
+        directory.rename(tmp_path / "unmounted")
+        directory.mkdir(mode=0o700)
+        wipe_registry(cluster)
+        backup.restore_registry(cluster.config, path, force=False)
+        cluster.start_node(name)
+        wait_for_health(lambda health: not health.accepts_frames and "new disk in place of" in (health.problem or ""))
+        if remedy == "mount":
+            cluster.signal_node(name, signal.SIGKILL)
+            shutil.rmtree(directory)
+            (tmp_path / "unmounted").rename(directory)
+            cluster.start_node(name)
+        else:
+            run_cli("receiver", "accept-disks", name, cluster=cluster)
+        wait_for_health(lambda health: health.accepts_frames)
+        assert UNKNOWN_DISK_ID.encode() not in (directory / METADATA_NAME).read_bytes()
+
+
 @pytest.mark.xfail(strict=True, raises=wedgeline.UnavailableError, reason=JOURNAL_PATH)
 @pytest.mark.timeout(300)
 def test_finish_after_a_restore_ignores_receivers_that_never_started(create_cluster, tmp_path, monkeypatch):
@@ -258,8 +295,9 @@ def test_restore_awaits_disks_that_only_the_metadata_of_other_disks_names(create
     [
         "receiver",
         "replaced registry",
+        "none",
         pytest.param(
-            "none",
+            "rolled-back registry",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="journal/bug-repeated-deletion-removes-shared-frames.md"
             ),
@@ -273,6 +311,10 @@ def test_repeated_deletion_learns_of_the_first(create_cluster, tmp_path, source)
             sender.send_frame(0, b"frame")
         run.finish()
         dump_registry(cluster.config, path, force=False)
+        members = EtcdMembers(cluster)
+        rolled_back_indexes = range(3) if source in ("receiver", "rolled-back registry") else ()
+        for index in rolled_back_indexes:
+            members.copy_disk(index, tmp_path / f"snapshot-{index}")
         run.reprocess("second", "processor")
         for receiver in cluster.config.receivers[: 1 if source == "receiver" else 2]:
             cluster.signal_node(receiver.name, signal.SIGSTOP)
@@ -281,9 +323,18 @@ def test_repeated_deletion_learns_of_the_first(create_cluster, tmp_path, source)
             metadata_path = cluster.config.receivers[1].data_directories[0] / METADATA_NAME
             wait_until(lambda: b"[%d]" % run.info.run_id in metadata_path.read_bytes())
             cluster.signal_node("receiver-1", signal.SIGSTOP)
-        if source != "replaced registry":
+        if rolled_back_indexes:
+            for index in rolled_back_indexes:  # A coordinator that detects the rollback would exit.
+                cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
+            members.kill(0, 1, 2)
+            for index in rolled_back_indexes:
+                members.restore_disk(index, tmp_path / f"snapshot-{index}")
+            members.start(0, 1, 2)
+        elif source == "none":
             wipe_registry(cluster)
         backup.restore_registry(msgspec.structs.replace(cluster.config, receivers=[]), path, force=True)
+        for index in rolled_back_indexes:
+            cluster.start_node(f"coordinator-{index}")
         restart_receivers(cluster)
         wait_until(lambda: all(receiver.is_up for receiver in client.get_status(120).receivers))
         run.delete(force=True)

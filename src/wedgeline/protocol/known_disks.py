@@ -4,6 +4,8 @@ from pathlib import PurePath
 
 from wedgeline.protocol.control import KnownDisks
 
+UNKNOWN_DISK_ID = "unknown"  # Stands for the disks of a receiver of which a restore has found no record.
+
 
 def is_below(mount_point: str, ancestor: str) -> bool:
     return bool(ancestor) and PurePath(ancestor) in PurePath(mount_point).parents

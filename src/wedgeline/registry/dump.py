@@ -15,10 +15,11 @@ import xxhash
 
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError, PreconditionError, RegistryMismatchError, UnavailableError
-from wedgeline.protocol.control import merge_superseded_run_ids
+from wedgeline.protocol.control import MAX_SUPERSEDED_RUN_COUNT, merge_superseded_run_ids
+from wedgeline.protocol.known_disks import UNKNOWN_DISK_ID
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import EPOCH_MARGIN
+from wedgeline.protocol.records import EPOCH_MARGIN, ID_COUNTER_BITS
 from wedgeline.registry import migration, schema
 from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, BATCH_SIZE_LIMIT
 from wedgeline.registry.damaged_records import DamagedRecords, LoadError
@@ -168,11 +169,11 @@ async def restore_dump(config: ClusterConfig, dump: Dump, seen_epoch: int, force
         stored = await retry_until_available(store.read_prefix, MEMBERSHIP_KEY)
         previous = decode_head((await retry_until_available(store.read_head)).value)
         is_same_registry = previous is not None and previous.registry_id == dumped_head.registry_id
-        dump = _add_members(dump, stored if is_same_registry else {}, config)
+        seen_epoch = max(seen_epoch, dumped_head.position.epoch)
+        dump = _add_members(dump, stored if is_same_registry else {}, config, seen_epoch)
         dumped_head = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head)
         # The membership is written with the mark, so that the repetition of an interrupted restore finds it.
         membership_writes = dict.fromkeys(stored) | {MEMBERSHIP_KEY: dump.get(MEMBERSHIP_KEY)}
-        seen_epoch = max(seen_epoch, dumped_head.position.epoch)
         head = await _mark_head(store, dumped_head, seen_epoch, force, membership_writes)
         *first_writes, last_writes = _split_writes(dump)
         for writes in first_writes:
@@ -195,7 +196,7 @@ def list_draining_receivers(dump: Dump) -> list[str]:
     return [info.name for info, _ in record.receivers if info.state == ReceiverState.DRAINING] if record else []
 
 
-def _add_members(dump: Dump, replaced_records: Dump, config: ClusterConfig) -> Dump:
+def _add_members(dump: Dump, replaced_records: Dump, config: ClusterConfig, seen_epoch: int) -> Dump:
     """Return `dump` with the receivers that only the replaced registry or `config` knows, so that they are awaited.
 
     It also gets the `superseded_run_ids` of the replaced registry, which every receiver may have missed.
@@ -218,10 +219,18 @@ def _add_members(dump: Dump, replaced_records: Dump, config: ClusterConfig) -> D
     for node in config.receivers:
         entries.setdefault(node.name, (ReceiverInfo(node.name, node.host, node.port, node.domain), []))
     run_ids = merge_superseded_run_ids(record.superseded_run_ids, replaced.superseded_run_ids)
+    if not replaced.receivers:  # Its records are lost, so any run may have been superseded, and any receiver has run.
+        first_id = (seen_epoch + EPOCH_MARGIN - 1) << ID_COUNTER_BITS  # Unused. A full list stands for all lower ids.
+        run_ids = list(range(first_id, first_id + MAX_SUPERSEDED_RUN_COUNT))
+        for name, (_, disk_ids) in entries.items():
+            boot_id, known_disks = record.identities.get(name, ("", {}))
+            if not (disk_ids or known_disks):
+                record.identities[name] = boot_id, {UNKNOWN_DISK_ID: ""}
     if (list(entries.values()), run_ids) == (record.receivers, record.superseded_run_ids):
         return dump
     record.superseded_run_ids = run_ids
-    record.receivers, record.version = list(entries.values()), 0  # The first coordinator then issues a new version.
+    if list(entries.values()) != record.receivers:
+        record.receivers, record.version = list(entries.values()), 0  # The first coordinator then issues a new version.
     head, value = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head), schema.encode_stored(record)
     if head.digest is not None:  # `update_digest` would also accept the damage of any other record.
         old_hash = hash_record(MEMBERSHIP_KEY, dump[MEMBERSHIP_KEY]) if MEMBERSHIP_KEY in dump else 0

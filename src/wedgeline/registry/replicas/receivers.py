@@ -8,7 +8,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError, WedgelineError
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.known_disks import find_copied_disk_ids, merge_known_disks
+from wedgeline.protocol.known_disks import UNKNOWN_DISK_ID, find_copied_disk_ids, merge_known_disks
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, Series
@@ -326,6 +326,8 @@ class Receivers:
         previous_disks = receiver.known_disks, set(receiver.abandoned_disk_ids), receiver.copied_disk_ids
         self._apply_last_disk_change(receiver, request)
         self._add_forgotten_disks(receiver, forgotten_disks)
+        if not request.known_disks.mount_points.keys().isdisjoint(disk_ids):  # A known disk has named all the others.
+            receiver.known_disks.pop(UNKNOWN_DISK_ID, None)
         review_disks(receiver, disks, receivers.values())
         if is_changed or previous_disks != (
             receiver.known_disks,
