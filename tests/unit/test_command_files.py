@@ -57,6 +57,10 @@ def load_files(script, run_name=None):
         ("python3 step", {"step", "thresholds.py"}),
         ("cd pipeline && python main.py", PIPELINE_FILES),
         ("cd pipeline && python -m main", PIPELINE_FILES),
+        ("cd pipeline && python -Bum main", PIPELINE_FILES),
+        ("python3 -u -B step", {"step", "thresholds.py"}),
+        ("bash -euo pipefail step", {"step", "thresholds.py"}),
+        ("python3 - step", set()),
         ("env --chdir=pipeline python main.py", PIPELINE_FILES),
         ("cd pipeline; cd inner; sh refine.sh", {"pipeline/inner/refine.sh"}),
         ("python $HOME/pipeline/main.py; cat ~/base.cell", PIPELINE_FILES | {"base.cell"}),
@@ -550,6 +554,17 @@ def assert_split_as_by_the_shell(arguments):
     assert create_command_processor(command, None, None)(create_wedge()) == subprocess.check_output(
         ["sh", "-c", command]
     )
+
+
+@pytest.mark.parametrize("statement", ["__all__ = ['helper']", "__all__: list = ['helper']", "__all__ += ('helper',)"])
+def test_digest_covers_the_modules_of_a_wildcard_import(statement):
+    Path("run.py").write_text("from pipeline import *")
+    Path("pipeline/__init__.py").write_text(statement)
+    digest = load_files("python run.py").compute_digest()
+    Path("pipeline/main.py").write_text("# edited")
+    assert load_files("python run.py").compute_digest() == digest
+    Path("pipeline/helper.py").write_text("# edited")
+    assert load_files("python run.py").compute_digest() != digest
 
 
 @pytest.mark.parametrize("name", ["run.py", "run"])

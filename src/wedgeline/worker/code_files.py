@@ -30,7 +30,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from wedgeline.worker.bytecode_cache import remove_stale_bytecode
-from wedgeline.worker.python_source import parse_source
+from wedgeline.worker.python_source import parse_source, read_exported_names
 from wedgeline.worker.search_paths import iter_search_paths
 
 PARAMETER_SUFFIXES = (".phil", ".geom", ".cell")
@@ -42,6 +42,8 @@ SYSTEM_DIRECTORIES = ("/usr", "/bin", "/sbin")
 PACKAGE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
 _WORD_SEPARATOR = re.compile(r"""[\s=;|&<>()'"]+""")  # An argument may be an option or the script of `sh -c`.
 _INTERPRETER = re.compile(r"(?:.*/)?(?:(?:\w+\.)?python[\d.]*|(?:ba|c|tc|z)?sh|perl|julia|Rscript|source)")
+_INTERPRETER_OPTION = re.compile(r"-.+|pipefail")
+_MODULE_OPTION = re.compile(r"-[bBdEiIOPqsSuv]*m")
 _OPTION = re.compile(r"(?:([\w.-]+)=|(-[A-Za-z]))(.+)")
 _SHELL_WORD = r"""(?:"[^"]*"|'[^']*'|\\.|[^\s;|&<>()'"\\])+"""
 # Group 1 is the target of a redirection, and group 2 the last argument of a program that writes it.
@@ -68,9 +70,13 @@ class _CommandLine:
         output_paths = {Path(name) for match in matches for name in _split_script(match[1] or match[2])}
         self._names = [name for name in dict.fromkeys(names) if Path(name) not in output_paths]
         self._words = {*words} & {*self._names}
-        self._script_names = {word for program, word in word_pairs if _INTERPRETER.fullmatch(program)}
+        operands = (itertools.filterfalse(_INTERPRETER_OPTION.fullmatch, each) for each in (words, shell_words))
+        operand_pairs = itertools.chain(*map(itertools.pairwise, operands))
+        self._script_names = {word for program, word in operand_pairs if _INTERPRETER.fullmatch(program)}
         self.python_paths = [word.partition("=")[2] for word in shell_words if word.startswith("PYTHONPATH=")]
-        self.module_names = [word for option, word in word_pairs if option == "-m" and "/" not in word]
+        self.module_names = [
+            word for option, word in word_pairs if _MODULE_OPTION.fullmatch(option) and "/" not in word
+        ]
 
     def list_directories(self, run_name: str | None) -> list[Path]:
         lists = (_list_working_directories(self._directory, pairs, run_name) for pairs in self._pair_lists)
@@ -213,6 +219,9 @@ class CodeFiles:
                 continue
             seen_names.add(name)
             names.append(parts[:-1])
+            if parts[-1] == "*":
+                init_path = root.joinpath(*parts[:-1], "__init__.py")
+                names[:0] = [[*parts[:-1], export] for export in read_exported_names(init_path)]
             stem = str(root.joinpath(*parts))
             for ending in ("/__init__.py", ".py", *importlib.machinery.EXTENSION_SUFFIXES):
                 if os.path.isfile(path := Path(stem + ending)):

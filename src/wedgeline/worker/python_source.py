@@ -4,6 +4,7 @@ import ast
 import contextlib
 import re
 from collections.abc import Iterator
+from pathlib import Path
 
 MAX_STATEMENT_LINE_COUNT = 100
 _COMMENT = re.compile(rb"#.*")
@@ -15,6 +16,21 @@ def parse_source(source: bytes, is_python: bool) -> list[ast.AST]:
     if tree := _parse_module(source):
         return list(ast.walk(tree))
     return [node for tree in _iter_valid_statements(source) for node in ast.walk(tree)] if is_python else []
+
+
+def read_exported_names(path: Path) -> list[str]:
+    """Return the literal names in `__all__` of the file at `path`, if it is readable."""
+    names = []
+    with contextlib.suppress(OSError):
+        for node in parse_source(path.read_bytes(), is_python=True):
+            match node:
+                case (
+                    ast.Assign([ast.Name("__all__")])
+                    | ast.AugAssign(ast.Name("__all__"))
+                    | ast.AnnAssign(ast.Name("__all__"))
+                ):
+                    names += [str(child.value) for child in ast.walk(node) if isinstance(child, ast.Constant)]
+    return [name for name in names if name.isidentifier()]
 
 
 def _parse_module(source: bytes) -> ast.Module | None:
