@@ -180,6 +180,18 @@ def test_copy_of_a_run_does_not_take_its_images(start_gateway, detector, client)
     assert not imported_run.get_status().saved_frame_count
 
 
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the date of a saved image is evidence of reuse")
+def test_run_without_an_image_takes_none_of_a_later_series(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(10, series_unique_id=(unique_id := secrets.token_hex(8)))
+    detector.send_messages(series.encode_start(), series.encode_end())
+    gateway.wait_for_events("run_finished")
+    later_series = create_series(10, series_unique_id=unique_id, date=series.date + timedelta(hours=1))
+    detector.send_messages(*map(later_series.encode_image, range(5, 10)), later_series.encode_end())
+    run = client.get_run(gateway.wait_for_events("run_finished", 2)[1]["run"])
+    assert START_ATTACHMENT not in run.attachments
+
+
 def test_import_of_a_deleted_run_takes_no_images(start_gateway, detector, client, shared_cluster, tmp_path):
     prefix, series = f"gateway-{secrets.token_hex(4)}", create_series(10)
     gateway = start_gateway("--stage", f"index={prefix}.index", prefix=prefix)
