@@ -73,7 +73,7 @@ def test_frames_that_the_receivers_have_lost_are_read_from_the_archive(cluster, 
 
 
 def test_file_without_a_hit_is_written_again_or_reported_as_lost(cluster, client, archive, start_archiver, tmp_path):
-    start_archiver("--release", "--keep", "hits")
+    archiver = start_archiver("--release", "--keep", "hits")
     run, path = commit_wedges(client, create_image_run(client, "run"), [1]), archive / "run" / "run_data_000001.h5"
     wait_until_archived(run)
     path.unlink()
@@ -83,7 +83,10 @@ def test_file_without_a_hit_is_written_again_or_reported_as_lost(cluster, client
     release_run(client, run)
     wait_until_archived(run)
     run_cli("verify", "run", cluster=cluster)
+    stop_archiver(client, archiver)
     path.rename(tmp_path / "lost")
+    path.with_name(f"{path.name}.rewritten").unlink()  # An archiver would restore the file from this copy.
+    start_archiver("--release", "--keep", "hits")
     report = json.loads(run_cli("verify", "run", "--json", cluster=cluster, expected_status=1).stdout)
     assert (report["lost_metadata_frames"], report["lost_frames"]) == ([[5, 9]], [])
     wait_until(lambda: client.get_status().health == "critical")
