@@ -13,7 +13,7 @@ from tests.unit.registry.test_gap_exclusion import (
 from tests.unit.registry.test_run_control import exclude_frames
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
-from wedgeline.registry.frame_sets.sessions import SENDER_SILENCE_TIMEOUT
+from wedgeline.registry.frame_sets.sessions import SENDER_SILENCE_TIMEOUT, Sessions
 
 pytestmark = pytest.mark.timeout(60)
 
@@ -143,3 +143,23 @@ def test_exclusion_is_inherited_when_a_reopened_sender_closes_by_an_exception(ha
     harness.restart_coordinator()
     admin.finish_run(run, 30)  # A retry may send the other frames, so this excludes none.
     assert [list_excluded_frames(admin, each) for each in (run, second_run)] == [[20, 21]] * 2
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_finish_during_the_seal_of_a_closed_sender_excludes_its_unsent_frames(
+    harness, admin, monkeypatch, has_takeover
+):
+    run = admin.create_run(on_gap="exclude")
+    sender, session_id = start_sender(harness, run, [0, 1, 4], 5)
+    with monkeypatch.context() as patch:
+        end_calls = []
+        patch.setattr(Sessions, "end_session", lambda *arguments: end_calls.append(arguments))  # The seal stays open.
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
+        harness.wait_until(lambda: end_calls)
+        admin.finish_run(run)
+        assert harness.active_node.core.machine.sessions.active
+    if has_takeover:
+        harness.restart_coordinator()
+    harness.wait_until(lambda: not harness.active_node.core.machine.sessions.active)
+    harness.advance_time(1)
+    assert list_excluded_frames(admin, run) == [2, 3]

@@ -72,7 +72,7 @@ class Finisher:
         self._state = state
         self._sessions = sessions
         self._examined_versions: dict[int, int] = {}  # Of the frame sets that may have a stored request, by id.
-        self._closed_session_ids: set[int] = set()  # Their senders closed after the finish, and may have unsent frames.
+        self._closed_session_ids: set[int] = set()  # They closed or ended after the finish, and may have unsent frames.
 
     def finish_run(self, call: PendingCall, request: control.FinishRun) -> control.Reply | Topic:
         run = self._state.get_run(request.run_id)
@@ -226,10 +226,13 @@ class Finisher:
         """Exclude what a finish would have excluded, had the sender of `session_id` closed before it."""
         record = self._sessions.records.get(session_id)
         if record and self._state.frame_sets[record.frame_set_id].record.frame_count is not None:
-            record.is_exclusion_pending, record.may_end_when_idle = True, False
-            self._state.batches.put_record(record)
-            self._closed_session_ids.add(session_id)
+            self._schedule_exclusion(record)
             self._exclude_after_close(session_id)
+
+    def _schedule_exclusion(self, record: SessionRecord) -> None:
+        record.is_exclusion_pending, record.may_end_when_idle = True, False
+        self._state.batches.put_record(record)
+        self._closed_session_ids.add(record.session_id)
 
     def restore_session(self, record: SessionRecord) -> None:
         if record.is_exclusion_pending:
@@ -288,6 +291,9 @@ class Finisher:
         record.lost_session_ids += [session.session_id for session in late_sessions]
         record.finish_reason = reason
         record.pending_finish = None
+        for session in frame_set.active_sessions.values():  # Their frames are pending until their seal ends.
+            if partitions.is_sender_closed(session) and not session.may_have_successor:
+                self._schedule_exclusion(session)
         self._state.batches.put_record(record)
         self._state.batches.end_group()
         if frame_count:
