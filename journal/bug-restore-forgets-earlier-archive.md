@@ -10,7 +10,7 @@ keep the run awaiting adoption until wedge jobs have copied them. If that fails,
 
 **Rejected.** Scanning the earlier archives of the dump: it can lack them, and one that hangs would block every run.
 
-**Cost.** Forgotten frames are copied to the present archive. A run that is in neither the dump nor the present archive, because the restore preceded
-its first job there, still needs `run import`.
+**Cost.** Forgotten frames are copied to the present archive. For a restore that precedes a run's first job there, see
+`bug-restore-after-directory-change.md`.
 
 **Tests.** `tests/faults/test_earlier_archives.py`.

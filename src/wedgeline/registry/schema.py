@@ -176,6 +176,7 @@ class ArchiveRecord(Record):
     marker_conflict: str = ""  # Why an archiver doubts that the marker is on the right file system.
     position: Position = Position()  # Of the last request that opened or forgot it.
     marker_inode: int = 0  # At the newest path that had the marker, or 0 if unknown. A copy has another.
+    awaits_run_jobs: bool = False  # It has replaced another archive, and the receivers still store that registration.
 
     def has_path(self, path: HostPath) -> bool:
         return any(known.path == path.path for known in self.paths)

@@ -295,6 +295,10 @@ class Planner:
             self._failed_run_keys.pop(key, None)
             self._failed_run_keys[key] = None
 
+    def has_failed(self, key: JobKey) -> bool:
+        """Return whether the last attempt of the run job `key` has failed."""
+        return key in self._failed_run_keys
+
     def finish_job(self, key: JobKey, run: Run, duration: float) -> None:
         """A plan costs time in proportion to the run, so it is made again at once only when it has run out."""
         now, frame_set_id = self._state.clock.service, run.info.frame_set_id

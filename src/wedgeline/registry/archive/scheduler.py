@@ -16,6 +16,9 @@ Rules:
   write. One wedge that always fails does not stop the releases, which would soon stop ingest.
 - Nor while a slot reports a marker conflict: the first archiver may have started on an empty mount point.
   The conflict is persisted, and lasts for a lease duration after its last report, a takeover or an outage.
+- A recovery adopts only the archive that the receivers have stored. They store a new one once each run with released
+  records has had a run job there, which copies those or lists where they are, and nothing is released before that.
+  If all the remaining run jobs have failed, a release goes first, because an earlier archive can hang for good.
 """
 
 from collections import Counter
@@ -41,6 +44,7 @@ from wedgeline.registry.archive.planning import SCAN_KEY, JobKey, Planner
 from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.frame_sets.conflicts import adopt_archived_versions
 from wedgeline.registry.model.packed_parts import PartMissError
+from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.policy import Retention
 from wedgeline.registry.state import State
@@ -147,10 +151,12 @@ class ArchiveScheduler:
             known = self._destinations.find_archive(options.directory)
             if known and known.marker_id not in ("", options.marker_id):  # The recovery has also undone a `--forget`.
                 self._destinations.forget_archive(options.directory, registration.position)
-            self._register_archive(options, registration.position)
+            self._register_archive(options, registration.position, is_stored=True)
             self._state.batches.end_group()
 
-    def _register_archive(self, request: control.OpenArchive, position: Position) -> control.Reply:
+    def _register_archive(
+        self, request: control.OpenArchive, position: Position, is_stored: bool = False
+    ) -> control.Reply:
         state, present = self._state, self._state.copies.archive
         archive = self._destinations.find_archive(request.directory, request.marker_id)
         is_change = present is None or archive is not present or present.keeps_only_hits != request.keeps_only_hits
@@ -175,9 +181,29 @@ class ArchiveScheduler:
             keeps_only_hits=request.keeps_only_hits,
             releases_frames=any(options.may_release for options in (request, *self._list_archivers())),
         )
+        if is_stored or not archive.is_present:
+            archive.awaits_run_jobs = not is_stored and any(map(self._has_released_records, state.runs.values()))
         self._destinations.register_archive(archive, request.directory, position)
         options = replace(request, marker_id=marker_id, mount_point=archive.mount_point)
         return control.ArchiveSettings(options, state.head.position.epoch, len(state.copies.archives) > 1)
+
+    def _has_released_records(self, run: Run) -> bool:
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        return bool(copies.released.numbers or self._state.locations.get_released_objects(run.run_id))
+
+    def _iter_awaited_jobs(self, archive: schema.ArchiveRecord) -> Iterator[JobKey]:
+        """Yield the run jobs that must commit before the receivers store the registration of `archive`."""
+        for run in filter(self._has_released_records, self._state.runs.values()) if archive.awaits_run_jobs else ():
+            copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+            if not ((directory := copies.find_directory(run.info, archive.archive_id)) and directory.version):
+                yield JobKey(run.run_id, None)
+
+    def _publish_registration(self, precedes_release: bool = False) -> None:
+        archive = self._state.copies.archive
+        if archive and archive.awaits_run_jobs and (precedes_release or not any(self._iter_awaited_jobs(archive))):
+            archive.awaits_run_jobs = False
+            self._state.batches.put_record(archive)
+            self._state.batches.end_group()
 
     def forget_archive(self, _: PendingCall, request: control.ForgetArchive) -> control.Reply:
         if (present := self._state.copies.archive) and present.has_path(request.directory):
@@ -224,6 +250,7 @@ class ArchiveScheduler:
             self._save_marker_conflict()
             self._planner.update_plans(archive)
             needs_release = settings.options.may_release and self._retention.is_space_short
+            needs_release = needs_release and all(map(self._planner.has_failed, self._iter_awaited_jobs(archive)))
             keys = self._iter_archive_jobs(archive, needs_release and not self._has_stopped())
             topic = Topic(TopicKind.ARCHIVE, str(settings.options.may_release))
         else:
@@ -259,7 +286,7 @@ class ArchiveScheduler:
     def _get_archive(self, settings: control.ArchiveSettings) -> schema.ArchiveRecord:
         def find_match() -> schema.ArchiveRecord | None:
             archive, terms = self._state.copies.archive, (settings.options.marker_id, settings.options.keeps_only_hits)
-            registration = self._state.copies.get_registration()
+            registration = self._state.copies.get_registration(includes_pending=True)
             if registration and _is_replaced(settings.options, registration.options):
                 return None
             return archive if archive and (archive.marker_id, archive.keeps_only_hits) == terms else None
@@ -267,6 +294,7 @@ class ArchiveScheduler:
         is_registered = (archive := find_match()) and archive.has_path(settings.options.directory)
         if not is_registered and settings.epoch < self._state.head.recovery_epoch:
             self._require_stored_registrations(settings.options)
+            self._require_adoption(settings.options)
             _validate_registration_size(settings.options)
             self._register_archive(settings.options, self._state.batches.position)  # The registry has forgotten it.
         if not (archive := find_match()):
@@ -354,7 +382,10 @@ class ArchiveScheduler:
             raise StaleTokenError(f"the job with token {request.token} was done in a directory with another marker")
         if slot.options and request.has_written_wedge:
             self._unwritten_keys.clear()
-        is_resolved = self._jobs.commit_job(job, request, job.ends_in_release and not self._has_stopped())
+        ends_in_release = job.ends_in_release and not self._has_stopped()
+        self._publish_registration(ends_in_release)
+        is_resolved = self._jobs.commit_job(job, request, ends_in_release)
+        self._publish_registration()
         self._end_job(slot, job.key)
         now = self._state.clock.service
         if is_resolved:

@@ -194,9 +194,10 @@ class FileCopies:
         """The archive that archivers write to."""
         return next((record for record in self.archives.values() if record.is_present), None)
 
-    def get_registration(self) -> ArchiveRegistration | None:
+    def get_registration(self, includes_pending: bool = False) -> ArchiveRegistration | None:
+        """Without `includes_pending`, return only one that receivers may store."""
         archive = self.archive
-        if archive is None or not archive.marker_id:
+        if archive is None or not archive.marker_id or (archive.awaits_run_jobs and not includes_pending):
             return None
         settings = archive.marker_id, archive.keeps_only_hits, archive.releases_frames
         options = OpenArchive(archive.paths[0], *settings, archive.marker_inode, archive.mount_point)

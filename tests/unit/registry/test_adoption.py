@@ -1,0 +1,74 @@
+"""Adoption from the archive in combination with the operator's other actions."""
+
+import pytest
+
+from tests.unit.registry.harness import create_rows
+from tests.unit.registry.model_archiver import ModelArchiver
+from tests.unit.registry.test_archive_files import complete_all_jobs, create_finished_run, read_rows
+from tests.unit.registry.test_archiving import get_counts, list_held_frames
+from tests.unit.registry.test_retention import overfill_receivers, release_frames, restore_registry
+from wedgeline.errors import PreconditionError
+from wedgeline.protocol import control
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("is_archive_in_dump", [False, True])
+def test_restore_before_the_run_jobs_of_a_new_archive_adopts_the_earlier_one(
+    harness, admin, is_archive_in_dump, is_running
+):
+    if is_archive_in_dump:
+        ModelArchiver(harness).client.disconnect()
+    dump, run = dict(harness.store.values), create_finished_run(admin)
+    release_frames(harness).client.disconnect()
+    second = ModelArchiver(harness, path=b"/other")
+    assert list_held_frames(harness) == []
+    restore_registry(harness, dump)
+    with pytest.raises(PreconditionError, match="/archive may hold frames"):
+        second.claim_job() if is_running else ModelArchiver(harness, path=b"/other")
+    complete_all_jobs(harness, ModelArchiver(harness))
+    assert read_rows(admin, run) == create_rows(range(20))
+
+
+@pytest.mark.parametrize("does_run_job_fail", [False, True])
+def test_new_archive_releases_nothing_until_the_receivers_can_store_it(harness, admin, does_run_job_fail):
+    old_run = create_finished_run(admin, "old")
+    release_frames(harness).client.disconnect()
+    dump, run = dict(harness.store.values), create_finished_run(admin, "new")
+    overfill_receivers(harness)
+    first, second = (ModelArchiver(harness, path=b"/other") for _ in range(2))
+    job = first.claim_job()
+    assert job.run_id == old_run.run_id
+    second.complete_jobs()
+    assert get_counts(admin, run) == (20, 0, 0)
+    if does_run_job_fail:
+        first.client.call(control.FailArchiveJob(job.token, "the earlier archive does not answer"))
+    else:
+        first.commit_job(job)
+    while get_counts(admin, run) != (20, 20, 0):
+        job = first.claim_job()
+        if does_run_job_fail and isinstance(job, control.RunJob):
+            first.client.call(control.FailArchiveJob(job.token, "the earlier archive does not answer"))
+        else:
+            first.commit_job(job)
+    assert list_held_frames(harness) == []
+    restore_registry(harness, dump)
+    complete_all_jobs(harness, ModelArchiver(harness, path=b"/other"))
+    assert read_rows(admin, run) == create_rows(range(20))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the archive of the latest release is adopted")
+@pytest.mark.timeout(60)
+def test_restore_returns_a_run_whose_jobs_failed_in_the_new_archive(harness, admin):
+    dump, old_run = dict(harness.store.values), create_finished_run(admin, "old")
+    release_frames(harness).client.disconnect()
+    run, archiver = create_finished_run(admin, "new"), ModelArchiver(harness, path=b"/other")
+    overfill_receivers(harness)
+    while get_counts(admin, run) != (20, 20, 0):
+        if isinstance(job := archiver.claim_job(), control.RunJob):
+            archiver.client.call(control.FailArchiveJob(job.token, "the earlier archive does not answer"))
+        else:
+            archiver.commit_job(job)
+    list_held_frames(harness)
+    restore_registry(harness, dump)
+    complete_all_jobs(harness, archiver)
+    assert old_run in admin.call(control.ListRuns()).runs
