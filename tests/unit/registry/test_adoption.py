@@ -9,6 +9,7 @@ from tests.unit.registry.test_archiving import get_counts, list_held_frames
 from tests.unit.registry.test_retention import overfill_receivers, release_frames, restore_registry
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
+from wedgeline.registry.replicas import orphans
 
 
 @pytest.mark.parametrize("is_running", [False, True])
@@ -72,3 +73,26 @@ def test_restore_returns_a_run_whose_jobs_failed_in_the_new_archive(harness, adm
     restore_registry(harness, dump)
     complete_all_jobs(harness, archiver)
     assert old_run in admin.call(control.ListRuns()).runs
+
+
+@pytest.mark.parametrize("changes_directory", [False, True])
+def test_unadopted_run_returns_after_a_later_run_is_deleted(harness, admin, monkeypatch, changes_directory):
+    monkeypatch.setattr(orphans, "TOMBSTONE_SECONDS", 1.0)
+    dump, run = dict(harness.store.values), create_finished_run(admin)
+    archiver = release_frames(harness)
+    list_held_frames(harness)
+    restore_registry(harness, dump)
+    description = archiver.files.runs.pop(run.run_id)
+    job, undescribed = archiver.claim_job(), {run.name: run.frame_set_id}
+    archiver.client.call(control.CommitArchiveJob(job.token, "/archive", {}, undescribed_directories=undescribed))
+    archiver.client.disconnect()
+    if changes_directory:
+        complete_all_jobs(harness, other := ModelArchiver(harness, path=b"/other"))
+        other.client.disconnect()
+    admin.call(control.DeleteRun(create_finished_run(admin, "trial").run_id, force=True))
+    harness.advance_time(10)
+    archiver.files.runs[run.run_id] = description
+    complete_all_jobs(harness, ModelArchiver(harness))
+    assert admin.call(control.ListRuns()).runs == [run]
+    assert read_rows(admin, run) == create_rows(range(20))
+    harness.wait_until(lambda: not harness.active_node.core.machine.state.tombstones)

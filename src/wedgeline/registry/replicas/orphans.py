@@ -22,7 +22,7 @@ from wedgeline.protocol.records import ID_COUNTER_BITS, Series, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.runs.scheduler import Scheduler
-from wedgeline.registry.schema import OrphanRecord, TombstoneRecord
+from wedgeline.registry.schema import ArchiveRecord, OrphanRecord, TombstoneRecord
 from wedgeline.registry.state import State
 
 SCAN_INTERVAL = 1.0
@@ -96,17 +96,21 @@ class OrphanCollector:
                 state.batches.delete_key(OrphanRecord.format_key(*series))
                 state.batches.end_group()
 
+    def _may_have_forgotten_runs(self, archive: ArchiveRecord) -> bool:
+        """Return whether a higher `deleted_id_bound` of `archive` could mark a forgotten run as deleted."""
+        return archive.scanned_epoch < self._state.head.recovery_epoch or bool(archive.unadopted_runs)
+
     def _remove_tombstones(self) -> None:
         state, locations = self._state, self._state.locations
         if state.clock.service < self._tombstone_scan_time or locations.list_absent_receivers():
             return
-        if state.copies.archive and state.copies.archive.scanned_epoch < state.head.recovery_epoch:
+        if state.copies.archive and self._may_have_forgotten_runs(state.copies.archive):
             return
         self._tombstone_scan_time = state.clock.service + TOMBSTONE_SECONDS
         held_ids = (receiver.list_collection_ids() for receiver in locations.receivers.values() if receiver.is_up)
         collection_ids = sorted(self._scanned_tombstones.difference(*held_ids))
         for archive in state.copies.archives.values() if collection_ids else ():
-            if archive.scanned_epoch >= state.head.recovery_epoch:
+            if not self._may_have_forgotten_runs(archive):
                 archive.deleted_id_bound = max(archive.deleted_id_bound, collection_ids[-1])
                 state.batches.put_record(archive)
         if collection_ids:
