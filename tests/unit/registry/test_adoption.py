@@ -4,11 +4,12 @@ import pytest
 
 from tests.unit.registry.harness import create_rows
 from tests.unit.registry.model_archiver import ModelArchiver
-from tests.unit.registry.test_archive_files import complete_all_jobs, create_finished_run, read_rows
-from tests.unit.registry.test_archiving import get_counts, list_held_frames
+from tests.unit.registry.test_archive_files import ARCHIVE_PATH, complete_all_jobs, create_finished_run, read_rows
+from tests.unit.registry.test_archiving import commit_hits, get_counts, list_held_frames
 from tests.unit.registry.test_retention import overfill_receivers, release_frames, restore_registry
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
+from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry.replicas import orphans
 
 
@@ -96,3 +97,18 @@ def test_unadopted_run_returns_after_a_later_run_is_deleted(harness, admin, monk
     assert admin.call(control.ListRuns()).runs == [run]
     assert read_rows(admin, run) == create_rows(range(20))
     harness.wait_until(lambda: not harness.active_node.core.machine.state.tombstones)
+
+
+def test_archive_that_is_forgotten_during_adoption_excludes_the_discarded_frames(harness, admin, run):
+    admin.save_frames(run, range(10))
+    admin.finish_run(run)
+    commit_hits(admin, [3])
+    archiver = release_frames(harness, keeps_only_hits=True)
+    dump = dict(harness.store.values)
+    admin.create_run("second", source=run)
+    archiver.complete_jobs()
+    restore_registry(harness, dump)
+    archiver.commit_job(archiver.claim_job())  # The scan.
+    archiver.client.disconnect()
+    admin.call(control.ForgetArchive(ARCHIVE_PATH))
+    assert set(decode_bitmap(admin.claim_wedge().excluded_frames)) == set(range(10)) - {3}

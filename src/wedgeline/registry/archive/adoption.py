@@ -154,6 +154,12 @@ class Adopter:
             state.copies.get_frame_copies(frame_set_id).discarded.update_numbers(state.batches, discarded_frames)
         state.release_frames(frame_set, adopted_frames)
 
+    def exclude_discards(self, frame_set: FrameSet) -> None:
+        """Call when the adoption of `frame_set` ends. Until then a discarded frame can be a forgotten repeat."""
+        copies, runs = self._state.copies.get_frame_copies(frame_set.frame_set_id), self._state.list_runs(frame_set)
+        discarded_frames = bitmaps.compute_union(map(copies.find_unexcluded_discards, runs))
+        self._retention.exclude_discarded_frames(frame_set, discarded_frames)
+
     def check_frame_count(self, frame_set: FrameSet, file_frames: BitMap) -> None:
         """A run can have been finished while the registry had forgotten the archive itself, and so did not wait."""
         record = frame_set.record

@@ -285,9 +285,7 @@ class Jobs:
             awaited_adoption = self._state.awaits_adoption(frame_set)
             directory.adopted_epoch = self._state.head.recovery_epoch
             if awaited_adoption and not self._state.awaits_adoption(frame_set):  # Stored before `adopted_epoch`.
-                runs = self._state.list_runs(frame_set)
-                discarded_frames = bitmaps.compute_union(map(copies.find_unexcluded_discards, runs))
-                self._retention.exclude_discarded_frames(frame_set, discarded_frames)
+                self._adopter.exclude_discards(frame_set)
         self._state.batches.put_record(directory)
         if job.key.export_id:
             return True

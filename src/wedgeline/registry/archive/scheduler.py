@@ -209,6 +209,8 @@ class ArchiveScheduler:
         if (present := self._state.copies.archive) and present.has_path(request.directory):
             self._require_no_archiver()
             self._retention.cancel_discards()
+            for frame_set in filter(self._state.awaits_adoption, self._state.frame_sets.values()):
+                self._adopter.exclude_discards(frame_set)
         self._destinations.forget_archive(request.directory, self._state.batches.position)
         return control.Done()
 
