@@ -400,20 +400,10 @@ def test_outdated_files_below_mount_points_are_no_evidence(create_cluster, tmp_p
 
 
 @pytest.mark.timeout(300)
-@pytest.mark.parametrize(
-    "is_restarted",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=wedgeline.PreconditionError, reason="journal/bug-second-restore-lacks-evidence.md"
-            ),
-        ),
-    ],
-    ids=["running", "restarted"],
+@pytest.mark.xfail(
+    strict=True, raises=wedgeline.PreconditionError, reason="journal/bug-second-restore-lacks-evidence.md"
 )
-def test_restore_of_a_dump_from_before_two_replacements_permits_another_restore(create_cluster, tmp_path, is_restarted):
+def test_restore_of_a_dump_from_before_two_replacements_permits_another_restore(create_cluster, tmp_path):
     cluster = create_cluster(receiver_count=2, registry_node_count=1)
     dump_registry(cluster.config, tmp_path / "older.dump", force=False)
 
@@ -431,11 +421,6 @@ def test_restore_of_a_dump_from_before_two_replacements_permits_another_restore(
         cluster.start_node(receiver.name)
         wait_for_refusals(0)
     dump_registry(cluster.config, tmp_path / "newer.dump", force=False)
-    for receiver in cluster.config.receivers if is_restarted else ():
-        cluster.signal_node(receiver.name, signal.SIGKILL)
-        cluster.start_node(receiver.name)
     run_cli("registry", "restore", tmp_path / "older.dump", "--force", cluster=cluster)
-    with wedgeline.connect(cluster.config_path) as client:  # A receiver is up once it has reported to that registry.
-        wait_until(lambda: all(receiver.is_up for receiver in client.get_status(60).receivers))
-    wait_for_refusals(2 if is_restarted else 0)
+    wait_for_refusals(2)
     backup.restore_registry(cluster.config, tmp_path / "newer.dump", force=True)

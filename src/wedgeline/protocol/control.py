@@ -993,7 +993,6 @@ class SyncReceiver(Message, frozen=True):
     known_disks: KnownDisks = KnownDisks()  # Of the last directive.
     superseded_run_ids: list[int] = []  # With `sequence` 0: those of all its directives.
     lists_failed_disk: bool = False  # Its inventory may have records of a disk that is not in `health.disk_ids`.
-    disk_change_version: int = 0  # Of the membership in the last directive that changed `known_disks` in this process.
 
 
 class Copy(Message, frozen=True):

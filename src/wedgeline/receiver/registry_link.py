@@ -64,7 +64,6 @@ class RegistryLink:
         self._deleting_ids: set[int] = set()
         self._applied_position = Position()
         self._save_time = 0.0
-        self._disk_change_version = 0
 
     @property
     def seen_position(self) -> Position:
@@ -123,7 +122,6 @@ class RegistryLink:
                 known_disks=context.store.known_disks,
                 superseded_run_ids=context.store.superseded_run_ids if sequence == 0 else [],
                 lists_failed_disk=context.store.lists_failed_disk,
-                disk_change_version=self._disk_change_version,
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving
@@ -162,8 +160,6 @@ class RegistryLink:
             context.store.superseded_run_ids, self._save_time = superseded_run_ids, 0.0
         stored_disks = replace(context.store.known_disks, recovery_epoch=directive.known_disks.recovery_epoch)
         has_changed_disks = directive.known_disks != stored_disks
-        if has_changed_disks:
-            self._disk_change_version = directive.membership.version
         context.store.known_disks = directive.known_disks
         is_new_archive = directive.archive not in (None, context.store.archive)
         context.store.archive = directive.archive or context.store.archive

@@ -223,7 +223,7 @@ class ModelReceiver:
         self.disk_id, self.free_bytes = f"disk-{info.name}", 1 << 40
         self.is_running, self.accepts_repair = True, True
         self.unreadable_collection_ids = []
-        self.lists_failed_disk, self.disk_change_version = False, 0
+        self.lists_failed_disk = False
         self.known_disks, self.superseded_run_ids = control.KnownDisks(), []
         self.other_disks = {}  # Mount points by disk id.
         self.mount_point, self.boot_id, self.has_configured_domain = "/nvme0", "", False
@@ -239,7 +239,7 @@ class ModelReceiver:
         self.client.disconnect()
 
     def start(self, is_wiped=False):
-        self.is_running, self.applied_position, self.disk_change_version = True, Position(), 0
+        self.is_running, self.applied_position = True, Position()
         self._start_stream()
         if is_wiped:
             self.rows, self.disk_id = {}, f"disk-{next(self.harness.identifiers)}"
@@ -279,7 +279,6 @@ class ModelReceiver:
                 known_disks=self.known_disks,
                 superseded_run_ids=self.superseded_run_ids if self._sequence == 0 else [],
                 lists_failed_disk=self.lists_failed_disk,
-                disk_change_version=self.disk_change_version,
             )
         ).reply
         if not isinstance(directive, control.ReceiverDirective):
@@ -294,9 +293,6 @@ class ModelReceiver:
     def _apply_directive(self, directive):
         self.directive, self.applied_position = directive, self.client.seen_position
         self.archive = directive.archive or self.archive
-        stored, listed = self.known_disks, directive.known_disks
-        if (stored.mount_points, stored.abandoned_disk_ids) != (listed.mount_points, listed.abandoned_disk_ids):
-            self.disk_change_version = directive.membership.version
         self.known_disks = directive.known_disks
         self.superseded_run_ids = control.merge_superseded_run_ids(
             self.superseded_run_ids, directive.superseded_run_ids

@@ -528,79 +528,15 @@ def test_second_restore_refuses_no_disk_that_its_dump_lists(harness):
     assert [directive.disk_refusal for directive in directives] == [None] * 3
 
 
-def move_to_new_disks(harness, admin, mount_point="/nvme1"):
-    """Replace the disks of two receivers, and return the old ones."""
-    old_disks = [(receiver.disk_id, receiver.mount_point) for receiver in harness.receivers[:2]]
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-awaits-moved-disks.md")
+def test_restore_awaits_no_disk_whose_replacement_was_accepted_before_the_dump(harness, admin, run):
     for index, receiver in enumerate(harness.receivers[:2]):
-        receiver.mount_point = mount_point
+        receiver.mount_point = "/nvme1"
         receiver.start(is_wiped=True)
         harness.advance_time(2)
         admin.call(control.AcceptDisks(f"receiver-{index}"))
     harness.advance_time(2)
-    return old_disks
-
-
-@pytest.mark.timeout(60)
-@pytest.mark.parametrize(
-    "is_restarted",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-restore-awaits-moved-disks.md"
-            ),
-        ),
-    ],
-    ids=["running", "restarted"],
-)
-def test_restore_awaits_no_disk_whose_replacement_was_accepted_before_the_dump(harness, admin, run, is_restarted):
-    move_to_new_disks(harness, admin)
     restore_registry(harness, dict(harness.store.values))
-    for receiver in harness.receivers if is_restarted else ():
-        receiver.start()
     harness.advance_time(30)
     assert is_loss_final(admin, run)
-    harness.restart_coordinator()
-    harness.advance_time(5)
-    assert is_loss_final(harness.create_client(), run)
-
-
-@pytest.mark.parametrize("is_rolled_back", [False, True])
-def test_restore_awaits_old_disks_that_ran_in_place_of_their_replacements(harness, admin, run, is_rolled_back):
-    old_disks = move_to_new_disks(harness, admin)
-    dump, receivers = dict(harness.store.values), harness.receivers[:2]
-    new_disks = [(receiver.disk_id, receiver.mount_point, receiver.known_disks) for receiver in receivers]
-    for receiver, old_disk in zip(receivers, old_disks, strict=True):
-        receiver.disk_id, receiver.mount_point = old_disk
-        receiver.start()
-    harness.advance_time(2)
-    store_unreported_frames(harness, run)
-    for receiver, new_disk in zip(receivers, new_disks, strict=True):
-        receiver.rows, (receiver.disk_id, receiver.mount_point, receiver.known_disks) = {}, new_disk
-        receiver.start()
-        if is_rolled_back:  # The directive of a registry whose rollback is not detected yet.
-            receiver._apply_directive(msgspec.structs.replace(receiver.directive, known_disks=receiver.known_disks))
-    restore_registry(harness, dump)
-    assert request_finish(harness, run).reply is None
-
-
-def test_restore_refuses_no_disk_that_a_running_receiver_has_used_since_the_dump(harness, admin, run):
-    dump = dict(harness.store.values)
-    move_to_new_disks(harness, admin, "/nvme0")
-    restore_registry(harness, dump)
-    harness.advance_time(5)
-    assert [receiver.directive.disk_refusal for receiver in harness.receivers] == [None] * 3
-    assert is_loss_final(harness.create_client(), run)
-
-
-def test_list_from_another_recovery_epoch_replaces_no_disk_of_the_dump(harness, admin, run):
-    older_dump = dict(harness.store.values)
-    move_to_new_disks(harness, admin, "/nvme0")
-    newer_dump = dict(harness.store.values)
-    restore_registry(harness, older_dump)
-    harness.advance_time(5)
-    move_to_new_disks(harness, harness.create_client(), "/nvme0")
-    restore_registry(harness, newer_dump, 2000)
-    harness.advance_time(5)
-    assert all(receiver.directive.disk_refusal for receiver in harness.receivers[:2])

@@ -54,10 +54,9 @@ class Receivers:
         self._sealer = sealer
         self._reconciler = reconciler
         self._locations = state.locations
-        self._loaded_membership = MembershipRecord(0, [])
 
     def restore_membership(self, record: MembershipRecord) -> None:
-        state, self._loaded_membership = self._state, record
+        state = self._state
         state.membership = Membership(record.version, [info for info, _ in record.receivers])
         state.superseded_run_ids = record.superseded_run_ids
         for info, disk_ids in record.receivers:
@@ -257,25 +256,6 @@ class Receivers:
         present_ids = set(request.health.disk_ids) - find_copied_disk_ids(stored.mount_points, request.mount_points)
         return control.KnownDisks() if stored.mount_points.keys() <= present_ids else stored
 
-    def _apply_last_disk_change(self, receiver: Receiver, request: control.SyncReceiver) -> None:
-        """Keep the decision of the replaced registry about the disks of a process that has run since that decision.
-
-        A process opens its directories only at its start, so no absent disk can have taken a write since
-        `disk_change_version`. If the recovered membership includes that version, its abandoned disks have therefore not
-        returned. Otherwise the receiver's list is the later one, and lacks only disks that were replaced. A list of
-        another recovery epoch proves neither, because an earlier recovery may have forgotten a disk.
-        """
-        record, stored = self._loaded_membership, request.known_disks
-        is_comparable = stored.recovery_epoch == record.version >> ID_COUNTER_BITS < self._state.head.recovery_epoch
-        if not (is_comparable and record.version and request.disk_change_version):
-            return
-        if request.disk_change_version <= record.version:
-            receiver.abandoned_disk_ids.update(record.abandoned_disk_ids.get(receiver.info.name, ()))
-        else:
-            receiver.known_disks = {
-                key: path for key, path in receiver.known_disks.items() if key in stored.mount_points
-            }
-
     def _list_known_disks(self, receiver: Receiver) -> control.KnownDisks:
         recovery_epoch = self._state.head.recovery_epoch
         return control.KnownDisks(recovery_epoch, receiver.known_disks, sorted(receiver.abandoned_disk_ids))
@@ -324,7 +304,6 @@ class Receivers:
                 self._keep_repeats_of_absent_receivers()
         receiver.info, receiver.disk_ids, receiver.boot_id = info, disk_ids, request.boot_id
         previous_disks = receiver.known_disks, set(receiver.abandoned_disk_ids), receiver.copied_disk_ids
-        self._apply_last_disk_change(receiver, request)
         self._add_forgotten_disks(receiver, forgotten_disks)
         if not request.known_disks.mount_points.keys().isdisjoint(disk_ids):  # A known disk has named all the others.
             receiver.known_disks.pop(UNKNOWN_DISK_ID, None)
