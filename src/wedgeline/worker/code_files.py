@@ -66,16 +66,21 @@ class _CommandLine:
         names = [*arguments, *words, *shell_words]
         if arguments[0].endswith(CODE_SUFFIXES):
             names.append(shutil.which(arguments[0]) or "")
+        names += [part.removeprefix("@") for word in (*words, *shell_words) for part in word.split(",")]
         matches = (match for word in shell_words for match in _OUTPUT_PATH.finditer(word))
         output_paths = {Path(name) for match in matches for name in _split_script(match[1] or match[2])}
         self._names = [name for name in dict.fromkeys(names) if Path(name) not in output_paths]
         self._words = {*words} & {*self._names}
         operands = (itertools.filterfalse(_INTERPRETER_OPTION.fullmatch, each) for each in (words, shell_words))
         operand_pairs = itertools.chain(*map(itertools.pairwise, operands))
-        self._script_names = {word for program, word in operand_pairs if _INTERPRETER.fullmatch(program)}
+        self._script_names = [word for program, word in operand_pairs if _INTERPRETER.fullmatch(program)]
         self.python_paths = [word.partition("=")[2] for word in shell_words if word.startswith("PYTHONPATH=")]
         self.module_names = [
             word for option, word in word_pairs if _MODULE_OPTION.fullmatch(option) and "/" not in word
+        ]
+        # `python DIRECTORY` executes this file.
+        self._names += [
+            os.path.join(name, "__main__.py") for name in self._script_names if name not in ("", *self.module_names)
         ]
 
     def list_directories(self, run_name: str | None) -> list[Path]:
