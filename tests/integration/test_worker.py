@@ -162,6 +162,8 @@ def test_processor_that_cannot_be_loaded_is_an_error_before_any_claim(pool, sour
         (["synthetic", "--lease-duration", "1ms"], "--lease-duration"),
         (["synthetic", "--format", "crystfel"], "--format"),
         (["synthetic", "--try", "run"], "RUN:WEDGE"),
+        (["synthetic", "--name", "a\udcff"], "--name is 'a\\udcff', expected UTF-8"),
+        (["a\udcff", "--command", "true {input_list} {output}"], "--processor is 'a\\udcff', expected UTF-8"),
     ],
 )
 def test_invalid_option_is_a_usage_error(options, expected_message):

@@ -2,11 +2,15 @@
 
 import datetime
 import math
+from unittest import mock
 
 import numpy as np
 import pytest
 
+from wedgeline.client.client import Client
 from wedgeline.client.creation import build_run_request
+from wedgeline.client.run import Run
+from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError
 
 
@@ -23,3 +27,15 @@ def test_metadata_that_json_would_change_is_refused(value):
 def test_metadata_with_a_json_equivalent_is_accepted():
     value = (None, 1e300, np.int64(3), np.float64(0.5), {1: "x"}, datetime.date(2027, 1, 9))
     assert encode_metadata(value) == b'{"a":[null,1e300,3,0.5,{"1":"x"},"2027-01-09"]}'
+
+
+@pytest.mark.parametrize("parameter", ["metadata", "attachments"])
+def test_array_is_refused_as_a_mapping(parameter):
+    arguments = {parameter: np.arange(4)}
+    for call in (
+        lambda: Client.create_run(mock.Mock(), "run", processor=None, **arguments),
+        lambda: Run.reprocess(mock.Mock(), "run", **arguments),
+        lambda: Stage("index", "label", **arguments),
+    ):
+        with pytest.raises(InvalidRequestError, match=f"{parameter} is ndarray, expected Mapping"):
+            call()

@@ -1,5 +1,6 @@
 """Repeatable options of the form NAME=VALUE."""
 
+import os
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -27,7 +28,7 @@ def parse_stages(assignments: Sequence[str]) -> list[Stage]:
 
 def parse_attachment_paths(assignments: Sequence[str]) -> dict[str, Path]:
     paths = parse_assignments("--attach", "NAME=FILE", assignments)
-    return {name: Path(path).expanduser() for name, path in paths.items()}
+    return {name: Path(os.path.expanduser(path)) for name, path in paths.items()}
 
 
 def read_attachments(assignments: Sequence[str]) -> dict[str, bytes]:

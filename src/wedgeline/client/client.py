@@ -19,7 +19,7 @@ from wedgeline.client.stage import Stage
 from wedgeline.config import ClusterConfig, load_config
 from wedgeline.errors import RunExistsError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import convert_timeout, validate_name, validate_type
+from wedgeline.protocol.limits import convert_timeout, validate_name, validate_optional_mappings, validate_type
 from wedgeline.protocol.records import Payload, split_object_id
 from wedgeline.protocol.status import ClusterStatus
 from wedgeline.rpc.record_client import RecordClient
@@ -101,9 +101,9 @@ class Client:
         `group_by` is a key of each image's metadata, by whose values results and status are divided.
         Each of `stages` is created with the run, as the run `NAME.STAGE`, and processes its hits.
         """
+        validate_optional_mappings(attachments=attachments, metadata=metadata)
         request = build_run_request(name, processor, wedge_size, metadata or {}, expected_frame_count, on_gap, group_by)
         all_attachments = attachments = attachments or {}
-        validate_type("attachments", attachments, Mapping)
         if image_format is not None:
             from wedgeline.formats.image_format import ImageFormat, encode_attachments  # Imports NumPy, which is slow.
 

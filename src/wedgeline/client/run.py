@@ -18,7 +18,7 @@ from wedgeline.errors import (
     UnavailableError,
 )
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.limits import validate_range, validate_type
+from wedgeline.protocol.limits import validate_optional_mappings, validate_range, validate_type
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import (
     Payload,
@@ -145,8 +145,7 @@ class Run(RunReader):
         from wedgeline.formats.geometry_correction import replace_geometry  # Imports NumPy, as does the next line.
         from wedgeline.formats.stream_v2 import START_ATTACHMENT
 
-        validate_type("attachments", attachments or {}, Mapping)
-        validate_type("metadata", metadata or {}, Mapping)
+        validate_optional_mappings(attachments=attachments, metadata=metadata)
         if not (processor or self.processor):
             raise InvalidRequestError(f"run {self.name} has no processor to inherit; name one for run {name!s:.200}")
         inherited = {key: self.attachments[key] for key in self.attachments if key not in (attachments or {})}

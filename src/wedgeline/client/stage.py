@@ -5,7 +5,7 @@ from dataclasses import KW_ONLY, dataclass
 from typing import Any
 
 from wedgeline.errors import InvalidRequestError
-from wedgeline.protocol.limits import validate_name, validate_type
+from wedgeline.protocol.limits import validate_name, validate_optional_mappings
 from wedgeline.protocol.records import Payload
 
 
@@ -26,5 +26,4 @@ class Stage:
         validate_name("stage name", self.name)
         if not isinstance(self.processor, str) or not self.processor:
             raise InvalidRequestError(f"the processor of stage {self.name} is {self.processor!r:.200}, expected a name")
-        validate_type("attachments", self.attachments or {}, Mapping)
-        validate_type("metadata", self.metadata or {}, Mapping)
+        validate_optional_mappings(attachments=self.attachments, metadata=self.metadata)

@@ -3,6 +3,7 @@
 import math
 import operator
 import re
+from collections.abc import Mapping
 
 from wedgeline.errors import InvalidRequestError
 
@@ -64,6 +65,12 @@ def validate_range(parameter: str, value: float, minimum: float, maximum: float)
 def validate_type(parameter: str, value: object, expected_type: type) -> None:
     if not isinstance(value, expected_type):
         raise InvalidRequestError(f"{parameter} is {type(value).__name__}, expected {expected_type.__name__}")
+
+
+def validate_optional_mappings(**arguments: object) -> None:
+    for parameter, value in arguments.items():
+        if value is not None:
+            validate_type(parameter, value, Mapping)
 
 
 def convert_to_integer(parameter: str, value: int) -> int:

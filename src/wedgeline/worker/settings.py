@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from wedgeline.client.client import DEFAULT_LEASE_DURATION
+from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol.limits import MAX_LEASE_DURATION, MIN_LEASE_DURATION, validate_range
 from wedgeline.rpc.record_client import PREFETCH_BYTES
 from wedgeline.transport.memory import get_physical_memory, read_memory_limit
@@ -40,6 +41,11 @@ class WorkerSettings:
     hashes_code: bool = True  # See code_files.py.
 
     def __post_init__(self) -> None:
+        for option, text in (("--name", self.name), ("--processor", self.processor_name)):
+            try:
+                text.encode()
+            except UnicodeEncodeError:
+                raise InvalidRequestError(f"{option} is {text!r:.200}, expected UTF-8 text") from None
         validate_range("the length of --name", len(self.name), 1, MAX_WORKER_NAME_LENGTH)
         validate_range("the length of --processor", len(self.processor_name), 1, MAX_PROCESSOR_NAME_LENGTH)
         validate_range("--slots", self.slot_count, 1, MAX_SLOT_COUNT)
