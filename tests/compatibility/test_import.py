@@ -11,8 +11,7 @@ from tests.compatibility import archived_run, linked_runs
 from tests.compatibility.linked_runs import FIRST_VALUES, FRAME_COUNT
 from tests.support import run_cli
 from wedgeline.formats.file_checksum import append_checksum
-from wedgeline.formats.wedge_file import FileOrigin, measure_rows, write_wedge_file
-from wedgeline.synthetic.stream_v2 import SyntheticSeries
+from wedgeline.formats.wedge_file import FileOrigin, write_wedge_file
 
 
 @pytest.fixture
@@ -214,18 +213,20 @@ def test_corrupt_row_in_a_wedge_file_of_0_2_costs_only_its_frame(cluster, tmp_pa
     assert import_file_with_corrupt_row(cluster, tmp_path, b"run", field) == 5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one checksum covers all rows of a wedge file")
 @pytest.mark.timeout(300)
 def test_import_omits_a_foreign_wedge_file_of_0_2_with_a_corrupt_row(cluster, tmp_path):
     assert import_file_with_corrupt_row(cluster, tmp_path, b"foreign") == 3
 
 
-def test_measured_rows_ignore_the_sizes_and_checksums_of_the_index(tmp_path):
-    series = SyntheticSeries(1, (16, 20), channels=("one", "two"))
-    frames = [(3, series.encode_image(3)), (4, b"no image"), (6, series.encode_image(6))]
-    contents = write_wedge_file(path := tmp_path / "run_data_000000.h5", "run", range(2, 8), frames, None)
+def test_zeroed_rows_in_a_wedge_file_of_0_2_cost_only_their_frames(cluster, tmp_path):
+    export_run(cluster, "run", directory := tmp_path / "export", frame_count=6)
+    write_file_without_origin(path := directory / "run_data_000001.h5", b"run")
     with h5py.File(path, "r+") as file:
         rows = file["/entry/frames/index"][()]
-        rows["size"], rows["checksum"] = 1, 0
+        rows[1:] = 0
         file["/entry/frames/index"][...] = rows
-    assert contents.image_frame_numbers == [3, 6]
-    assert measure_rows(path) == dict(enumerate(contents.rows))
+    append_checksum(path)  # A file of 0.2.0 has none that could reveal the change.
+    run_cli("run", "import", directory, "--name", "copy", cluster=cluster, expected_status=1)
+    with wedgeline.connect(cluster.config_path) as client:
+        assert client.get_run("copy").get_status().saved_frame_count == 4

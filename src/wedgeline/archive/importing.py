@@ -5,7 +5,6 @@ did not write, and cannot change a run that the registry has.
 """
 
 import glob
-import itertools
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -23,12 +22,10 @@ from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.continuation import mark_imported
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.master_file import FrameLists, read_frame_lists
-from wedgeline.formats.wedge_file import FileOrigin, WedgeContents, iter_intact_views, measure_rows, read_contents
+from wedgeline.formats.wedge_file import FileOrigin, WedgeContents, iter_intact_views, read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, compute_checksum, format_numbers, pack_rows
 from wedgeline.storage.fenced_file import name_path_in_errors
-
-MAX_CANDIDATE_COUNT = 256  # Of the reconstructions of one corrupt index.
 
 
 def import_run(client: Client, directory: Path, name: str | None) -> Run:
@@ -145,14 +142,14 @@ def _send_frames(
             if contents and _is_foreign(contents, lists, origin):
                 omissions.append(f"{path.name}, which has the frames of another run")
                 continue
-            expected_rows: set[Row] | None = None
+            misnumbered_rows: set[Row] = set()
             if contents and not contents.origin and checksums.get(path) not in (None, contents.compute_rows_checksum()):
-                expected_rows = _reconstruct_rows(path, contents, lists, checksums[path])
-                if not expected_rows:
+                misnumbered_rows = _find_misnumbered_rows(contents, lists, checksums[path])
+                if not misnumbered_rows and read_intact_rows(path) == set(contents.rows):  # No row is corrupt.
                     omissions.append(f"{path.name}, which names no run and has other frames than the master file lists")
                     continue
             for row, view in iter_intact_views(path):
-                if expected_rows is None or row in expected_rows:
+                if row not in misnumbered_rows:
                     sender.send_frame(row[0], bytes(view))
                     sent_frames.add(row[0])
             if contents is None or len(sent_frames) - previous_count < len(contents.rows):
@@ -166,26 +163,11 @@ def _send_frames(
     return omissions
 
 
-def _reconstruct_rows(path: Path, contents: WedgeContents, lists: FrameLists, expected_checksum: int) -> set[Row]:
-    """Return the rows that have `expected_checksum`, or none if the file does not yield them.
-
-    Only that checksum shows that a file without an origin belongs to the run, and a corrupt index changes it. So the
-    numbers of `lists` are tried too, and for each unreadable frame the size and checksum of its stored bytes.
-    """
-    stored_rows, intact_rows, measured_rows = contents.rows, read_intact_rows(path), measure_rows(path)
-    candidates = [
-        dict.fromkeys([row] if row in intact_rows else [measured_rows.get(row_index, row), row])
-        for row_index, row in enumerate(stored_rows)
-    ]
-    listed_numbers = list(
-        itertools.islice(lists.exported_frames.iter_equal_or_larger(contents.first_frame), len(candidates))
-    )
-    for rows in (stored_rows, *itertools.islice(itertools.product(*candidates), MAX_CANDIDATE_COUNT)):
-        renumbered_rows = [(number, row[1], row[2]) for number, row in zip(listed_numbers, rows, strict=False)]
-        for candidate in (rows, renumbered_rows):
-            if compute_checksum(pack_rows(candidate)) == expected_checksum:
-                return set(candidate)
-    return set()
+def _find_misnumbered_rows(contents: WedgeContents, lists: FrameLists, expected_checksum: int) -> set[Row]:
+    """Return the rows with other numbers than in `lists`, if that is their only difference from `expected_checksum`."""
+    numbers = (number for number in lists.exported_frames if number >= contents.first_frame)
+    rows = [(number, row[1], row[2]) for number, row in zip(numbers, contents.rows, strict=False)]
+    return set(contents.rows) - set(rows) if compute_checksum(pack_rows(rows)) == expected_checksum else set()
 
 
 def _is_foreign(contents: WedgeContents, lists: FrameLists, origin: FileOrigin | None) -> bool:

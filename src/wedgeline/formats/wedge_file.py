@@ -18,7 +18,6 @@ stubs are read without any variable-length value, so they survive damage to HDF5
 
 import contextlib
 import io
-import itertools
 import math
 import os
 from collections import Counter, deque
@@ -382,26 +381,6 @@ def iter_intact_views(
         if _may_read_frames(source if isinstance(source, Path) else Path(os.fsdecode(source.name))):
             with _open_file(source) as file:
                 yield from _iter_views(file, frame_numbers)
-
-
-def measure_rows(path: Path) -> dict[int, Row]:
-    """Return, by position in the index, the rows that the stored bytes have, whatever sizes and checksums it lists."""
-    rows = {}
-    with contextlib.suppress(*CORRUPTION_ERRORS):
-        if _may_read_frames(path):
-            with _open_file(path) as file:
-                index, chunk_offsets, datasets = _read_frame_index(file)
-                first_frame, remainders = int(file[FRAMES_PATH].attrs["first_frame"]), file[BYTES_PATH]
-                bounds = itertools.pairwise([*index["offset"].tolist(), len(remainders)])
-                for row_index, (start, stop) in enumerate(bounds):
-                    number, offsets = int(index["number"][row_index]), chunk_offsets[row_index]
-                    with contextlib.suppress(*CORRUPTION_ERRORS):
-                        frame = bytearray(remainders[start : min(stop, start + MAX_FRAME_SIZE)])
-                        for dataset, offset in zip(datasets, offsets, strict=True) if any(offsets) else ():
-                            chunk_index = (number - first_frame,) + (0,) * (dataset.ndim - 1)
-                            frame[offset:offset] = dataset.id.read_direct_chunk(chunk_index)[1]
-                        rows[row_index] = number, len(frame), compute_checksum(frame)
-    return rows
 
 
 def _read_frame_index(file: h5py.File) -> tuple["NDArray[Any]", list[list[int]], list[h5py.Dataset]]:
