@@ -5,10 +5,16 @@ of two versions of an edited file.
 
 **Cause.** Only `-m` by itself named a module, a script without a suffix had to follow its interpreter directly, and `*` counted as a module's name.
 
-**Fix.** `-m` may end a group of options, an interpreter's options are skipped, and `*` stands for the names in the package's `__all__`.
+**Fix.** `-m` may end a group of Python's options, the known options of an interpreter that starts a command are skipped,
+and `*` stands for the names in the package's `__all__`.
 
-**Limit.** A script without a suffix is still missed after an option that has a separate value other than `pipefail`, as is a computed `__all__`.
+**Failed attempt.** Skipping every option after every word such as `python` hashed the system program in `sh -c 'PROGRAM ...'`, and the log
+in `--backend python --log run.log`. Such runs were not served. A second tester found both.
+
+**Limit.** A script with neither a known suffix nor `#!` is still missed after an unknown option, or after options under an unknown launcher
+such as `conda run`. So is a computed `__all__`.
 
 **Cost.** The fingerprint of such a command changes with the upgrade.
 
-**Tests.** `test_digest_covers_the_files_that_a_command_reads` and `test_digest_covers_the_modules_of_a_wildcard_import`.
+**Tests.** `test_digest_covers_the_files_that_a_command_reads`, `test_digest_omits_python_and_system_programs`
+and `test_digest_covers_the_modules_of_a_wildcard_import`.

@@ -63,6 +63,17 @@ def load_files(script, run_name=None):
         ("python3 -u -B step", {"step", "thresholds.py"}),
         ("bash -euo pipefail step", {"step", "thresholds.py"}),
         ("python3 - step", set()),
+        ("python3 -X utf8 -Wignore step", {"step", "thresholds.py"}),
+        ("true\nA=1 srun -n 1 /usr/bin/python3 -u 'beam time/refine'", {"beam time/refine"}),
+        ("cd pipeline && csh -f ../step", {"step", "thresholds.py"}),
+        ("Rscript --vanilla step", {"step", "thresholds.py"}),
+        ("step --version", set()),
+        ("bash -ec step", set()),
+        ("program --backend python --log step", set()),
+        ("program --backend=python -v step", set()),
+        ("program python -u step", set()),
+        ("python3 -m program -v step", set()),
+        ("program -sm thresholds", set()),
         ("python application", {"application/__main__.py", "application/helper.py"}),
         ("cd application && python -u .", {"application/__main__.py", "application/helper.py"}),
         ("ls application", set()),
@@ -97,6 +108,17 @@ def test_digest_covers_the_files_that_a_command_reads(script, expected_names):
         Path(name).write_text(f"{text}# edited\n")
         names |= {name} if load_files(script).compute_digest() != digest else set()
     assert names == expected_names
+
+
+@pytest.mark.parametrize("script", [f"{PYTHON} -V", "/bin/cat step", "bash -e /usr/bin/ldd"])
+def test_digest_omits_python_and_system_programs(script):
+    assert load_files(script).compute_digest() is None
+
+
+def test_digest_covers_a_script_after_interpreter_options_without_a_shell():
+    code_files = CodeFiles()
+    code_files.add_command(["python3", "-X", "utf8", "step"])
+    assert code_files.count_files() == 2
 
 
 @pytest.mark.parametrize(

@@ -42,13 +42,22 @@ SYSTEM_DIRECTORIES = ("/usr", "/bin", "/sbin")
 PACKAGE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
 _WORD_SEPARATOR = re.compile(r"""[\s=;|&<>()'"]+""")  # An argument may be an option or the script of `sh -c`.
 _INTERPRETER = re.compile(r"(?:.*/)?(?:(?:\w+\.)?python[\d.]*|(?:ba|c|tc|z)?sh|perl|julia|Rscript|source)")
-_INTERPRETER_OPTION = re.compile(r"-.+|pipefail")
-_MODULE_OPTION = re.compile(r"-[bBdEiIOPqsSuv]*m")
 _OPTION = re.compile(r"(?:([\w.-]+)=|(-[A-Za-z]))(.+)")
 _SHELL_WORD = r"""(?:"[^"]*"|'[^']*'|\\.|[^\s;|&<>()'"\\])+"""
 # Group 1 is the target of a redirection, and group 2 the last argument of a program that writes it.
 _OUTPUT_PATH = re.compile(
     rf">\s*({_SHELL_WORD})|(?<![\w.-])(?:cp|mv|tee)\s(?!-t)[^;|&<>()\n]*?({_SHELL_WORD})\s*(?:\d?>|[;|&<)\n]|$)"
+)
+_PYTHON_FLAGS = r"-[bBdEiIOPqsSuv]+"
+_PYTHON_OPTION = rf" +(?:{_PYTHON_FLAGS}|-[WX] *\S+)"
+_GROUPED_MODULE_OPTION = re.compile(rf"python[\d.]*(?:{_PYTHON_OPTION})* +{_PYTHON_FLAGS}m +([\w.]+)")
+# The interpreter must start a command, because `python` may also be an argument. `-c` and `-m` take no script file.
+_SCRIPT_AFTER_OPTIONS = re.compile(
+    r"(?:^|[;|&(\n])\s*(?:(?:env|exec|nice|nohup|srun|time|timeout|\w+=\S*|[-\d]\S*) +)*(?:[^\s;|&(]*/)?"
+    rf"(?:(?:\w+\.)?python[\d.]*(?:{_PYTHON_OPTION})+"
+    r"|(?:ba|c|tc|z)?sh(?: +(?:-[aeflux]*o +\w+|-[aefluvx]+|--[a-z]+))+"
+    r"|(?:perl|julia|Rscript)(?: +(?:-[wWT]|--\S+))+"
+    rf") +(?!-)({_SHELL_WORD})"
 )
 
 _Signature = tuple[int, int, int] | None
@@ -71,17 +80,15 @@ class _CommandLine:
         output_paths = {Path(name) for match in matches for name in _split_script(match[1] or match[2])}
         self._names = [name for name in dict.fromkeys(names) if Path(name) not in output_paths]
         self._words = {*words} & {*self._names}
-        operands = (itertools.filterfalse(_INTERPRETER_OPTION.fullmatch, each) for each in (words, shell_words))
-        operand_pairs = itertools.chain(*map(itertools.pairwise, operands))
-        self._script_names = [word for program, word in operand_pairs if _INTERPRETER.fullmatch(program)]
+        self._script_names = [word for program, word in word_pairs if _INTERPRETER.fullmatch(program)]
+        texts = [shlex.join(arguments), *shell_words]
+        operands = (operand for text in texts for operand in _SCRIPT_AFTER_OPTIONS.findall(text))
+        self._operand_names = [name for operand in operands for name in _split_script(operand)]
         self.python_paths = [word.partition("=")[2] for word in shell_words if word.startswith("PYTHONPATH=")]
-        self.module_names = [
-            word for option, word in word_pairs if _MODULE_OPTION.fullmatch(option) and "/" not in word
-        ]
+        self.module_names = [word for option, word in word_pairs if option == "-m" and "/" not in word]
+        self.module_names += _GROUPED_MODULE_OPTION.findall(" ".join(words))
         # `python DIRECTORY` executes this file.
-        self._names += [
-            os.path.join(name, "__main__.py") for name in self._script_names if name not in ("", *self.module_names)
-        ]
+        self._names += [os.path.join(name, "__main__.py") for name in self._script_names + self._operand_names if name]
 
     def list_directories(self, run_name: str | None) -> list[Path]:
         lists = (_list_working_directories(self._directory, pairs, run_name) for pairs in self._pair_lists)
@@ -103,7 +110,10 @@ class _CommandLine:
             path = _expand_path(directory, name, self._run_name)
             with contextlib.suppress(PermissionError, FileNotFoundError):
                 if os.path.isfile(path) and (
-                    path.suffix in CODE_SUFFIXES or name in self._script_names or _is_own_executable(path)
+                    path.suffix in CODE_SUFFIXES
+                    or name in self._script_names
+                    or (name in self._operand_names and not _is_system_file(path))
+                    or _is_own_executable(path)
                 ):
                     paths.append(path)
         return paths
@@ -315,9 +325,12 @@ def _is_installed(path: Path) -> bool:
     return bool({*path.parts} & {*PACKAGE_DIRECTORY_NAMES})
 
 
+def _is_system_file(path: Path) -> bool:
+    return any(map(path.resolve().is_relative_to, SYSTEM_DIRECTORIES))
+
+
 def _is_own_executable(path: Path) -> bool:
-    target = path.resolve()
-    if any(map(target.is_relative_to, SYSTEM_DIRECTORIES)) or target.name.startswith("python"):
+    if _is_system_file(path) or path.resolve().name.startswith("python"):
         return False
     with path.open("rb") as file:
         return file.read(4).startswith(EXECUTABLE_HEADERS)
