@@ -29,27 +29,6 @@ def find_metadata_value(metadata: object, key: str) -> object:
     return value
 
 
-def validate_crystals(
-    crystal_counts: Mapping[int, int], indexed_frames: Iterable[int], frame_numbers: Iterable[int]
-) -> tuple[dict[int, int], BitMap]:
-    """Return the counts that are not 0, and the indexed frames, which include each frame that has a crystal."""
-    wedge_frames = BitMap(frame_numbers)
-    _validate_frames("crystal_counts", crystal_counts.keys(), wedge_frames)
-    for number, count in crystal_counts.items():
-        if not hasattr(count, "__index__"):
-            raise InvalidRequestError(f"crystal_counts[{number}] is {type(count).__name__}, expected an integer")
-        validate_range(f"crystal_counts[{number}]", count, 0, groups.MAX_CRYSTAL_COUNT)
-    counts = {operator.index(number): operator.index(count) for number, count in crystal_counts.items() if count}
-    return counts, _validate_frames("indexed_frames", indexed_frames, wedge_frames) | BitMap(counts)
-
-
-def _validate_frames(parameter: str, frame_numbers: Iterable[int], wedge_frames: BitMap) -> BitMap:
-    frames = decode_bitmap(encode_frame_numbers(parameter, frame_numbers))
-    if other_frames := frames - wedge_frames:
-        raise InvalidRequestError(f"{parameter} has {other_frames.min()}, which is not a frame number of this wedge")
-    return frames
-
-
 class GroupCollector:
     """Belongs to one grant of a run that has `group_by`."""
 
@@ -70,8 +49,9 @@ class GroupCollector:
     def create_groups(
         self, crystal_counts: Mapping[int, int], indexed_frames: Iterable[int]
     ) -> dict[str, groups.FrameGroup]:
-        """Call after `read_remaining_frames`."""
-        counts, indexed = validate_crystals(crystal_counts, indexed_frames, self._names)
+        """Call after `read_remaining_frames`. A frame that has a crystal is indexed, whether listed or not."""
+        counts = self._validate_crystal_counts(crystal_counts)
+        indexed = self._validate_frames("indexed_frames", indexed_frames) | BitMap(counts)
         frames_by_name: dict[str, BitMap] = {}
         value_count = 0
         for number, name in sorted(self._names.items()):
@@ -85,3 +65,20 @@ class GroupCollector:
             )
             for name, frames in frames_by_name.items()
         }
+
+    def _validate_frames(self, parameter: str, frame_numbers: Iterable[int]) -> BitMap:
+        frames = decode_bitmap(encode_frame_numbers(parameter, frame_numbers))
+        if other_frames := frames - BitMap(self._names):
+            raise InvalidRequestError(
+                f"{parameter} has {other_frames.min()}, which is not a frame number of this wedge"
+            )
+        return frames
+
+    def _validate_crystal_counts(self, crystal_counts: Mapping[int, int]) -> dict[int, int]:
+        """Return the counts that are not 0."""
+        self._validate_frames("crystal_counts", crystal_counts.keys())
+        for number, count in crystal_counts.items():
+            if not hasattr(count, "__index__"):
+                raise InvalidRequestError(f"crystal_counts[{number}] is {type(count).__name__}, expected an integer")
+            validate_range(f"crystal_counts[{number}]", count, 0, groups.MAX_CRYSTAL_COUNT)
+        return {operator.index(number): operator.index(count) for number, count in crystal_counts.items() if count}

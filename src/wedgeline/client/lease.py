@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from wedgeline.client.archive_reader import iter_archived_frames, report_losses
-from wedgeline.client.grouping import GroupCollector, validate_crystals
+from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.prefetch_retry import iter_with_prefetch_retry
 from wedgeline.client.validation import encode_hit_frames, validate_counters
 from wedgeline.config import Role
@@ -250,7 +250,6 @@ class Lease:
             return self._iter_frames(source, timeout)
 
         if self._collector is None:
-            validate_crystals(crystal_counts, indexed_frames, self.frame_numbers)
             return {}
         self._collector.read_remaining_frames(fetch_frames)
         return self._collector.create_groups(crystal_counts, indexed_frames)

@@ -19,7 +19,7 @@ import msgspec
 from msgspec.structs import replace
 
 from wedgeline.client.archive_reader import ArchiveReadError
-from wedgeline.client.grouping import GroupCollector, validate_crystals
+from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.lease import Frame, ReadTimer, decode_frame_numbers, get_frame_numbers, iter_table_frames
 from wedgeline.client.object_reader import Attachments, ObjectReader
 from wedgeline.client.validation import encode_hit_frames, validate_counters
@@ -206,8 +206,6 @@ class JobRunner:
         if collector:
             collector.read_remaining_frames(lambda grant: read_timer.iter_timed(fetch_frames(grant)))
             groups = collector.create_groups(wedge.crystal_counts, wedge.indexed_frames)
-        else:
-            validate_crystals(wedge.crystal_counts, wedge.indexed_frames, wedge.frame_numbers)
         return messages.Completed(
             len(view),
             counters,
