@@ -4,8 +4,11 @@
 
 **Cause.** In double quotes, `shlex` removes a backslash only before a quote or a backslash. A shell also does before `$` and a backtick.
 
-**Fix.** `split_command` removes those two as well.
+**Fix.** The worker refuses those two escapes in double quotes, and names the spelling of each meaning.
 
-**Cost.** Such a command gets other arguments after the upgrade, under the same fingerprint.
+**Failed attempt.** Removing the backslash changed the arguments but not the fingerprint, which has the command's text. A second tester
+upgraded a worker during a run of `sed "s/\$/USD/"`, and the results of both meanings mixed.
 
-**Test.** `test_escape_is_removed_as_by_the_shell`.
+**Cost.** Such a command must be rewritten, which changes its fingerprint.
+
+**Tests.** `test_escaped_expansion_in_double_quotes_is_refused` and `test_escape_is_removed_as_by_the_shell`.

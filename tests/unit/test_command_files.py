@@ -13,7 +13,7 @@ import h5py
 import pytest
 
 from tests.unit.test_program_run import WAIT_FOR_EXIT, create_wedge, run_script
-from wedgeline.errors import UnavailableError
+from wedgeline.errors import InvalidRequestError, UnavailableError
 from wedgeline.worker import slot, stdout_file
 from wedgeline.worker.code_files import CodeFiles
 from wedgeline.worker.command import CommandError, create_command_processor
@@ -574,7 +574,13 @@ def test_line_continuation_is_split_as_by_the_shell(arguments):
     assert_split_as_by_the_shell(arguments)
 
 
-@pytest.mark.parametrize("arguments", [r'"\$n \`a\`"', r"'\$n \`'", r"\$n \`", r'"\\\$n \n \" \\"', r""""'\$n'" """])
+@pytest.mark.parametrize("arguments", [r'"\$n"', r'"\`a\`"', r'"\\\$n"', r""""'\$n'" """])
+def test_escaped_expansion_in_double_quotes_is_refused(arguments):
+    with pytest.raises(InvalidRequestError, match=r"--command .* in double quotes"):
+        create_command_processor(f"echo {arguments}", None, None)
+
+
+@pytest.mark.parametrize("arguments", [r"'\$n \`'", r"\$n \`", r'"\\$ \n \" \\"', r"""'"\$n"'"""])
 def test_escape_is_removed_as_by_the_shell(arguments):
     assert_split_as_by_the_shell(arguments)
 
