@@ -7,12 +7,16 @@
 **Fix.** A layout that overlaps a sender which succeeded, and accepts a higher frame than any before it (or none), continues the run.
 It replaces all senders of other layouts that succeeded. The rule only adds waits.
 
+**Regression.** An independent tester (a model) split 1/2 into 1/4 and 3/4 while 0/2 sent the whole run. The finish then waited for ever, as
+it did after a refill with an empty partition. A sender that has sent its share of the continuation now stays, and an empty one counts like its layout.
+
 **Rejected on paper.** Replacing the other layout in every case: 1/4 and 3/4 could not retry a crashed 1/2 beside a closed 0/2.
 
-**Cost.** If 0/4 and 2/4 continue after 0/2 closed, and an earlier 1/2 sends the rest, a plain finish can wait and need `frame_count`.
+**Cost.** If 0/4 and 2/4 continue after 0/2 closed, and an earlier 1/2 omits its last frame, a plain finish can wait and need `frame_count`.
 
 **Limit.** A second sender of the same partition counts as a retry, so a finish does not await a second pass of its own layout.
 
 **Tests.** `test_finish_awaits_unstarted_partitions_of_a_nested_layout`,
 `test_finish_of_a_continued_run_takes_effect_when_the_nested_layout_is_complete`,
-`test_refill_in_a_nested_layout_keeps_the_other_closed_partitions`.
+`test_refill_in_a_nested_layout_keeps_the_other_closed_partitions`,
+`test_finish_after_a_split_awaits_only_a_partition_that_stopped_earlier`, `test_empty_partition_of_a_refill_keeps_the_other_closed_partitions`.

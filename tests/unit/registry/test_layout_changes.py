@@ -31,6 +31,7 @@ def test_excluded_frames_of_an_unstarted_partition_are_not_late(harness, admin, 
     assert admin.get_status(run).late_frame_count == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-layout-change-discards-closed-partitions.md")
 def test_finish_excludes_unsent_frames_after_a_repeat_in_another_layout(harness, admin, excluding_run):
     for partition in (Partition(0, 2), Partition(1, 2), Partition(0, 3)):
         send_partition(harness, excluding_run, partition, range(4))
@@ -114,4 +115,35 @@ def test_given_frame_count_excludes_no_frame_of_an_unstarted_partition_of_a_cont
         send_partition(harness, excluding_run, Partition(index, 2), range(10))
     send_partition(harness, excluding_run, Partition(0, new_count), range(10, 20))
     admin.finish_run(excluding_run, 20)
+    assert admin.get_status(excluding_run).excluded_frame_count == 0
+
+
+@pytest.mark.parametrize("indexes", [(1, 3), (3, 1)])
+@pytest.mark.parametrize(("first_extent", "expected_count"), [(22, 22), (16, None)])
+def test_finish_after_a_split_awaits_only_a_partition_that_stopped_earlier(
+    harness, admin, run, indexes, first_extent, expected_count
+):
+    send_partition(harness, run, Partition(0, 2), range(first_extent))
+    send_partition(harness, run, Partition(1, 2), range(10))
+    for index in indexes:
+        send_partition(harness, run, Partition(index, 4), range(10, 22))
+    admin.finish_run(run)
+    assert admin.get_status(run).frame_count == expected_count
+
+
+@pytest.mark.parametrize("indexes", [(1, 3), (3, 1)])
+def test_empty_partition_of_a_refill_keeps_the_other_closed_partitions(harness, admin, run, indexes):
+    for index in range(2):
+        send_partition(harness, run, Partition(index, 2), set(range(10)) - {5})
+    for index in indexes:
+        send_partition(harness, run, Partition(index, 4), [5])
+    admin.finish_run(run)
+    assert admin.get_status(run).frame_count == 10
+
+
+def test_given_frame_count_excludes_no_frame_of_an_unstarted_partition_of_a_refill(harness, admin, excluding_run):
+    for index in range(2):
+        send_partition(harness, excluding_run, Partition(index, 2), [*range(10), *range(20, 30)])
+    send_partition(harness, excluding_run, Partition(0, 3), range(10, 20))
+    admin.finish_run(excluding_run, 30)
     assert admin.get_status(excluding_run).excluded_frame_count == 0

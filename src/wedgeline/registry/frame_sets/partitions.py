@@ -1,7 +1,7 @@
 """What the latest session of each partition shows about the frames that are not saved."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
@@ -22,7 +22,7 @@ class _LayoutSessions:
     records: dict[int, SessionRecord] = field(default_factory=dict)
     latest: BitMap = field(default_factory=BitMap)
     succeeded: BitMap = field(default_factory=BitMap)
-    has_replaced_success: bool = False  # One of them has overlapped a session of another layout that had succeeded.
+    predecessor: SessionRecord | None = None  # Of another layout. It had succeeded, and one of these overlaps it.
     overlaps: dict[tuple[Layout, int], BitMap] = field(default_factory=dict)  # A cache, by layout and offset.
 
     def add_session(self, record: SessionRecord) -> None:
@@ -45,37 +45,58 @@ def list_latest_sessions(frame_set: FrameSet) -> list[SessionRecord]:
     return _select_latest_sessions(frame_set.sessions.values())
 
 
-def _select_latest_sessions(records: Iterable[SessionRecord], known_extent: int | None = None) -> list[SessionRecord]:
+def _select_latest_sessions(records: Collection[SessionRecord], known_extent: int | None = None) -> list[SessionRecord]:
     """A session replaces each earlier one that it overlaps, even in part, so the returned partitions are disjoint.
 
     A partial overlap shows that the frames were divided again. The close of the earlier sender then says nothing about
     the rest of its partition, whose new sender may have crashed or may not have started. If that sender had succeeded,
     the new layout is not its retry. Unless the new sessions are *refills*, whose frames all lie below an earlier one,
-    the acquisition has continued. They then replace each session of another layout that succeeded, overlapped or not.
+    the acquisition has continued. They then replace each session of another layout that succeeded, overlapped or not,
+    unless it has sent its own share of that continuation. A session without frames counts like the rest of its layout.
 
     Pass `known_extent` only if a caller has stated where the run ends. Frames below it count as refills too, and a
     refill that succeeded then replaces no partition of another layout that did, so the result can have overlaps.
     """
     layouts: dict[Layout, _LayoutSessions] = {}
     extent = known_extent or 0
+    layout_extents: dict[Layout, int] = {}
+    for record in records:
+        layout = record.partition.count, record.partition.block_size
+        layout_extents[layout] = max(layout_extents.get(layout, 0), record.frame_extent)
     for record in records:
         partition = record.partition
         layout = partition.count, partition.block_size
-        is_refill = 0 < record.frame_extent <= extent
+        is_refill = 0 < (record.frame_extent or layout_extents[layout]) <= extent
         extent = max(extent, record.frame_extent)
         keeps_closes = known_extent is not None and is_refill and _has_succeeded(record)
         siblings = layouts.pop(layout, None) or _LayoutSessions()
         siblings.add_session(record)
         for (count, block_size), others in layouts.items():
             indexes = others.find_overlapping_indexes((count, block_size), partition)
-            siblings.has_replaced_success |= indexes.intersect(others.succeeded)
+            if succeeded_indexes := indexes & others.succeeded:
+                siblings.predecessor = others.records[succeeded_indexes.max()]
             others.latest -= indexes - others.succeeded if keeps_closes and count > 1 else indexes
-        if siblings.has_replaced_success and not is_refill:
-            siblings.has_replaced_success = False
+        if siblings.predecessor and not is_refill:
+            continuation = range(_compute_next_frame(siblings.predecessor), layout_extents[layout])
+            siblings.predecessor = None
             for others in layouts.values():
-                others.latest -= others.succeeded
+                indexes = others.latest & others.succeeded
+                others.latest -= BitMap(each for each in indexes if not _has_sent(others.records[each], continuation))
         layouts = {key: others for key, others in layouts.items() if others.latest} | {layout: siblings}
     return [sessions.records[index] for sessions in layouts.values() for index in sessions.latest]
+
+
+def _compute_next_frame(record: SessionRecord) -> int:
+    """Return the first frame number from `frame_extent` on in the partition of `record`."""
+    partition = record.partition
+    block = record.frame_extent // partition.block_size
+    block += (partition.index - block) % partition.count
+    return max(record.frame_extent, block * partition.block_size)
+
+
+def _has_sent(record: SessionRecord, numbers: range) -> bool:
+    """Whether the last frame of `record` is among or past `numbers`, and its partition has no later one of them."""
+    return record.frame_extent > numbers.start and _compute_next_frame(record) >= numbers.stop
 
 
 def _list_overlapping_indexes(partition: Partition, count: int, block_size: int) -> Iterable[int]:
@@ -150,18 +171,14 @@ def has_presumed_dead_sender(frame_set: FrameSet) -> bool:
 
 
 def select_closed_partitions(
-    frame_set: FrameSet,
-    numbers: BitMap,
-    first_session_id: int = 0,
-    awaits_successors: bool = False,
-    known_extent: int | None = None,
+    frame_set: FrameSet, numbers: BitMap, first_session_id: int = 0, awaits_successors: bool = False
 ) -> BitMap:
     """Return the `numbers` whose latest sender has closed, and has a session id of at least `first_session_id`.
 
     With `awaits_successors`, omit the sessions with `may_have_successor`.
     """
     closed_partitions, other_partitions = list[Partition](), list[Partition]()
-    for record in _select_latest_sessions(frame_set.sessions.values(), known_extent):
+    for record in list_latest_sessions(frame_set):
         is_awaited = record.session_id < first_session_id or (awaits_successors and record.may_have_successor)
         (closed_partitions if is_sender_closed(record) and not is_awaited else other_partitions).append(
             record.partition

@@ -198,24 +198,17 @@ class Excluder:
             for reason, frames in frame_set.failures.items():
                 self._exclude_gaps(run, frames, reason)
 
-    def exclude_unsent_frames(
-        self, frame_set: FrameSet, numbers: BitMap, stopped_early: bool, abandons_partitions: bool = False
-    ) -> None:
+    def exclude_unsent_frames(self, frame_set: FrameSet, numbers: BitMap, stopped_early: bool) -> None:
         """Call before the frame count is stored, so that a finished run never lacks these exclusions.
 
         `numbers` are those below the frame count, without the frames of which a receiver has a copy.
-        With `abandons_partitions`, a refill in another layout cancels the close of no earlier partition.
         """
         for run in self._list_excluding_runs(frame_set):
             frames = numbers - frame_set.select_pending_frames(numbers)
             if not stopped_early:
                 first_session_id = self._state.head.recovery_epoch << ID_COUNTER_BITS
                 frames = partitions.select_closed_partitions(
-                    frame_set,
-                    frames,
-                    first_session_id,
-                    awaits_successors=True,
-                    known_extent=0 if abandons_partitions else None,
+                    frame_set, frames, first_session_id, awaits_successors=True
                 )
             self._exclude_gaps(run, frames, UNREPORTED_REASON)
 

@@ -88,8 +88,7 @@ class Finisher:
             if request.force:
                 self._abandon_frames(frame_set)
             if not self._sessions.awaits_adoption(frame_set):  # Further senders may have closed since the first finish.
-                is_abandoning = self._abandons_partitions(call, frame_set, request)
-                self._exclude_unsent_frames(frame_set, record.frame_count, request.stopped_early, is_abandoning)
+                self._exclude_unsent_frames(frame_set, record.frame_count, request.stopped_early)
             return self._await_abandonment(frame_set, request)
         owner = self._state.runs[min(frame_set.run_ids)]
         if run is not owner:
@@ -216,11 +215,9 @@ class Finisher:
             self._sessions.start_sealing(self._sessions.active[record.session_id])
         return Topic(TopicKind.FINISH, frame_set.frame_set_id)
 
-    def _exclude_unsent_frames(
-        self, frame_set: FrameSet, frame_count: int, stopped_early: bool, abandons_partitions: bool
-    ) -> None:
+    def _exclude_unsent_frames(self, frame_set: FrameSet, frame_count: int, stopped_early: bool) -> None:
         numbers = bitmaps.create_range(0, frame_count) - self._find_stored_frames(frame_set)
-        self._excluder.exclude_unsent_frames(frame_set, numbers, stopped_early, abandons_partitions)
+        self._excluder.exclude_unsent_frames(frame_set, numbers, stopped_early)
 
     def record_close(self, session_id: int) -> None:
         """Exclude what a finish would have excluded, had the sender of `session_id` closed before it."""
@@ -283,7 +280,7 @@ class Finisher:
             )
             # The adoption of a master file can have set it while the run was open.
             record.is_frame_count_uncertain |= may_lack_last_frames and not has_expected_count
-        self._exclude_unsent_frames(frame_set, frame_count, finish.stopped_early, finish.abandons_partitions)
+        self._exclude_unsent_frames(frame_set, frame_count, finish.stopped_early)
         has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
         record.expects_partitions = has_unclosed_partition and not (finish.stopped_early or finish.abandons_partitions)
         record.frame_count = frame_count
