@@ -16,6 +16,7 @@ from wedgeline.archive.destination import Destination
 from wedgeline.archive.directory import ExportDirectory, RunDescription
 from wedgeline.archive.drafts import remove_unneeded_drafts
 from wedgeline.archive.earlier_files import has_probed_since
+from wedgeline.archive.forgotten_files import require_forgotten_files
 from wedgeline.archive.links import replace_with_link
 from wedgeline.archive.master import MasterContents
 from wedgeline.archive.rewritten_files import RewrittenFile, find_copied_frames, record_export
@@ -229,6 +230,7 @@ class Slot:
         files.link_absent_files(self._destination.iter_directories(job.sources))
         if isinstance(self._settings, control.ArchiveSettings) and job.generation == job.token:
             self._report_uncertainty(job.token, files.directory)
+            require_forgotten_files(files)
         self.last_master = files.update_master(job.generation, validate_lease)
         objects: list[RecordSet] = []
         is_complete = True

@@ -40,6 +40,7 @@ from wedgeline.errors import StorageError
 from wedgeline.formats.continuation import get_first_image_id
 from wedgeline.formats.export_layout import get_copy_path
 from wedgeline.formats.legacy_files import is_complete_file
+from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import (
@@ -188,6 +189,9 @@ class WedgeExporter:
         saved_rows = restore_lost_rows(unpack_rows(self._fetch_table(frame_numbers).table), contents.rows)
         return saved_rows if _find_conflicting_rows(set(contents.rows), saved_rows) else contents.rows
 
+    def fetch_saved_frames(self, frame_numbers: range) -> BitMap:
+        return _get_numbers(unpack_rows(self._fetch_table(frame_numbers).table))
+
     def _fetch_table(self, frame_numbers: range) -> control.FrameTable:
         request = control.GetFrameTable(
             self._run_info.run_id,
@@ -223,7 +227,9 @@ class WedgeExporter:
         # After a registry restore, a frame that the registry had forgotten can be saved again with other bytes.
         outdated_rows = _find_conflicting_rows(rows, saved_rows)
         if summary is None:  # The metadata is damaged, and that can include the number of a frame.
-            rows, outdated_rows = rows.intersection(saved_rows), set()
+            lists = read_frame_lists(self._directory.master_path) if self._is_archive and rows else None
+            is_confirmed = lists and lists.has_wedge_rows(wedge_index, rows)
+            rows, outdated_rows = rows - outdated_rows if is_confirmed else rows.intersection(saved_rows), set()
             stubs = [stub for stub in stubs if stub.number in frame_numbers]
         is_misplaced = summary is not None and summary.frame_numbers.start != frame_numbers.start
         if is_misplaced or (origin != self.origin and (origin or outdated_rows)):

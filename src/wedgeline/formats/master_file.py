@@ -7,6 +7,7 @@ from pyroaring import BitMap
 
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, FRAMES_PATH, has_readable_metadata
+from wedgeline.protocol.records import Row, compute_checksum, pack_rows
 
 NOT_EXPORTED_REASON = "not exported yet"
 OTHER_FORMAT_REASON = "exported, but not a decodable image with the channels of the other images"
@@ -32,6 +33,10 @@ class FrameLists:
     wedge_size: int = 0
     wedge_checksums: dict[int, int] = field(default_factory=dict)  # By wedge index. Empty up to version 0.3.1.
     minimum_frame_count: int = 0  # For an open run, the highest `frame_count` of this file and those that it replaced.
+
+    def has_wedge_rows(self, wedge_index: int, rows: set[Row]) -> bool:
+        """Return whether `rows` are exactly those that the wedge's file had when the master file was written."""
+        return self.wedge_checksums.get(wedge_index) == compute_checksum(pack_rows(sorted(rows)))
 
 
 def read_frame_lists(path: Path) -> FrameLists | None:

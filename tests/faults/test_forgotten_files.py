@@ -1,0 +1,68 @@
+"""Damaged and absent wedge files whose released frames a restore has forgotten, on the cluster of `test_archive`."""
+
+import pytest
+
+from tests.faults import test_archive, test_earlier_archives
+from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run
+from tests.faults.test_archive_files import stop_archiver, wait_until_archived
+from tests.support import run_cli, wait_until
+
+archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
+start_archiver, release_run = test_archive.start_archiver, test_earlier_archives.release_run
+pytestmark = pytest.mark.timeout(400)
+
+FRAME_COUNT = 2 * WEDGE_SIZE
+FRAMES = [create_frame(number) for number in range(FRAME_COUNT)]
+
+
+@pytest.fixture
+def wedge_path(cluster, client, archive, release_run, tmp_path):
+    """Return the first wedge file of a released run that the dump lacks. No archiver is running."""
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    archiver = release_run(run := create_run(client, "run", FRAME_COUNT))
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+    return archive / "run/run_data_000000.h5"
+
+
+@pytest.fixture
+def restore_registry(cluster, client, start_archiver, tmp_path):
+    def restore_run():
+        run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+        start_archiver("--release")
+        wait_until(lambda: any(run.name == "run" for run in client.list_runs()), 180)
+        return client.get_run("run")
+
+    return restore_run
+
+
+def flip_bit(path, pattern):
+    content = bytearray(path.read_bytes())
+    content[content.index(pattern)] ^= 1
+    path.write_bytes(content)
+
+
+def wait_for_adoption(run):
+    wait_until(lambda: not run.get_status().awaits_adoption, 120)
+
+
+def test_intact_frames_of_a_file_with_damaged_metadata_are_adopted(wedge_path, restore_registry):
+    flip_bit(wedge_path, b"NXentry")
+    wait_for_adoption(run := restore_registry())
+    assert [run.read_frame(number) for number in range(FRAME_COUNT)] == FRAMES
+
+
+@pytest.mark.parametrize("is_returned", [True, False])
+def test_adoption_awaits_an_absent_file(client, wedge_path, restore_registry, tmp_path, is_returned):
+    backup_path = wedge_path.rename(tmp_path / "backup")
+    run = restore_registry()
+    wait_until(lambda: client.get_status().archive.error or not run.get_status().awaits_adoption, 120)
+    assert run.get_status().awaits_adoption
+    wait_until(lambda: f"{wedge_path} is absent" in (client.get_status().archive.error or ""))
+    if is_returned:
+        backup_path.rename(wedge_path)
+    else:
+        wedge_path.with_name("run_master.h5").unlink()
+    wait_for_adoption(run)
+    expected_frames = FRAMES if is_returned else [None] * WEDGE_SIZE + FRAMES[WEDGE_SIZE:]
+    assert [run.read_frame(number) for number in range(FRAME_COUNT)] == expected_frames
