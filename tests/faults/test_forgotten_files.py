@@ -3,9 +3,10 @@
 import pytest
 
 from tests.faults import test_archive, test_earlier_archives
-from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run
+from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run, process_run, send_frames
 from tests.faults.test_archive_files import stop_archiver, wait_until_archived
 from tests.support import run_cli, wait_until
+from wedgeline.errors import UnavailableError
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
 start_archiver, release_run = test_archive.start_archiver, test_earlier_archives.release_run
@@ -66,3 +67,21 @@ def test_adoption_awaits_an_absent_file(client, wedge_path, restore_registry, tm
     wait_for_adoption(run)
     expected_frames = FRAMES if is_returned else [None] * WEDGE_SIZE + FRAMES[WEDGE_SIZE:]
     assert [run.read_frame(number) for number in range(FRAME_COUNT)] == expected_frames
+
+
+@pytest.mark.parametrize("remedy", ["backup", "repeat"])
+def test_corrupt_frame_is_adopted_as_lost(client, wedge_path, restore_registry, remedy):
+    content = wedge_path.read_bytes()
+    flip_bit(wedge_path, FRAMES[1])
+    wait_for_adoption(run := restore_registry())
+    run.finish()
+    wait_until(lambda: run.get_status().lost_frame_count == 1)
+    with pytest.raises(UnavailableError):
+        run.read_frame(1, timeout=2)
+    if remedy == "backup":
+        wedge_path.write_bytes(content)
+    else:
+        send_frames(run, [1])
+    wait_until(lambda: run.get_status().archived_frame_count == FRAME_COUNT, 120)
+    wait_until_archived(process_run(client, run))
+    assert [run.read_frame(number) for number in range(FRAME_COUNT)] == FRAMES

@@ -28,6 +28,7 @@ from wedgeline.client.run import Run
 from wedgeline.errors import RunNotFoundError, StaleTokenError, StorageError, UnavailableError, WedgelineError
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.formats.wedge_file import read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, MAX_TEXT_LENGTH
 from wedgeline.protocol.records import RecordSet, decode_bitmap, format_numbers, pack_rows
@@ -197,11 +198,14 @@ class Slot:
         for rewritten_file in rewritten_files:
             rewritten_file.update_copy(frame_numbers, outcome)
         listed_frames = outcome.summary.frames if outcome.summary else BitMap()
+        corrupt_frames = listed_frames - outcome.verified_frames
+        contents = read_contents(path) if corrupt_frames else None
         commit = replace(
             self._create_commit(job.token, run_files),
             frames=outcome.verified_frames.serialize(),
             stub_frames=outcome.stub_frames.serialize(),
-            corrupt_frames=(listed_frames - outcome.verified_frames).serialize(),
+            corrupt_frames=corrupt_frames.serialize(),
+            corrupt_table=pack_rows([row for row in contents.rows if row[0] in corrupt_frames] if contents else []),
             unsaved_table=pack_rows(outcome.unsaved_rows),
             is_complete=not outcome.skipped_frames,
             has_written_wedge=outcome.written_bytes > 0,

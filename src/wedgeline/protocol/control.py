@@ -549,6 +549,7 @@ class CommitArchiveJob(Message, frozen=True):
     outdated_frames: bytes = EMPTY_BITMAP  # Those of a run job whose files are readable, but need a wedge job.
     corrupt_frames: bytes = EMPTY_BITMAP  # Listed in a wedge file, but unverified, or masked by the master file.
     undescribed_directories: dict[Text, int] = {}  # Of a scan: the frame set id of each without an intact description.
+    corrupt_table: bytes = b""  # The rows that the file of a wedge job lists for `corrupt_frames`.
 
 
 class ArchivedFrames(msgspec.Struct, frozen=True):

@@ -19,7 +19,7 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets.forgotten import has_recovered_files, is_placeholder
-from wedgeline.registry.model.frame_set import FrameSet, Rows
+from wedgeline.registry.model.frame_set import FrameSet, Rows, select_rows
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import TopicKind
@@ -153,6 +153,20 @@ class Adopter:
             self._retention.exclude_discarded_frames(frame_set, discarded_frames)
             state.copies.get_frame_copies(frame_set_id).discarded.update_numbers(state.batches, discarded_frames)
         state.release_frames(frame_set, adopted_frames)
+
+    def adopt_corrupt_frames(self, frame_set: FrameSet, numbers: BitMap, rows: Rows) -> None:
+        """Save the forgotten frames among `numbers` that a file lists with `rows`, but that failed verification.
+
+        They are not released, so they count as lost until the file is put back or they are sent again.
+        """
+        frames = (bitmaps.convert_to_bitmap(rows["number"]) & numbers) - frame_set.saved
+        if not frames or not self._may_adopt(frame_set.frame_set_id):
+            return
+        for receiver in self._state.locations.receivers.values():
+            if receiver.is_readable:
+                frames -= _collect_frames(receiver.inventory, frame_set)
+        if frames:
+            self._state.save_frames(frame_set, self._state.allocate_id(), select_rows(rows, frames), [])
 
     def exclude_discards(self, frame_set: FrameSet) -> None:
         """Call when the adoption of `frame_set` ends. Until then a discarded frame can be a forgotten repeat."""

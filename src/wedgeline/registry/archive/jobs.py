@@ -218,6 +218,7 @@ class Jobs:
         frames, stub_frames = frames - unchecked_frames, stub_frames - unchecked_frames
         if not job.key.export_id:
             self._adopter.adopt_frames(frame_set, frames, stub_frames, unsaved_rows)
+            self._adopter.adopt_corrupt_frames(frame_set, numbers, sort_unique_rows(parse_rows(request.corrupt_table)))
         for directory in directories:
             self._destinations.record_frames(directory, frames, numbers)
         if job.key.export_id:

@@ -1,0 +1,11 @@
+# One corrupt forgotten frame held an adoption for ever
+
+**Found by** an independent tester (a model). One byte of a released frame was changed, and a restore had forgotten the frame. The run stayed "Awaiting the
+archive", `finish` failed, and nothing named the frame.
+
+**Cause.** The adoption ends once every frame in the files' indexes is saved, but only verified frames were saved.
+
+**Fix.** A wedge job also reports the rows of corrupt frames. One that no receiver holds is saved without a release, and so is listed as lost. That is the
+state which a dump from before the release gives, and a backup of the file or a repeat ends it.
+
+**Test.** `test_corrupt_frame_is_adopted_as_lost`.
