@@ -51,6 +51,27 @@ def test_restored_registry_adopts_the_frames_of_an_earlier_archive(
     assert [frame.payload for frame in client.get_run("run").iter_frames(range(10))] == [*map(create_frame, range(10))]
 
 
+@pytest.mark.timeout(400)
+def test_restored_registry_learns_the_move_of_an_earlier_archive(
+    cluster, client, archive, start_archiver, release_run, tmp_path
+):
+    archiver = release_run(run := create_run(client, "run", 10))
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    archiver = start_archiver("--release", directory=archive.rename(tmp_path / "moved"))
+    wait_until(lambda: client.get_status().archive.directory == str(tmp_path / "moved"))
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+    start_archiver("--release", directory=tmp_path / "second")
+    wait_until((tmp_path / "second/run/run_results.bin").exists)
+    wait_until_archived(run)
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    wait_until(lambda: client.get_status().archive.directory == str(tmp_path / "second"), 180)
+    wait_until(lambda: not run.get_status().awaits_adoption, 180)
+    assert [frame.payload for frame in run.iter_frames(range(10))] == [*map(create_frame, range(10))]
+
+
 def test_hung_earlier_archive_does_not_occupy_the_slots(client, archive, start_archiver, release_run, tmp_path):
     run = client.create_run("run", None, WEDGE_SIZE)
     send_frames(run, range(10))

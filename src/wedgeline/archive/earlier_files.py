@@ -9,6 +9,7 @@ Rules:
   *repeated* frames have their own list. One is also forgotten if the registry takes it for discarded.
 """
 
+import os
 import time
 from pathlib import Path
 
@@ -129,6 +130,20 @@ class EarlierFrames:
             if not is_hung(location, self._directory) and _has_run_files(location, wedge_index)
         ]
         return frames, repeats, [*paths, *map(get_copy_path, paths)]
+
+    def find_forgotten_paths(self) -> dict[str, control.HostPath]:
+        """Return, by marker id, each listed path that has an earlier archive which the registry knows elsewhere."""
+        if not (locations := self._read_list().locations):
+            return {}
+        known_locations = self._fetch_exports().frame_locations
+        marker_ids = {each.marker_id for each in known_locations if each.marker_id}
+        known_paths = {get_layout(each).path.parent for each in known_locations if each.marker_id}
+        return {
+            location.marker_id: control.HostPath(location.directory.host, os.path.dirname(location.directory.path))
+            for location in reversed(locations)
+            if location.marker_id in marker_ids and get_layout(location).path.parent not in known_paths
+            if not is_hung(location, self._directory) and is_mounted(location)
+        }
 
     def describe_unreadable_frames(self, frames: BitMap) -> str:
         paths = ", ".join(str(get_layout(location).path) for location in self._read_list().locations)

@@ -237,11 +237,12 @@ class Slot:
             require_forgotten_files(files)
         self.last_master = files.update_master(job.generation, validate_lease)
         objects: list[RecordSet] = []
-        is_complete = True
+        is_complete, earlier_paths = True, {}
         frames, stub_frames = files.master_writer.list_frames(), files.master_writer.list_stub_frames()
         if isinstance(self._settings, control.ArchiveSettings):
             remove_unneeded_drafts(files.directory)
             frames |= files.earlier_frames.update_list(frames, stub_frames)
+            earlier_paths = files.earlier_frames.find_forgotten_paths()
             frames |= find_copied_frames(files.run, files.directory)
             objects, is_complete = files.update_results(job.generation, validate_lease)
         return replace(
@@ -252,6 +253,7 @@ class Slot:
             corrupt_frames=files.master_writer.corrupt_frames.serialize(),
             objects=objects,
             is_complete=is_complete,
+            earlier_paths=earlier_paths,
         )
 
     def _adopt_runs(self, job: control.ScanJob) -> control.CommitArchiveJob:

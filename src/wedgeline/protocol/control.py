@@ -550,6 +550,7 @@ class CommitArchiveJob(Message, frozen=True):
     corrupt_frames: bytes = EMPTY_BITMAP  # Listed in a wedge file, but unverified, or masked by the master file.
     undescribed_directories: dict[Text, int] = {}  # Of a scan: the frame set id of each without an intact description.
     corrupt_table: bytes = b""  # The rows that the file of a wedge job lists for `corrupt_frames`.
+    earlier_paths: dict[Text, HostPath] = {}  # Of a run job, by marker id: where it has found a moved earlier archive.
 
 
 class ArchivedFrames(msgspec.Struct, frozen=True):

@@ -70,6 +70,14 @@ class Destinations:
         self._save_record(replace(archive, paths=paths, is_present=True, is_forgotten=False, position=position))
         state.changed_run_ids.update(state.runs)
 
+    def restore_paths(self, paths: dict[str, control.HostPath]) -> None:
+        """Record the moves of earlier archives that a recovery has forgotten. `paths` is by marker id."""
+        for archive in list(self._state.copies.archives.values()):
+            path = paths.get(archive.marker_id)
+            if path and not (archive.is_present or archive.has_path(path) or self.find_archive(path)):
+                self._save_record(replace(archive, paths=[path, *archive.paths][:MAX_PATH_COUNT]))
+                self._state.batches.end_group()
+
     def forget_archive(self, path: control.HostPath, position: Position) -> None:
         if archive := self.find_archive(path):
             self._save_record(replace(archive, is_present=False, is_forgotten=True, position=position))

@@ -178,6 +178,7 @@ class Jobs:
                 job, run, directories[0], frames, stub_frames, corrupt_frames, is_complete
             )
             if not job.key.export_id:
+                self._destinations.restore_paths(request.earlier_paths)
                 self._planner.add_suspects(run, outdated_frames)
                 is_resolved &= not outdated_frames
                 lost_stubs = self._retention.restore_discards(run.frame_set, job.recorded_stubs - frames - stub_frames)
