@@ -19,7 +19,7 @@ def iter_integer_options(app, commands=()):
             yield from iter_integer_options(app[name], (*commands, name))
 
 
-@pytest.mark.parametrize("text", ["1.300", "1.000", "15E-1"])
+@pytest.mark.parametrize("text", ["1.300", "1.000", "15E-1", "1.3001e3", "1e-9", "1.00000000000000000001"])
 def test_fraction_is_refused_as_a_frame_count(text):
     with pytest.raises(CycloptsError, match=f"--frame-count is '{text}', expected an integer"):
         parse_arguments("run", "finish", "run", "--frame-count", text)
@@ -38,7 +38,7 @@ def test_every_integer_option_refuses_a_fraction():
             parse_arguments(*option, "1.5")
 
 
-@pytest.mark.parametrize("text", ["1300", "1_300", "13e2"])
+@pytest.mark.parametrize("text", ["1300", "1_300", "13e2", "1.3e3", "1.300E3", "1300.0", "13000e-1"])
 def test_integer_is_accepted_beside_other_values_with_a_decimal_point(text):
     arguments = parse_arguments("run", "finish", "run.1", "--frame-count", text, "--timeout", "1.5")
     assert list(arguments.values()) == ["run.1", 1300, 1.5]
