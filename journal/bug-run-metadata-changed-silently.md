@@ -8,4 +8,7 @@
 
 **Cost.** A program that passed such values must convert them.
 
-**Test.** `test_metadata_that_json_would_change_is_refused`.
+**Follow-up.** A second tester found that the first version refused `msgspec.Raw`, and the key `1` as an override of an inherited `"1"`.
+`reprocess` and stages now convert the keys before they merge them.
+
+**Tests.** `tests/unit/test_run_metadata.py`.

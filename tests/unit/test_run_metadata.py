@@ -4,6 +4,7 @@ import datetime
 import math
 from unittest import mock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -39,3 +40,16 @@ def test_array_is_refused_as_a_mapping(parameter):
     ):
         with pytest.raises(InvalidRequestError, match=f"{parameter} is ndarray, expected Mapping"):
             call()
+
+
+def test_raw_json_is_accepted_as_metadata():
+    assert encode_metadata(msgspec.Raw(b'{"b":1}')) == b'{"a":{"b":1}}'
+
+
+def test_integer_key_overrides_an_inherited_key():
+    run = mock.Mock(metadata={"1": 0.5, "2": 0.5}, attachments={}, processor="label", wedge_size=100)
+    run.info.expected_frame_count = None
+    patch = mock.patch("wedgeline.client.run.register_run", side_effect=InterruptedError)
+    with patch as register_run, pytest.raises(InterruptedError):
+        Run.reprocess(run, "copy", metadata={1: 2.0})
+    assert b'{"1":2.0,"2":0.5}' in [getattr(each, "metadata_json", None) for each in register_run.call_args.args]

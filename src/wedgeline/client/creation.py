@@ -36,12 +36,21 @@ def _validate_unique_keys(pairs: list[tuple[str, object]]) -> None:
         raise ValueError('two keys of one mapping have the same text, as 1 and "1" do')
 
 
+def _convert_to_builtin(value: object) -> object:
+    return msgspec.json.decode(value) if isinstance(value, msgspec.Raw) else convert_number(value)
+
+
+def merge_metadata(inherited: Mapping[str, Any], overrides: Mapping[str, Any] | None) -> dict[str, Any]:
+    """The keys of `inherited` are JSON text, so the key 1 of `overrides` must replace the key "1"."""
+    return {**inherited, **msgspec.json.decode(_encode_metadata(overrides or {}))}
+
+
 def _encode_metadata(metadata: Mapping[str, Any]) -> bytes:
     try:
         metadata_json = msgspec.json.encode(dict(metadata), enc_hook=convert_number)
         values = [msgspec.json.decode(metadata_json)]
         # msgspec encodes NaN and infinity as null, and bytes as Base64. `json` refuses them.
-        data = msgspec.to_builtins(dict(metadata), builtin_types=BINARY_TYPES, enc_hook=convert_number)
+        data = msgspec.to_builtins(dict(metadata), builtin_types=BINARY_TYPES, enc_hook=_convert_to_builtin)
         json.dumps(data, allow_nan=False)
         json.loads(metadata_json, object_pairs_hook=_validate_unique_keys)
     except (TypeError, ValueError, RecursionError) as error:
@@ -85,7 +94,7 @@ def build_stage_requests(
     for stage in stages:
         name = control.format_stage_run_name(parent.name, stage.name)
         validate_name("the run name of a stage", name)
-        metadata_json = _encode_metadata({**msgspec.json.decode(parent.metadata_json), **(stage.metadata or {})})
+        metadata_json = _encode_metadata(merge_metadata(msgspec.json.decode(parent.metadata_json), stage.metadata))
         request = msgspec.structs.replace(parent, name=name, processor=stage.processor, metadata_json=metadata_json)
         views = _validate_attachments({**attachments, **(stage.attachments or {})})
         requests.append(StageRequest(stage.name, request, views))

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from wedgeline.client.creation import build_run_request, register_run
+from wedgeline.client.creation import build_run_request, merge_metadata, register_run
 from wedgeline.client.reprocessing import find_non_hits, warn_about_geometry_keys
 from wedgeline.client.run_reader import RunReader
 from wedgeline.client.validation import encode_frame_numbers
@@ -165,7 +165,7 @@ class Run(RunReader):
             frames = find_non_hits(status, self.wedge_size, self.list_accepted_results(timeout))
             non_hits = encode_frame_numbers("non_hits", frames)
         wedge_size = self.wedge_size if wedge_size is None else wedge_size
-        metadata = {**self.metadata, **(metadata or {})}
+        metadata = merge_metadata(self.metadata, metadata)
         request = build_run_request(
             name, processor or self.processor, wedge_size, metadata, self.info.expected_frame_count
         )
