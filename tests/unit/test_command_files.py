@@ -14,7 +14,7 @@ import pytest
 
 from tests.unit.test_program_run import WAIT_FOR_EXIT, create_wedge, run_script
 from wedgeline.errors import InvalidRequestError, UnavailableError
-from wedgeline.worker import slot, stdout_file
+from wedgeline.worker import python_source, slot, stdout_file
 from wedgeline.worker.code_files import CodeFiles
 from wedgeline.worker.command import CommandError, create_command_processor
 from wedgeline.worker.scratch import create_scratch_directory
@@ -621,6 +621,24 @@ def test_digest_covers_the_imports_of_a_script_with_the_syntax_of_another_python
     digest = load_files(f"python {name}").compute_digest()
     module_path.write_text("# edited")
     assert load_files(f"python {name}").compute_digest() != digest
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "try:\n    import a\nexcept ImportError:\n    import b\nelse:\n    import c\nimport d",
+        "if x:\n    import a\nelif y:\n    import b\nelse:\n    import c\nif x:\n    import d",
+        "def main(\n    x,\n):\n# A comment.\n\n    import a\nif x: import b\ntry: import c\nfinally: pass\nimport d",
+    ],
+)
+def test_digest_is_independent_of_the_syntax_that_the_worker_supports(source, monkeypatch):
+    for name in "abcd":
+        Path(f"{name}.py").write_text(f"# {name}")
+    Path("run.py").write_text(f"{source}\nnew_syntax\n")
+    expected_digest = load_files("python run.py").compute_digest()
+    parse = python_source._parse_module
+    monkeypatch.setattr(python_source, "_parse_module", lambda text: None if b"new_syntax" in text else parse(text))
+    assert load_files("python run.py").compute_digest() == expected_digest
 
 
 def test_tmpdir_is_short_for_any_host_name(monkeypatch, tmp_path):
