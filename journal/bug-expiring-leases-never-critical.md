@@ -4,6 +4,9 @@
 
 **Cause.** "Processor failing" needed an error that a worker had reported, so that the pre-emption of a few workers would not raise it.
 
-**Fix.** Expiries and disconnections count too, once a wedge has failed three times.
+**Fix.** Expiries count too, once three leases of one wedge have expired. A failing wedge's status has the new field `expiry_count`.
 
-**Test.** `test_run_whose_leases_all_expire_is_critical`.
+**Failed attempt.** Disconnections counted as well. A second tester killed three workers in turn, and the run was critical while a healthy
+worker held every wedge.
+
+**Tests.** `test_run_whose_leases_all_expire_is_critical` and `test_repeated_preemption_is_not_critical`.

@@ -201,7 +201,8 @@ def check_failures(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         fails_always = len(wedges) >= PERSISTENT_FAILURE_COUNT or (
             is_persistent and run.failing_wedge_count == run.backlog_wedge_count
         )
-    if fails_always and (worst.is_processor_error or is_persistent):
+    has_repeated_expiry = any(wedge.expiry_count >= PERSISTENT_FAILURE_COUNT for wedge in wedges)
+    if fails_always and (worst.is_processor_error or has_repeated_expiry):
         yield _create_blocker(Health.CRITICAL, "Processor failing", detail)
     else:
         yield _create_blocker(Health.WARNING, "Retrying", detail, needs_action=is_persistent)
@@ -338,7 +339,7 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         )
         if awaits_partition := run.is_finished and run.is_partition_missing:
             command = f"{_format_finish_command(run)} --stopped-early"
-            detail += f"; the sender of a partition has not closed, so start it, or first use `{command}`"
+            detail += f"; the sender of a partition has failed or has not closed, so start it, or first use `{command}`"
         if run.is_losing_frames:
             yield _create_blocker(Health.CRITICAL, "Losing frames", detail)
         else:

@@ -61,6 +61,7 @@ class FailingWedge(msgspec.Struct, frozen=True):
     reason: str
     retry_in_seconds: float
     is_processor_error: bool = True  # False if the last failure was a worker that disconnected or stopped renewing.
+    expiry_count: int = 0  # The failures in its history that are expiries of a lease.
 
 
 class WedgeState(enum.IntEnum):

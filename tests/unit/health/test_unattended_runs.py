@@ -88,14 +88,24 @@ def test_missing_partition_needs_action_after_the_other_sender_has_closed(harnes
     assert "Partition missing" not in get_findings(client, run)
 
 
+FAILED_PARTITION_MARKS = [
+    pytest.mark.xfail(strict=True, raises=AssertionError, reason="The finish counts a failed partition as closed"),
+    pytest.mark.timeout(60),
+]
+
+
 @pytest.mark.parametrize("remedy", ["stopped early", "exclusion", "sender"])
-@pytest.mark.parametrize("other_sender", ["not started", "killed"])
+@pytest.mark.parametrize(
+    "other_sender", ["not started", "killed", pytest.param("failed", marks=FAILED_PARTITION_MARKS)]
+)
 def test_missing_partition_needs_action_after_a_finish_with_a_frame_count(harness, other_sender, remedy):
     client, other_client = harness.create_client(), harness.create_client()
     run = client.create_run()
     session_id, numbers = client.open_session(run, Partition(1, 2)), range(1, 40, 2)
-    if other_sender == "killed":
-        other_client.open_session(run, Partition(0, 2))
+    if other_sender != "not started":
+        other_session_id = other_client.open_session(run, Partition(0, 2))
+    if other_sender == "failed":
+        other_client.report_frames(other_session_id, is_final=True, has_caller_failed=True)
     harness.store_frames(run, session_id, numbers)
     client.report_frames(session_id, numbers, is_final=True, has_sent_all=True)
     client.finish_run(run, 40)
@@ -110,6 +120,41 @@ def test_missing_partition_needs_action_after_a_finish_with_a_frame_count(harnes
     else:
         client.report_frames(client.open_session(run, Partition(0, 2)), is_final=True, has_sent_all=True)
     assert not any(finding.needs_action for finding in client.get_status(run).findings)
+
+
+@pytest.mark.parametrize("finish_index", [1, 2, 3])
+@pytest.mark.parametrize("refilled_numbers", [[], [6]])
+def test_refill_in_another_layout_needs_no_action_after_both_partitions_closed(harness, finish_index, refilled_numbers):
+    client = harness.create_client()
+    run = client.create_run()
+    senders = [
+        (Partition(1, 2), range(1, 40, 2)),
+        (Partition(0, 2), [number for number in range(0, 40, 2) if number not in (6, 8)]),
+        (Partition(0, 3), refilled_numbers),
+    ]
+    for index, (partition, numbers) in enumerate(senders, 1):
+        session_id = client.open_session(run, partition)
+        harness.store_frames(run, session_id, numbers)
+        client.report_frames(session_id, numbers, is_final=True, has_sent_all=True)
+        if index == finish_index:
+            client.finish_run(run, 40)
+    harness.advance_time(20)
+    (finding,) = (finding for finding in client.get_status(run).findings if "not saved" in finding.detail)
+    assert not finding.needs_action and "partition" not in finding.detail
+
+
+def test_repeated_preemption_is_not_critical(harness):
+    client = harness.create_client()
+    run = client.create_run()
+    client.save_frames(run, range(3 * run.wedge_size))
+    for _ in range(3):
+        worker = harness.create_client()
+        for _ in range(3):
+            worker.wait_for_reply(worker.format_claim(wait_seconds=20))
+        worker.disconnect()
+        harness.advance_time(15)
+    assert [wedge.failure_count for wedge in client.get_status(run).failing_wedges] == [3, 3, 3]
+    assert get_findings(client, run)["Retrying"].health == "warning"
 
 
 @pytest.mark.parametrize("wedge_count", [1, 4])

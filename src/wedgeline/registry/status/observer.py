@@ -26,9 +26,9 @@ from wedgeline.registry import bitmaps
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
 from wedgeline.registry.frame_sets.partitions import (
     is_partitioned,
+    is_sender_closed,
     list_latest_sessions,
     list_lost_sessions,
-    select_closed_partitions,
 )
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -84,6 +84,20 @@ def select_gaps(gap_classes: list[GapClass], is_pending: bool, frames: BitMap) -
         for other in gap_classes
         if other.is_pending == is_pending
     ]
+
+
+def _has_missing_partition(frame_set: FrameSet, gaps: BitMap) -> bool:
+    """Whether one of the `gaps` of a finished run belongs to a sender that has failed, was lost or has not started."""
+    for record in list_latest_sessions(frame_set):
+        numbers = bitmaps.select_partition(gaps, record.partition)
+        has_unsent_frames = record.is_failed_partition and numbers and numbers.max() >= record.frame_extent
+        if has_unsent_frames or (numbers and not is_sender_closed(record)):
+            return True
+    # Replaced sessions count too, because a refill in another layout need not start each of its partitions.
+    partitions = (
+        each.partition for each in frame_set.sessions.values() if each.partition.count > 1 and is_sender_closed(each)
+    )
+    return bitmaps.select_partitions(gaps, partitions) != gaps
 
 
 class Observer:
@@ -335,7 +349,7 @@ class Observer:
         expects_partitions = run.frame_set.record.expects_partitions and not status.sender_count
         if expects_partitions and status.blocking_frames and is_partitioned(run.frame_set):
             gaps = bitmaps.compute_union(each.frames for each in final_classes) - run.frame_set.find_failed_frames()
-            status.is_partition_missing = select_closed_partitions(run.frame_set, gaps) != gaps
+            status.is_partition_missing = _has_missing_partition(run.frame_set, gaps)
         if run.is_drained:
             return
         history = self._get_history(run)

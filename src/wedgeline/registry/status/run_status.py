@@ -70,6 +70,7 @@ class RunReporter:
                 run.wedges[index].failure_reason,
                 max(run.waiting[index].retry_time - now, 0.0) if index in run.waiting else 0.0,
                 has_processor_error(run.wedges[index]),
+                sum(kind == "expired" for kind, *_ in run.wedges[index].events),
             )
             for index in itertools.islice(run.failing.iter_equal_or_larger(first_index), limit)
         ]
