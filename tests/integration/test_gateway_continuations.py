@@ -180,6 +180,8 @@ def test_copy_of_a_run_does_not_take_its_images(start_gateway, detector, client)
     assert not imported_run.get_status().saved_frame_count
 
 
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the date of a saved image is evidence of reuse")
 def test_run_without_an_image_takes_none_of_a_later_series(start_gateway, detector, client):
     gateway, series = start_gateway(), create_series(10, series_unique_id=(unique_id := secrets.token_hex(8)))
     detector.send_messages(series.encode_start(), series.encode_end())
@@ -187,44 +189,6 @@ def test_run_without_an_image_takes_none_of_a_later_series(start_gateway, detect
     later_series = create_series(10, series_unique_id=unique_id, date=series.date + timedelta(hours=1))
     detector.send_messages(*map(later_series.encode_image, range(5, 10)), later_series.encode_end())
     run = client.get_run(gateway.wait_for_events("run_finished", 2)[1]["run"])
-    assert START_ATTACHMENT not in run.attachments
-
-
-def send_images_after_restart_while_armed(start_gateway, detector, client, earlier_delay, delay):
-    """Return the run of the images. A delay is `series_date` minus `arm_date`; None omits the earlier series."""
-    gateway, series = start_gateway(), create_series(10, series_unique_id=(unique_id := secrets.token_hex(8)))
-    if has_earlier_series := earlier_delay is not None:
-        earlier_series = create_series(1, series_unique_id=unique_id, date=series.date - timedelta(hours=1))
-        earlier_image = earlier_series.encode_image(
-            0, series_date=earlier_series.date + timedelta(seconds=earlier_delay)
-        )
-        detector.send_messages(earlier_series.encode_start(), earlier_image, earlier_series.encode_end())
-        gateway.wait_for_events("run_finished")
-    detector.send_messages(series.encode_start())
-    armed_run = client.get_run(gateway.wait_for_events("run_created", 1 + has_earlier_series)[-1]["run"])
-    gateway.kill()
-    wait_until(lambda: not armed_run.get_status().sender_count)
-    gateway = start_gateway(prefix=gateway.prefix)
-    later_series = create_series(10, series_unique_id=unique_id, date=series.date + timedelta(seconds=delay))
-    detector.send_messages(*map(later_series.encode_image, range(5, 10)), later_series.encode_end())
-    run = client.get_run(gateway.wait_for_events("run_finished")[0]["run"])
-    assert run.get_status().saved_frame_count == 5
-    return run
-
-
-@pytest.mark.parametrize(("earlier_delay", "delay"), [(None, 3600), (0, 0), (5, 3600)])
-def test_armed_run_takes_its_images_after_a_restart(start_gateway, detector, client, earlier_delay, delay):
-    run = send_images_after_restart_while_armed(start_gateway, detector, client, earlier_delay, delay)
-    assert START_ATTACHMENT in run.attachments
-
-
-FIRST_REPEAT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late trigger gives the same messages")
-
-
-@pytest.mark.timeout(120)
-@pytest.mark.parametrize("earlier_delay", [0, pytest.param(None, marks=FIRST_REPEAT)])
-def test_armed_run_takes_no_later_series_after_a_restart(start_gateway, detector, client, earlier_delay):
-    run = send_images_after_restart_while_armed(start_gateway, detector, client, earlier_delay, 3600)
     assert START_ATTACHMENT not in run.attachments
 
 

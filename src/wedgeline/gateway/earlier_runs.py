@@ -4,9 +4,7 @@ Detectors reuse series ids. To mix two series in one run is worse than to split 
 """
 
 import contextlib
-import itertools
 from collections.abc import Callable, Container
-from functools import partial
 
 from pyroaring import BitMap
 
@@ -14,11 +12,9 @@ from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import WedgelineError
 from wedgeline.formats.continuation import IMPORTED_KEY
-from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, StartMessage, parse_start
+from wedgeline.formats.stream_v2 import SeriesKey
 from wedgeline.gateway.buffer import HeldImage, ImagePayload
 from wedgeline.gateway.messages import get_series_date
-from wedgeline.gateway.series import END_REASON
-from wedgeline.gateway.series_date import follows_arm_date, is_after_arming
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.protocol.status import RunStatus
@@ -81,7 +77,7 @@ def find_earlier_runs(
     chains = _group_chains(runs)
     if len(open_chains := _list_open_chains(chains[: len(set(settings.endpoints))])) > 1:
         images = list_images()
-        matches = [chain for chain in open_chains if images and _continues_chain(chain, images, chains)]
+        matches = [chain for chain in open_chains if images and _continues_chain(chain, images)]
         return matches[0] if len(matches) == 1 else []
     candidates: list[list[Run]] = []  # Oldest first.
     for chain in chains:
@@ -91,7 +87,7 @@ def find_earlier_runs(
         if chain[0].metadata.get("start_message") != "missing" or _get_deleted_extent(chain):
             break
     images = list_images() if candidates else []
-    return next((chain for chain in candidates if not images or _continues_chain(chain, images, chains)), [])
+    return next((chain for chain in candidates if not images or _continues_chain(chain, images)), [])
 
 
 def _group_chains(runs: list[Run]) -> list[list[Run]]:
@@ -106,42 +102,10 @@ def _group_chains(runs: list[Run]) -> list[list[Run]]:
     return [chains[chain_id] for chain_id in reversed(chain_ids)]
 
 
-def _continues_chain(chain: list[Run], images: list[Image], chains: list[list[Run]]) -> bool:
+def _continues_chain(chain: list[Run], images: list[Image]) -> bool:
     """An image in the range of a deleted part may repeat an id, and no saved frame remains to compare it with."""
-    if len(chain) == 1 and _follows_empty_run(chain[0], images[0][1], chains):
-        return False
     first_image_id = min(image_id for image_id, _ in images)
     return first_image_id >= _get_deleted_extent(chain) and all(is_same_series(run, images) for run in chain)
-
-
-def _follows_empty_run(run: Run, payload: ImagePayload, chains: list[list[Run]]) -> bool:
-    """Tell whether `run` has no image, and its `arm_date` shows that the image `payload` is of a later series.
-
-    A detector may set `series_date` at the trigger, which can follow a restart of the gateway. So a later date is
-    evidence only if the series has ended with no image outstanding, or if the latest other series in `chains`, which
-    have the same ids, was dated at its arming.
-    """
-    status = run.get_status(0, NO_TIMEOUT)
-    if status.saved_frame_count or run.metadata["part"] > 1:
-        return False
-    if (start := _read_start(run)) is None or not is_after_arming(get_series_date(payload), start):
-        return False
-    if (status.finish_reason or "").startswith(END_REASON) and not status.is_frame_count_uncertain:
-        return True
-    other_runs = (chain[0] for chain in chains if chain[0] is not run and START_ATTACHMENT in chain[0].attachments)
-    return any(map(_is_dated_at_arming, itertools.islice(other_runs, 1)))
-
-
-def _is_dated_at_arming(run: Run) -> bool:
-    start, payload = _read_start(run), _read_frame_if_reachable(run, 0)
-    return start is not None and payload is not None and follows_arm_date(get_series_date(payload), start)
-
-
-def _read_start(run: Run) -> StartMessage | None:
-    if run.metadata.get("start_message") != START_ATTACHMENT or START_ATTACHMENT not in run.attachments:
-        return None
-    payload = _read_if_reachable(run, partial(run.objects.read_attachment, START_ATTACHMENT))
-    return None if payload is None else parse_start(payload)
 
 
 def _get_deleted_extent(chain: list[Run]) -> int:
@@ -196,14 +160,10 @@ def is_same_series(run: Run, images: list[Image]) -> bool:
 
 
 def _read_frame_if_reachable(run: Run, frame_number: int) -> bytes | None:
-    return _read_if_reachable(run, partial(run.read_frame, frame_number))
-
-
-def _read_if_reachable(run: Run, read: Callable[[float], bytes | None]) -> bytes | None:
-    """A lost frame or attachment is no evidence, and must not block the images that are still buffered."""
+    """A lost frame is no evidence, and must not block the images that are still buffered."""
     with contextlib.suppress(WedgelineError):
-        return read(EVIDENCE_TIMEOUT)
+        return run.read_frame(frame_number, EVIDENCE_TIMEOUT)
     run.get_status(0, NO_TIMEOUT)  # If the registry was the cause, this waits for it.
     with contextlib.suppress(WedgelineError):
-        return read(EVIDENCE_TIMEOUT)
+        return run.read_frame(frame_number, EVIDENCE_TIMEOUT)
     return None

@@ -428,7 +428,6 @@ class SeriesTracker:
 
         Between two messages of one connection, the detector deals one message to each other connection. So a connection
         has delivered its share if it is ahead of the one with the end message, unless it owes an end message itself.
-        That does not hold if the detector has skipped a full queue: then over a round of images follows `end_position`.
         """
         carriers = self._list_active_carriers(series)
         if series.interrupted_connections and series.ended_connections:
@@ -445,10 +444,6 @@ class SeriesTracker:
         end_position = min(map(series.get_position, series.ended_connections))
         if series.ended_connections <= series.interrupted_connections:  # The image before the end message may be lost.
             end_position += len(series.connections)
-        elif len({self.endpoints[connection] for connection in series.connections}) == 1:
-            later_image_count = series.received_ids.range_cardinality(max(end_position, 0), series.extent)
-            if later_image_count > len(series.connections):
-                return bool(carriers)
         return any(series.get_position(connection) <= end_position for connection in carriers)
 
     def _find_series_of_start(

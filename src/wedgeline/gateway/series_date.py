@@ -52,11 +52,6 @@ def follows_arm_date(date: str | None, start: StartMessage) -> bool:
     return -MAX_ARM_DELAY <= _compute_arm_delay(date, start) <= 0
 
 
-def is_after_arming(date: str | None, start: StartMessage) -> bool:
-    """Tell whether `date` is more than `MAX_ARM_DELAY` after `start.arm_date`."""
-    return _compute_arm_delay(date, start) < -MAX_ARM_DELAY
-
-
 def _compute_arm_delay(date: str | None, start: StartMessage) -> float:
     """Return the seconds from `date` to `start.arm_date`, or NaN if either is unknown."""
     if date is None or start.arm_date is None:
