@@ -492,3 +492,21 @@ def test_run_is_not_archived_until_a_run_job_finds_no_outdated_file(harness, adm
     harness.advance_time(MAX_BACKOFF)
     complete_all_jobs(harness, archiver)
     assert admin.get_status(run).is_archived
+
+
+@pytest.mark.parametrize("is_job_needed", [True, False])
+def test_job_that_loses_each_lease_is_a_stall_although_others_commit(harness, admin, is_job_needed):
+    run, idle_archiver = create_finished_run(admin, frame_count=0), ModelArchiver(harness)
+    start_time = harness.active_node.core.machine.state.clock.service
+    for index in range(3):
+        assert ModelArchiver(harness).claim_job().run_id == run.run_id
+        create_finished_run(admin, f"other-{index}", 0)
+        idle_archiver.complete_jobs()
+        harness.advance_time(ARCHIVE_LEASE_DURATION + 1)
+    elapsed_seconds = harness.active_node.core.machine.state.clock.service - start_time
+    assert admin.get_cluster_status().archive.stalled_seconds > elapsed_seconds - 2
+    if not is_job_needed:
+        admin.call(control.DeleteRun(run.run_id, force=True))
+        harness.advance_time(2 * ARCHIVE_LEASE_DURATION)
+    idle_archiver.complete_jobs()
+    assert admin.get_cluster_status().archive.stalled_seconds < 2

@@ -71,6 +71,13 @@ class Slot:
     restart_count: int = 0  # How often outages have postponed `deadline` since its last request.
 
 
+class StalledJob(NamedTuple):
+    """A job of the archive whose lease has expired, and that has neither committed nor failed since."""
+
+    start_time: float  # Of its first expired lease.
+    deadline: float  # When it stops counting, unless it is leased again.
+
+
 class MarkerConflict(NamedTuple):
     reason: str
     deadline: float
@@ -102,6 +109,7 @@ class ArchiveScheduler:
         self._slots: dict[str, Slot] = {}  # By client id.
         self._marker_conflicts: dict[str, MarkerConflict] = {}  # By client id, which is "" for a restored one.
         self._failures: dict[JobKey, JobFailure] = {}
+        self._stalled_jobs: dict[JobKey, StalledJob] = {}
         self._unwritten_keys: set[JobKey] = set()  # Jobs with new frames that first failed after the last write.
         self._progress_time = state.clock.service
 
@@ -401,6 +409,7 @@ class ArchiveScheduler:
 
     def _end_job(self, slot: Slot, key: JobKey) -> None:
         slot.job = None
+        self._stalled_jobs.pop(key, None)
         if (run := self._state.runs.get(key.run_id)) and key.wedge_index is not None and not key.export_id:
             run.archiving.pop(key.wedge_index, None)
 
@@ -428,6 +437,10 @@ class ArchiveScheduler:
 
     def expire_slots(self) -> None:
         state = self._state
+        for slot in self._slots.values():
+            if slot.options and (job := slot.job) and slot.deadline <= state.clock.service:
+                start_time = self._stalled_jobs.get(job.key, job).start_time
+                self._stalled_jobs[job.key] = StalledJob(start_time, state.clock.service + FAILURE_RETENTION_SECONDS)
         self._slots = {
             client_id: slot
             for client_id, slot in self._slots.items()
@@ -442,6 +455,11 @@ class ArchiveScheduler:
         if all(slot.options for slot in self._slots.values()):
             self._planner.ended_wedges.clear()
         leased_keys = self._list_leased_keys()
+        self._stalled_jobs = {
+            key: job
+            for key, job in self._stalled_jobs.items()
+            if key in leased_keys or job.deadline > state.clock.service
+        }
         self._failures = {
             key: failure
             for key, failure in self._failures.items()
@@ -469,6 +487,7 @@ class ArchiveScheduler:
         if archive is None:
             return None
         self._planner.update_plans(archive)
+        progress_time = min([self._progress_time, *(job.start_time for job in self._stalled_jobs.values())])
         return ArchiveStatus(
             directory=archive.paths[0].format_path(),
             keeps_only_hits=archive.keeps_only_hits,
@@ -479,7 +498,7 @@ class ArchiveScheduler:
             deleted_run_job_count=sum(
                 key.run_id not in self._state.runs for key in self._list_leased_keys() - {SCAN_KEY}
             ),
-            stalled_seconds=self._state.clock.service - self._progress_time,
+            stalled_seconds=self._state.clock.service - progress_time,
             error=self._get_error(),
             unadopted_runs=archive.unadopted_runs,
             is_release_due=self._retention.is_space_short,
