@@ -11,6 +11,7 @@ import pytest
 import wedgeline
 from tests.support import run_cli, wait_until
 from wedgeline.cli.frame_numbers import parse_frame_numbers
+from wedgeline.protocol import control
 from wedgeline.sender.driver import SenderDriver
 
 
@@ -373,3 +374,16 @@ def test_sender_repeats_frames_after_its_reprocessed_original_is_deleted(client,
         for number in range(5):
             sender.send_frame(number, b"frame %d" % number)
     assert second_run.get_status().saved_frame_count == 5
+
+
+@pytest.mark.timeout(300)
+def test_finish_that_timed_out_takes_no_effect_later(client, name):
+    run = client.create_run(name, None)
+    request = control.OpenSession(run_id=run.info.run_id, request_key=name, partition=wedgeline.Partition())
+    opened = client.registry.call(request, control.SessionOpened)
+    client.registry.call(control.ReportFrames(opened.session_id), control.ReportReceipt)
+    with pytest.raises(wedgeline.UnavailableError):
+        run.finish(timeout=0.5)  # It awaits the next report.
+    client.registry.call(control.CloseSender(run.info.frame_set_id, opened.session_id, "next"), control.Done)
+    send_frames(run, range(3))
+    assert not run.get_status().is_finished

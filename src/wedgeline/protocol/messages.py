@@ -30,6 +30,11 @@ class Failure(Message, frozen=True):
         return error
 
 
+def format_call_key(call_id: int) -> str:
+    """Return the `request_key` with which `CancelClaim` cancels the parked call with `call_id`."""
+    return f"call {call_id}"
+
+
 def unwrap_reply(reply: object, reply_type: type[_Reply]) -> _Reply:
     """Return `reply` if it is a `reply_type`. Raise the error of a `Failure`, and `ProtocolError` for anything else."""
     if isinstance(reply, Failure):

@@ -19,7 +19,7 @@ from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineErr
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_message
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
-from wedgeline.protocol.messages import Failure, Position
+from wedgeline.protocol.messages import Failure, Position, format_call_key
 from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, Series, decode_bitmap
 from wedgeline.registry import migration, schema
 from wedgeline.registry.archive.destinations import Destinations
@@ -416,6 +416,8 @@ class StateMachine:
                 self.state.parked.remove_call(other)
                 error = UnavailableError("the request for a sender session was cancelled; open the sender again")
                 self.refuse_call(other.connection_id, other.call_id, error)
+            elif format_call_key(other.call_id) == request.request_key:  # Its client awaits no answer.
+                self.state.parked.remove_call(other)
         self.sessions.seal_unused_session(call.client_id, request.request_key)
         return self.scheduler.cancel_claim(call, request)
 

@@ -24,7 +24,7 @@ import msgspec
 from wedgeline.errors import ProtocolError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import encode_value
-from wedgeline.protocol.messages import Failure, Position
+from wedgeline.protocol.messages import Failure, Position, format_call_key
 from wedgeline.rpc.coordinator_search import CloseConnection, CoordinatorSearch, OpenConnection
 from wedgeline.transport.connection import describe_error
 
@@ -41,6 +41,8 @@ FIRST_DIRECT_PROBE_DELAY = 0.3  # A relay that a mere takeover has caused must e
 DIRECT_PROBE_INTERVAL = 3.0  # While the route is a relay.
 UNSCALED_CLIENT_COUNT = 2000  # With more clients, the timers of workers are longer.
 UNTRACKED_CALL_ID = 0
+# These can be parked without a deadline, and their effect is permanent.
+CANCELLED_REQUEST_TYPES = (control.FinishRun, control.ExcludeFrames, control.DeleteRun)
 
 
 class OutgoingCall:
@@ -132,8 +134,10 @@ class ControlChannel:
             self._send_call(self.route.connection_id, call.call_id, call.encoded_request)
 
     def abandon_call(self, call: OutgoingCall) -> None:
-        """Do not repeat `call`, and discard its answer."""
-        self._calls.pop(call.call_id, None)
+        """Do not repeat `call`, and discard its answer. The parked calls of an earlier route end with that route."""
+        is_unanswered = self._calls.pop(call.call_id, None) is not None
+        if is_unanswered and self.route and isinstance(call.request, CANCELLED_REQUEST_TYPES):
+            self._send_untracked_call(self.route.connection_id, control.CancelClaim(format_call_key(call.call_id)))
 
     def fail_calls(self, error: WedgelineError) -> None:
         self._actions += [DeliverReply(call, Failure.create(error)) for call in self._calls.values()]

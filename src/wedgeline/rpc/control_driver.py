@@ -80,6 +80,10 @@ class ControlDriver:
         self.channel.start_call(call)
         self._execute_actions()
 
+    def abandon_call(self, call: OutgoingCall) -> None:
+        self.channel.abandon_call(call)
+        self._execute_actions()
+
     def _execute_actions(self) -> None:
         if self._task_group is None:
             return

@@ -105,7 +105,7 @@ class RegistryClient:
 
         def abandon_if_cancelled(done_future: "Future[control.Reply]") -> None:
             if done_future.cancelled() and (unanswered_call := call_reference()):
-                self._call_on_loop(self._channel.abandon_call, unanswered_call)
+                self._call_on_loop(self._driver.abandon_call, unanswered_call)
 
         call = OutgoingCall(request, time.monotonic(), set_result)
         call_reference = weakref.ref(call)  # A reference cycle would keep large requests and replies in memory.
