@@ -9,17 +9,28 @@ can [precede the close of an aborted sender](bug-frames-after-an-abort-are-no-ga
 
 **Fix.** The registry cannot learn of those frames, so it marks the count as uncertain:
 
-- A close of a connection during a stall of 1 s or more, or within 0.5 s of it, no longer proves that the last report was current.
-- A session that a restore forgot leaves a derived count uncertain, unless a later session, its sender's close or a master file covers its last frame.
+- A close of a connection no longer proves that the last report was current if etcd is 0.5 s late, or within 0.5 s after such a stall or a
+  coordinator pause of 1 s.
+- A session that a restore forgot leaves a derived count uncertain, unless a later session covers its last frame or its own sender closes.
 - So does an aborted sender that states a higher extent after the finish.
 
 With real processes and etcd paused, the count of 100 is now uncertain. Without the pause it is 300, and certain.
 
+**Regressions and omissions.** Another independent tester (a model) found these in the first version:
+
+- It trusted the extent of a master file, which an open run has too, and the close of another partition. Now only the session's own close counts.
+- It discarded the closes just before a stall. That made the count of a flushed sender uncertain, and hid the exit of an idle sender from
+  the inheritance of exclusions. Each close is now kept, and marked when it arrives.
+- It missed an etcd stall of 0.85 s.
+
 **Rejected on paper.** Distrusting every close while a receipt is pending. A busy sender often has one, so ordinary crashes would be uncertain at random.
 
 **Cost.** After a restore, a run whose sender had closed properly looks the same as one whose sender crashed. `finish(frame_count)` confirms its count.
+That includes an archived run, and a sender whose close only an earlier coordinator received.
 
-**Limits.** Frames that a sender accepted in the last 0.5 s before a crash, or during a stall of under 1 s, can be unreported. Neither they nor a forgotten
-sender without any saved frame leave a trace.
+**Limits.** Frames that a sender accepted in the last 0.5 s before a crash, or during a coordinator pause of under 1 s, can be unreported. Neither they
+nor a forgotten sender without any frame on the receivers leave a trace.
 
-**Test.** `test_count_covers_an_unreported_extent_or_is_uncertain`. Its stall of etcd took no time, like an ordinary crash, and now lasts 2 s as in the find.
+**Test.** `test_count_covers_an_unreported_extent_or_is_uncertain`. Its instantaneous stall is xfail: to the registry it is an ordinary crash.
+Also `test_count_is_certain_if_a_stall_follows_the_exit_of_the_sender`, `test_close_of_one_forgotten_partition_hides_no_crash_of_another`,
+`test_extent_of_a_master_file_hides_no_forgotten_crash`, `test_exclusion_is_inherited_if_the_idle_sender_exits_after_a_stall`.

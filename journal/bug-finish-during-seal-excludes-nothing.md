@@ -8,6 +8,7 @@ and the close, which preceded the finish, had scheduled no exclusion.
 
 **Fix.** The transaction that fixes the count schedules the exclusion for each closed sender whose session is still being sealed.
 
-**Limit.** The gaps of a crashed sender whose seal has not ended need a repeated finish with `stopped_early`.
+**Limit.** The gaps of a crashed sender whose seal has not ended need a repeated finish with `stopped_early`:
+`test_stopped_early_during_the_seal_of_a_crashed_sender_excludes_its_unsent_frames` (xfail).
 
 **Test.** `test_finish_during_the_seal_of_a_closed_sender_excludes_its_unsent_frames`.

@@ -14,7 +14,8 @@ it did after a refill with an empty partition. A sender that has sent its share 
 
 **Cost.** If 0/4 and 2/4 continue after 0/2 closed, and an earlier 1/2 omits its last frame, a plain finish can wait and need `frame_count`.
 
-**Limit.** A second sender of the same partition counts as a retry, so a finish does not await a second pass of its own layout.
+**Limit.** A second sender of the same partition counts as a retry, so a finish does not await a second pass of its own layout:
+`test_finish_awaits_unstarted_partitions_of_a_second_pass_in_the_same_layout` (xfail).
 
 **Tests.** `test_finish_awaits_unstarted_partitions_of_a_nested_layout`,
 `test_finish_of_a_continued_run_takes_effect_when_the_nested_layout_is_complete`,

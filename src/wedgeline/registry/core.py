@@ -53,6 +53,7 @@ TIMER_INTERVAL = 0.04
 HEARTBEAT_INTERVAL = 0.1
 OVERDUE_SECONDS = 0.25  # Service time stops when a batch or a tick is this late.
 OUTAGE_SECONDS = 1.0  # After a delay this long, every timer gets a full term.
+REPORT_STALL_SECONDS = 0.5  # While a batch is this late, the last report of a sender is outdated.
 MIN_SUSPENSION_TIMEOUT = 3.0
 MAX_SUSPENSION_TIMEOUT = 10.0
 RELAY_REPORT_DELAY = 1.0  # A relay that lasts this long was not caused by a merely slow handshake.
@@ -179,7 +180,8 @@ class CoordinatorCore:
             return
         if elapsed >= OUTAGE_SECONDS:
             machine.restart_timers()
-            machine.sessions.record_outage_end()
+        if elapsed >= OUTAGE_SECONDS or (in_flight and in_flight.age >= REPORT_STALL_SECONDS):
+            machine.sessions.record_outage()
         if in_flight and in_flight.age >= self._suspension_timeout and not self._is_suspended:
             self._is_suspended = True
             self._close_connections()
@@ -451,7 +453,6 @@ class CoordinatorCore:
                 self._outputs.append(SendAnswer(connection_id, data))
         if latency >= OUTAGE_SECONDS:
             machine.restart_timers()
-            machine.sessions.record_outage_end()
         # On a uniformly slow etcd, answers must still get out before their connections are closed.
         self._suspension_timeout = min(max(MIN_SUSPENSION_TIMEOUT, 3 * latency), MAX_SUSPENSION_TIMEOUT)
         self._is_suspended = False

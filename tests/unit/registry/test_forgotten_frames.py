@@ -79,6 +79,9 @@ def forget_two_sessions(harness, admin, run, is_later_session_in_snapshot=False)
 @pytest.mark.parametrize("event", ["nothing", "takeover", "release", "drain"])
 def test_both_versions_of_a_frame_with_a_forgotten_acknowledgment_are_kept(harness, admin, run, event):
     first_series, _ = forget_two_sessions(harness, admin, run)
+    admin.finish_run(run)
+    status = admin.get_status(run)
+    assert (status.frame_count, status.is_frame_count_uncertain) == (10, True)
     admin.finish_run(run, 10)
     admin.complete_wedges()
     if event == "takeover":

@@ -147,3 +147,11 @@ def test_given_frame_count_excludes_no_frame_of_an_unstarted_partition_of_a_refi
     send_partition(harness, excluding_run, Partition(0, 3), range(10, 20))
     admin.finish_run(excluding_run, 30)
     assert admin.get_status(excluding_run).excluded_frame_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-finish-omits-partition-of-nested-layout.md")
+def test_finish_awaits_unstarted_partitions_of_a_second_pass_in_the_same_layout(harness, admin, run):
+    for index in range(2):
+        send_partition(harness, run, Partition(index, 2), range(10))
+    send_partition(harness, run, Partition(0, 2), range(10, 20)).finish_run(run)
+    assert admin.get_status(run).frame_count in (None, 20)

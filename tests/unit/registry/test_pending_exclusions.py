@@ -16,6 +16,7 @@ from wedgeline.protocol.placement import Partition
 from wedgeline.registry.frame_sets.sessions import SENDER_SILENCE_TIMEOUT, Sessions
 
 pytestmark = pytest.mark.timeout(60)
+IDLE_SENDER_BUG = "journal/bug-idle-sender-exclusion-is-inherited.md"
 
 
 def finish_with_idle_sender(admin, run, sender, session_id, has_reopened):
@@ -162,4 +163,49 @@ def test_finish_during_the_seal_of_a_closed_sender_excludes_its_unsent_frames(
         harness.restart_coordinator()
     harness.wait_until(lambda: not harness.active_node.core.machine.sessions.active)
     harness.advance_time(1)
+    assert list_excluded_frames(admin, run) == [2, 3]
+
+
+def test_exclusion_is_inherited_if_the_idle_sender_exits_after_a_stall(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    exclude_frames(admin, run, [20, 21])
+    second_run = reprocess_open_run(sender, run, session_id)
+    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
+    harness.active_node.is_store_reachable = False
+    harness.advance_time(1.1)
+    sender.disconnect()
+    harness.active_node.is_store_reachable = True
+    harness.advance_time(SENDER_SILENCE_TIMEOUT + 1)
+    assert list_excluded_frames(admin, second_run) == [20, 21]
+
+
+@pytest.mark.parametrize(
+    "is_reprocessed_first",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=IDLE_SENDER_BUG))],
+)
+def test_exclusion_is_inherited_after_an_unobserved_exit_of_the_idle_sender(harness, admin, run, is_reprocessed_first):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
+    exclude_frames(admin, run, [20, 21])
+    if is_reprocessed_first:
+        second_run = admin.create_run("second", source=run)
+    sender.disconnect()
+    harness.restart_coordinator()
+    harness.advance_time(4 * SENDER_SILENCE_TIMEOUT)
+    if not is_reprocessed_first:
+        second_run = admin.create_run("second", source=run)
+    assert list_excluded_frames(admin, second_run) == [20, 21]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-finish-during-seal-excludes-nothing.md")
+def test_stopped_early_during_the_seal_of_a_crashed_sender_excludes_its_unsent_frames(harness, admin, monkeypatch):
+    run = admin.create_run(on_gap="exclude")
+    sender, _ = start_sender(harness, run, [0, 1, 4], 5)
+    with monkeypatch.context() as patch:
+        end_calls = []
+        patch.setattr(Sessions, "end_session", lambda *arguments: end_calls.append(arguments))  # The seal stays open.
+        sender.disconnect()
+        harness.wait_until(lambda: end_calls)
+        admin.call(control.FinishRun(run.run_id, None, stopped_early=True))
+    harness.advance_time(SENDER_SILENCE_TIMEOUT)
     assert list_excluded_frames(admin, run) == [2, 3]

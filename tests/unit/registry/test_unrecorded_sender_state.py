@@ -8,6 +8,11 @@ from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 
 pytestmark = pytest.mark.timeout(60)
+STALL_SECONDS = {  # Before and after the crash.
+    "crash during an instantaneous etcd stall": (0, 0),
+    "crash during a short etcd stall": (0.7, 0.1),
+    "crash during an etcd stall": (1, 1),
+}
 
 
 def test_cancelled_session_is_no_lost_sender(harness, admin, run):
@@ -50,19 +55,32 @@ def test_cancelled_session_hides_no_crashed_sender(harness, admin, run, is_await
 
 @pytest.mark.parametrize(
     "fault",
-    ["crash during an etcd stall", "crash during a pause", "crash before a restore", "finish after an abort"],
+    [
+        pytest.param(
+            "crash during an instantaneous etcd stall",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-count-omits-unreported-extent.md"
+            ),
+        ),
+        "crash during a short etcd stall",
+        "crash during an etcd stall",
+        "crash during a pause",
+        "crash before a restore",
+        "finish after an abort",
+    ],
 )
 def test_count_covers_an_unreported_extent_or_is_uncertain(harness, admin, run, fault):
     """The sender has accepted 20 frames, and reported 10."""
     snapshot = dict(harness.store.values)
     sender, session_id = start_sender(harness, run, range(10), 10)
-    if fault == "crash during an etcd stall":
+    if fault in STALL_SECONDS:
         node = harness.active_node
         node.is_store_reachable = False
         sender.send(control.ReportFrames(session_id, frame_extent=11))
-        harness.advance_time(1)
+        seconds_before, seconds_after = STALL_SECONDS[fault]
+        harness.advance_time(seconds_before)
         sender.disconnect()
-        harness.advance_time(1)
+        harness.advance_time(seconds_after)
         node.is_store_reachable = True
     elif fault == "crash during a pause":
         node = harness.active_node
@@ -100,3 +118,38 @@ def test_count_is_certain_if_a_forgotten_sender_states_its_extent(harness, admin
     admin.finish_run(run)
     status = admin.get_status(run)
     assert (status.frame_count, status.is_frame_count_uncertain) == (10, False)
+
+
+def test_count_is_certain_if_a_stall_follows_the_exit_of_the_sender(harness, admin, run):
+    sender, _ = start_sender(harness, run, range(10), 10)
+    sender.disconnect()
+    harness.advance_time(0.05)
+    harness.active_node.is_store_reachable = False
+    harness.advance_time(1.5)
+    harness.active_node.is_store_reachable = True
+    harness.advance_time(LONG_WAIT)
+    admin.finish_run(run)
+    status = admin.get_status(run)
+    assert (status.frame_count, status.is_frame_count_uncertain) == (10, False)
+
+
+def test_close_of_one_forgotten_partition_hides_no_crash_of_another(harness, admin, run):
+    snapshot = dict(harness.store.values)
+    start_sender(harness, run, range(0, 10, 2), 19, Partition(0, 2))[0].disconnect()
+    _, session_id = start_sender(harness, run, range(1, 10, 2), 10, Partition(1, 2))
+    recover_from(harness, snapshot)
+    harness.advance_time(LONG_WAIT)
+    harness.create_client().call(control.CloseSender(run.frame_set_id, session_id, "next", 10))
+    admin.finish_run(run)
+    assert admin.get_status(run).is_frame_count_uncertain
+
+
+def test_extent_of_a_master_file_hides_no_forgotten_crash(harness, admin, run):
+    snapshot = dict(harness.store.values)
+    start_sender(harness, run, range(10), 20)[0].disconnect()
+    recover_from(harness, snapshot)
+    harness.advance_time(LONG_WAIT)
+    machine = harness.active_node.core.machine
+    machine._archive._adopter.adopt_extent(machine.state.runs[run.run_id], generation=1, frame_count=10)
+    admin.finish_run(run)
+    assert admin.get_status(run).is_frame_count_uncertain

@@ -18,6 +18,7 @@ frames that it has accepted since.
 import math
 from collections import OrderedDict
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 from pyroaring import BitMap
@@ -68,6 +69,11 @@ PEER_CLOSE_TIMEOUT = 30.0  # A sender that is given up later than this after a c
 OUTAGE_CLOSE_MARGIN = 0.5
 
 
+class PeerClose(NamedTuple):
+    time: float
+    is_in_outage: bool  # Its senders may have been unable to report their last frames.
+
+
 @dataclass(eq=False, slots=True)
 class ActiveSession:
     record: SessionRecord
@@ -103,8 +109,9 @@ class Sessions:
         self._restart_time = 0.0
         self.calling_client_ids: set[str] = set()  # With a call or a ping since the last `seal_silent_sessions`.
         self._client_activity_seconds: dict[int, set[int]] = {}  # While a sender is silent, by session id.
-        self._peer_close_times: OrderedDict[str, float] = OrderedDict()  # By client id, oldest first.
+        self._peer_closes: OrderedDict[str, PeerClose] = OrderedDict()  # By client id, oldest first.
         self._outage_end_time = -math.inf
+        self._forgotten_close_ids: set[int] = set()  # Of sessions that a recovery forgot, and whose sender has closed.
 
     def finish_restore(self) -> None:
         """Seal the sessions from before `registry recover`. Their senders would not repeat a forgotten report."""
@@ -155,7 +162,7 @@ class Sessions:
     def has_forgotten_sender(self, frame_set: FrameSet) -> bool:
         """Whether a recovery forgot a session with adopted frames, and its sender may have accepted higher ones.
 
-        A later session of that partition, the sender's close or a master file can state an extent that covers them.
+        Only a later session of that partition or the sender's own close states an extent that covers them.
         """
         last_frames = (
             (series.origin, numbers.max())
@@ -172,7 +179,7 @@ class Sessions:
                 for record in frame_set.sessions.values()
             )
             for session_id, number in last_frames
-            if number >= frame_set.record.sender_extent
+            if session_id not in self._forgotten_close_ids
         )
 
     def has_two_absent_domains(self, collection_id: int | None = None) -> bool:
@@ -435,6 +442,8 @@ class Sessions:
                 if failures and not self._is_superseded(frame_set, record.session_id, record.partition):
                     self._state.save_frames(frame_set, record.session_id, parse_rows(b""), failures)
             self._update_sender(record, SenderState.CLOSED, request.frame_extent)
+        if not records and self._predates_recovery(request.session_id):
+            self._forgotten_close_ids.add(request.session_id)
         if not records and request.frame_extent > frame_set.record.sender_extent:  # A recovery forgot its session.
             frame_set.record.sender_extent = min(request.frame_extent, limits.MAX_FRAME_COUNT)
             self._state.batches.put_record(frame_set.record)
@@ -699,34 +708,31 @@ class Sessions:
                 self._expire_sender(self.records[session_id])
                 self._state.batches.end_group()
         self._expire_restored_senders()
-        while self._peer_close_times and now - next(iter(self._peer_close_times.values())) >= PEER_CLOSE_TIMEOUT:
-            self._peer_close_times.popitem(last=False)
+        while self._peer_closes and now - next(iter(self._peer_closes.values())).time >= PEER_CLOSE_TIMEOUT:
+            self._peer_closes.popitem(last=False)
 
     def _expire_sender(self, record: SessionRecord) -> None:
-        record.is_presumed_dead = record.client_id not in self._peer_close_times
+        close = self._peer_closes.get(record.client_id)
+        record.is_presumed_dead = close is None or close.is_in_outage
         self._state.batches.put_record(record)
         self._update_sender(record, SenderState.UNKNOWN)
 
     def record_peer_close(self, client_id: str) -> None:
         """Call when the host of `client_id` has closed its last connection."""
         now = self._state.clock.service
-        if now - self._outage_end_time > OUTAGE_CLOSE_MARGIN:
-            self._peer_close_times[client_id] = now
+        self._peer_closes[client_id] = PeerClose(now, now - self._outage_end_time <= OUTAGE_CLOSE_MARGIN)
 
-    def record_outage_end(self) -> None:
-        """Discard the closes during a stall of the coordinator or etcd, in which senders could not report."""
-        now = self._outage_end_time = self._state.clock.service
-        self._peer_close_times = OrderedDict(
-            (client_id, time) for client_id, time in self._peer_close_times.items() if now - time > OUTAGE_CLOSE_MARGIN
-        )
+    def record_outage(self) -> None:
+        """Call during a stall of etcd, and at the end of a stall of the coordinator."""
+        self._outage_end_time = self._state.clock.service
 
     def has_client_exited(self, client_id: str) -> bool:
         """Whether `client_id` has closed its last connection and not returned. False after `PEER_CLOSE_TIMEOUT`."""
-        now = self._state.clock.service
-        return now - self._peer_close_times.get(client_id, now) >= SENDER_SILENCE_TIMEOUT
+        close = self._peer_closes.get(client_id)
+        return close is not None and self._state.clock.service - close.time >= SENDER_SILENCE_TIMEOUT
 
     def record_connection(self, client_id: str) -> None:
-        self._peer_close_times.pop(client_id, None)
+        self._peer_closes.pop(client_id, None)
 
     def _expire_restored_senders(self) -> None:
         """Stop awaiting each sender from before a recovery that stays silent while its client is running."""

@@ -80,9 +80,7 @@ class Excluder:
             if not self._sessions.awaits_adoption(frame_set):
                 started = (record.partition for record in frame_set.sessions.values())
                 gaps = bitmaps.select_partitions(frames & frame_set.find_final_gaps(), started)
-                idle_sessions = partitions.list_idle_sessions(frame_set)
-                connected = (record for record in idle_sessions if self._state.connection_counts[record.client_id])
-                self._record_gaps(run, gaps - self._select_unreported_gaps(frame_set, gaps, connected))
+                self._record_gaps(run, self._omit_idle_gaps(frame_set, gaps))
             self._examined_versions[frame_set.frame_set_id] = -1
         if run.run_id == min(frame_set.run_ids):
             for run_id in frame_set.run_ids:
@@ -103,6 +101,12 @@ class Excluder:
         unreported_gaps = gaps - frame_set.find_failed_frames()
         return bitmaps.select_partitions(unreported_gaps, (record.partition for record in records))
 
+    def _omit_idle_gaps(self, frame_set: FrameSet, gaps: BitMap) -> BitMap:
+        """Return `gaps` without the unreported ones of each idle sender whose client is connected."""
+        idle_sessions = partitions.list_idle_sessions(frame_set)
+        connected = (record for record in idle_sessions if self._state.connection_counts[record.client_id])
+        return gaps - self._select_unreported_gaps(frame_set, gaps, connected)
+
     def _awaits_frames(self, call: PendingCall, frame_set: FrameSet, gaps: BitMap) -> bool:
         """Whether one of `gaps` may be about to be reported or adopted, or a pending frame about to become a gap."""
         if not frame_set.is_closed and self._may_reopen_session(frame_set):
@@ -122,9 +126,7 @@ class Excluder:
 
     def inherit_exclusions(self, run: Run, source: Run) -> None:
         frame_set = source.frame_set
-        gaps = source.excluded & frame_set.find_final_gaps()
-        gaps -= self._select_unreported_gaps(frame_set, gaps, partitions.list_idle_sessions(frame_set))
-        gaps |= source.excluded_gaps
+        gaps = source.excluded_gaps | self._omit_idle_gaps(frame_set, source.excluded & frame_set.find_final_gaps())
         for reason, frames in list(source.exclusions.items()):
             self._exclude_gaps(run, frames & gaps, reason)
         self.exclude_reported_gaps(run.frame_set)
