@@ -8,9 +8,9 @@
 closed. It now lasts until the run is finished. After `finish(frame_count)`, the warning for the gaps needs action while they wait for
 the sender of a partition, and names `--stopped-early`, without which `run exclude --gaps` omits them.
 A third tester found a false alarm after a refill in another layout, so a partition that has closed in any layout counts as started.
+A sender that an exception had closed before `finish(frame_count)` was missed too, so the finish now sets `expects_partitions` for it.
 
-**Open.** If an exception closes a partition's sender before `finish(frame_count)`, the finish does not set `expects_partitions`, and the gaps
-need no action. Ignoring that flag kept the alarm on after `--stopped-early`. The test's `failed` cases are expected to fail.
+**Failed attempt.** Reporting such a sender without that flag kept the alarm on after `--stopped-early`.
 
 **Tests.** `test_refill_in_another_layout_needs_no_action_after_both_partitions_closed`,
 `test_missing_partition_needs_action_while_another_sends`, `test_missing_partition_needs_action_after_the_other_sender_has_closed`

@@ -88,16 +88,8 @@ def test_missing_partition_needs_action_after_the_other_sender_has_closed(harnes
     assert "Partition missing" not in get_findings(client, run)
 
 
-FAILED_PARTITION_MARKS = [
-    pytest.mark.xfail(strict=True, raises=AssertionError, reason="The finish counts a failed partition as closed"),
-    pytest.mark.timeout(60),
-]
-
-
 @pytest.mark.parametrize("remedy", ["stopped early", "exclusion", "sender"])
-@pytest.mark.parametrize(
-    "other_sender", ["not started", "killed", pytest.param("failed", marks=FAILED_PARTITION_MARKS)]
-)
+@pytest.mark.parametrize("other_sender", ["not started", "killed", "failed"])
 def test_missing_partition_needs_action_after_a_finish_with_a_frame_count(harness, other_sender, remedy):
     client, other_client = harness.create_client(), harness.create_client()
     run = client.create_run()

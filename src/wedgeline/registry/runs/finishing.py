@@ -282,6 +282,7 @@ class Finisher:
             record.is_frame_count_uncertain |= may_lack_last_frames and not has_expected_count
         self._exclude_unsent_frames(frame_set, frame_count, finish.stopped_early)
         has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
+        has_unclosed_partition |= partitions.has_unclosed_partition(frame_set, awaits_retries=True)
         record.expects_partitions = has_unclosed_partition and not (finish.stopped_early or finish.abandons_partitions)
         record.frame_count = frame_count
         record.lost_session_ids = partitions.list_unconfirmed_session_ids(frame_set)
