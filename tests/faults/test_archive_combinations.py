@@ -85,7 +85,7 @@ def test_file_without_a_hit_is_written_again_or_reported_as_lost(cluster, client
     run_cli("verify", "run", cluster=cluster)
     stop_archiver(client, archiver)
     path.rename(tmp_path / "lost")
-    path.with_name(f"{path.name}.rewritten").unlink()  # An archiver would restore the file from this copy.
+    shutil.rmtree(path.with_name(f"{path.name}.copies"))  # An archiver would restore the file from this copy.
     start_archiver("--release", "--keep", "hits")
     report = json.loads(run_cli("verify", "run", "--json", cluster=cluster, expected_status=1).stdout)
     assert (report["lost_metadata_frames"], report["lost_frames"]) == ([[5, 9]], [])

@@ -22,7 +22,7 @@ from wedgeline.archive import earlier_archives
 from wedgeline.archive.export import export_frames
 from wedgeline.client.verification import verify_run
 from wedgeline.errors import IncompleteRunError, UnavailableError
-from wedgeline.formats.export_layout import get_copy_path
+from wedgeline.formats.export_layout import get_copy_directory, list_copy_paths
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.wedge_file import iter_intact_frames, write_wedge_file
 from wedgeline.protocol import control
@@ -66,7 +66,7 @@ def test_returned_file_erases_no_frame_that_was_released_into_its_successor(
     if is_loss_reported:
         assert not verify_run(client, run).is_valid
     send_frames(run, gap)
-    send_frames(run, [0, *repeats])  # The file of frame 0 grows too, but was never lost.
+    send_frames(run, [0, *repeats])  # The file of frame 0 was never lost, and grows only if `keep` is "hits".
     archiver = start_archiver("--release", "--keep", keep)
     test_archive_files.release_run(client, run)  # Lost stubs keep `is_archived` false.
     stop_archiver(client, archiver)
@@ -78,7 +78,8 @@ def test_returned_file_erases_no_frame_that_was_released_into_its_successor(
     wait_until(lambda: dict(iter_intact_frames(path)) == expected_frames)
     wait_until(lambda: verify_run(client, run).is_valid)
     assert {frame.number: frame.payload for frame in run.iter_frames(range(5, 10))} == expected_frames
-    assert [each.stem for each in path.parent.glob("*.rewritten")] == [path.name]
+    expected_names = ["run_data_000000.h5", path.name] if keep == "hits" else [path.name]
+    assert sorted(each.stem for each in path.parent.glob("*.copies")) == expected_names
 
 
 @pytest.mark.timeout(400)
@@ -232,7 +233,7 @@ def test_backup_older_than_the_lost_file_erases_no_frame(client, released_gap):
     release_run(client, run)
     rewrite_lost_file(client, run, path)
     path.write_bytes(backup)
-    if not any(7 in dict(iter_intact_frames(each)) for each in path.parent.glob(f"{path.name}*")):
+    if not find_frame_paths(path, 7):
         pytest.fail("no file has frame 7")
     assert_wedge_is_merged(client, run, path)
 
@@ -280,7 +281,7 @@ def test_file_that_is_only_put_back_is_not_copied(client, start_archiver, releas
     path.write_bytes(backup)
     start_archiver("--release")
     wait_until_archived(run)
-    assert not get_copy_path(path).exists()
+    assert not list_copy_paths(path)
 
 
 @pytest.mark.timeout(400)
@@ -295,16 +296,145 @@ def test_reprocessed_run_keeps_the_copy_of_a_rewritten_file(cluster, client, rel
     assert_wedge_is_merged(client, successor, path)
 
 
+def reprocess_run(cluster, client, name):
+    run_cli("run", "reprocess", "run", name, cluster=cluster)
+    if (successor := client.get_run(name)).get_status().gaps:
+        successor.exclude_gaps("not delivered yet")
+    wait_until_archived(commit_wedges(client, successor))
+    return successor
+
+
+@pytest.mark.parametrize("case", ["file", "link", "directory"])
 @pytest.mark.timeout(400)
-def test_outdated_backup_erases_no_frame_of_a_file_that_was_linked_again(cluster, client, released_gap):
+def test_outdated_backup_erases_no_frame_of_a_file_that_was_linked_again(cluster, client, released_gap, tmp_path, case):
     run, _, path, backup = released_gap
     send_frames(run, range(7, 10))
     release_run(client, run)
-    run_cli("run", "reprocess", "run", "again", cluster=cluster)
-    wait_until_archived(commit_wedges(client, client.get_run("again")))
-    assert not list(path.parent.parent.glob("*/*.rewritten"))
-    path.unlink()
+    successor = reprocess_run(cluster, client, "again")
+    if case == "link":
+        run, path = successor, path.parent.with_name("again") / path.name
+    (path.parent if case == "directory" else path).rename(tmp_path / "lost")
     verify_run(client, run)
     wait_until(path.exists)
     path.write_bytes(backup)  # Overwrites the inode that both directories share.
     assert_wedge_is_merged(client, run, path)
+
+
+@pytest.mark.timeout(400)
+def test_outdated_backup_erases_no_frame_of_a_file_that_was_never_lost(client, released_gap):
+    run, _, path, backup = released_gap
+    send_frames(run, range(7, 10))
+    release_run(client, run)
+    path.write_bytes(backup)
+    assert run.read_frame(7) == create_frame(7)
+    assert_wedge_is_merged(client, run, path)
+    assert list(path.parent.glob("*.copies")) == [get_copy_directory(path)]
+
+
+@pytest.mark.timeout(400)
+def test_outdated_backup_erases_no_frame_that_an_export_has_added(cluster, client, start_archiver, released_gap):
+    run, archiver, path, backup = released_gap
+    stop_archiver(client, archiver)
+    send_frames(run, range(7, 10))
+    run_cli("export", "frames", "run", path.parent, "--jobs", "1", cluster=cluster)
+    start_archiver("--release")
+    release_run(client, run)
+    path.write_bytes(backup)
+    assert run.read_frame(7) == create_frame(7)
+
+
+@pytest.mark.timeout(400)
+def test_runs_that_share_a_wedge_file_share_its_copy(cluster, client, released_gap):
+    run, _, path, _ = released_gap
+    reprocess_run(cluster, client, "again")
+    send_frames(run, range(7, 10))
+    release_run(client, run)
+    (copy_path,), (other_path,) = map(list_copy_paths, (path, path.parent.with_name("again") / path.name))
+    assert copy_path.samefile(other_path) and not copy_path.samefile(path)
+
+
+@pytest.mark.timeout(400)
+def test_lost_file_that_never_grew_is_linked_again_without_a_copy(cluster, client, archive, start_archiver):
+    start_archiver("--release")
+    release_run(client, run := create_run(client, "run", WEDGE_SIZE))
+    reprocess_run(cluster, client, "again")
+    (path := archive / "run/run_data_000000.h5").unlink()
+    verify_run(client, run)
+    wait_until(lambda: verify_run(client, run).is_valid)
+    wait_until_archived(run)
+    assert len({each.stat().st_ino for each in archive.glob(f"*/{path.name}*")}) == 1
+
+
+@pytest.mark.timeout(400)
+def test_import_reads_the_copy_of_an_overwritten_file(cluster, client, released_gap):
+    run, archiver, path, backup = released_gap
+    rewrite_lost_file(client, run, path)
+    wait_until_archived(commit_wedges(client, run))
+    stop_archiver(client, archiver)
+    path.write_bytes(backup)
+    run_cli("run", "import", path.parent, "--name", "imported", cluster=cluster)
+    assert [frame.payload for frame in client.get_run("imported").iter_frames(range(10))] == list(
+        map(create_frame, range(10))
+    )
+
+
+@pytest.mark.timeout(400)
+def test_outdated_backup_erases_no_frame_on_a_replaced_file_system(
+    cluster, client, archive, start_archiver, released_gap
+):
+    run, archiver, path, backup = released_gap
+    stop_archiver(client, archiver)
+    shutil.rmtree(archive)
+    run_cli("archive", archive, "--forget", cluster=cluster)
+    start_archiver("--release")
+    send_frames(run, range(5, 10))
+    test_archive_files.release_run(client, run)  # The lost first wedge keeps `is_archived` false.
+    path.write_bytes(backup)
+    assert find_frame_paths(path, 7)
+
+
+def find_frame_paths(path, number):
+    return [each for each in (path, *list_copy_paths(path)) if number in dict(iter_intact_frames(each))]
+
+
+@pytest.mark.timeout(400)
+def test_backup_of_a_whole_directory_with_an_outdated_copy_erases_no_frame(client, released_gap):
+    run, _, path, _ = released_gap
+    send_frames(run, [7])
+    release_run(client, run)
+    backups = {each: each.read_bytes() for each in (path, *list_copy_paths(path))}
+    send_frames(run, [8, 9])
+    release_run(client, run)
+    assert len(list_copy_paths(path)) == 1
+    for each, content in reversed(backups.items()):
+        each.write_bytes(content)
+    assert run.read_frame(8) == create_frame(8)
+    assert_wedge_is_merged(client, run, path)
+
+
+@pytest.mark.timeout(400)
+def test_copy_with_the_name_of_0_3_2_is_read_and_merged(client, start_archiver, released_gap):
+    run, archiver, path, backup = released_gap
+    rewrite_lost_file(client, run, path)
+    stop_archiver(client, archiver)
+    list_copy_paths(path)[0].rename(path.with_name(f"{path.name}.rewritten"))
+    get_copy_directory(path).rmdir()
+    path.write_bytes(backup)
+    assert run.read_frame(7) == create_frame(7)
+    start_archiver("--release")
+    assert_wedge_is_merged(client, run, path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records that a file has grown under 0.3.2")
+@pytest.mark.timeout(400)
+def test_outdated_backup_erases_no_frame_of_a_file_that_grew_before_the_upgrade(client, start_archiver, released_gap):
+    run, archiver, path, backup = released_gap
+    send_frames(run, range(7, 10))
+    release_run(client, run)
+    stop_archiver(client, archiver)
+    for each in [*list_copy_paths(path), *path.parent.glob(f".{path.name}.[lr]*")]:  # Version 0.3.2 wrote none of them.
+        each.unlink()
+    start_archiver("--release")
+    wait_until_archived(commit_wedges(client, run))
+    path.write_bytes(backup)
+    assert find_frame_paths(path, 7)

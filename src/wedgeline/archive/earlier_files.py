@@ -21,7 +21,7 @@ from wedgeline.client.archive_access import PROBE_INTERVAL, PROBE_TIMEOUT, Mount
 from wedgeline.client.archive_reader import get_layout, is_mounted
 from wedgeline.client.run import Run
 from wedgeline.errors import StorageError
-from wedgeline.formats.export_layout import ExportLayout, get_copy_path
+from wedgeline.formats.export_layout import ExportLayout, list_copy_paths
 from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
 from wedgeline.protocol import control
@@ -129,7 +129,7 @@ class EarlierFrames:
             for location in (stored.locations if frames else ())
             if not is_hung(location, self._directory) and _has_run_files(location, wedge_index)
         ]
-        return frames, repeats, [*paths, *map(get_copy_path, paths)]
+        return frames, repeats, [*paths, *(copy_path for path in paths for copy_path in list_copy_paths(path))]
 
     def find_forgotten_paths(self) -> dict[str, control.HostPath]:
         """Return, by marker id, each listed path that has an earlier archive which the registry knows elsewhere."""

@@ -5,6 +5,7 @@ did not write, and cannot change a run that the registry has.
 """
 
 import glob
+import itertools
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -20,7 +21,7 @@ from wedgeline.client.run import Run
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.continuation import mark_imported
-from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.export_layout import ExportLayout, list_copy_paths
 from wedgeline.formats.master_file import FrameLists, read_frame_lists
 from wedgeline.formats.wedge_file import FileOrigin, WedgeContents, iter_intact_views, read_contents
 from wedgeline.protocol import control
@@ -154,6 +155,13 @@ def _send_frames(
                     sent_frames.add(row[0])
             if contents is None or len(sent_frames) - previous_count < len(contents.rows):
                 omissions.append(f"the unreadable frames of {path.name}")
+        for path in itertools.chain(*map(list_copy_paths, paths)):  # A backup can have overwritten the wedge file.
+            if (contents := read_contents(path)) and origin and contents.origin == origin:
+                for row, view in iter_intact_views(
+                    path, {row[0] for row in contents.rows if row[0] not in sent_frames}
+                ):
+                    sender.send_frame(row[0], bytes(view))
+                    sent_frames.add(row[0])
     if absent_frames := lists.exported_frames - sent_frames:
         omissions.append(f"frames {format_numbers(absent_frames)} of the master file")
     if absent_frames := lists.unexported_frames - sent_frames:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from wedgeline.archive.wedges import preserve_replaced_file
 from wedgeline.client.export_audit import read_intact_rows
-from wedgeline.formats.export_layout import ExportLayout, get_copy_path, get_wedge_file_name
+from wedgeline.formats.export_layout import ExportLayout, get_copy_directory, get_wedge_file_name, list_copy_paths
 from wedgeline.formats.file_checksum import ChecksumState, verify_checksum
 from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import may_hold_frames, read_stub_rows, write_linked_file
@@ -25,9 +25,13 @@ def link_absent_files(source: ExportLayout, directory: ExportLayout, wedge_index
     with name_path_in_errors("create hard links in", directory.path):
         for wedge_index in wedge_indexes:
             source_path, path = source.get_wedge_path(wedge_index), directory.get_wedge_path(wedge_index)
-            for paths in ((get_copy_path(source_path), get_copy_path(path)), (source_path, path)):
+            for copy_path in list_copy_paths(source_path):
+                (copy_directory := get_copy_directory(path)).mkdir(exist_ok=True)
                 with contextlib.suppress(FileExistsError, FileNotFoundError):
-                    os.link(*paths)
+                    os.link(copy_path, copy_directory / copy_path.name)
+                sync_directory(copy_directory)
+            with contextlib.suppress(FileExistsError, FileNotFoundError):
+                os.link(source_path, path)
         sync_directory(directory.path)
 
 

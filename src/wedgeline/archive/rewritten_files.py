@@ -1,17 +1,19 @@
-"""Keeps a second copy of a wedge file that a user may overwrite with its lost predecessor.
+"""Keeps a second copy of a wedge file that a user may overwrite with a backup of an earlier version.
 
-A lost file is written again from the receivers, or from an export. A backup of it can be of any earlier version, so
-putting that back can erase any frame or stub, and after a release those have no other copy. Such a file is therefore
-copied before the job's commit. Readers fall back to that copy, and each later job merges it into the wedge file.
-A hard link would not do, because `cp` overwrites the inode.
+Putting such a backup back erases the frames and stubs that were added since, and after a release those have no other
+copy. A file that grows is therefore copied before the job's commit. So is one that is written again after a loss,
+because its earlier versions are unknown. Readers fall back to that copy, and each later job merges it into the wedge
+file. A hard link to the wedge file would not do, because `cp` overwrites the inode.
 
 The replacement is marked on disk before it is published, so a job that follows a crash or a full disk still makes the
-copy. A file that was only put back has no such marker, and is not copied until it grows.
+copy. A file that was only put back or linked again has no such marker, and is not copied until it grows.
 """
 
 import glob
 import os
+import secrets
 import shutil
+from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
 
@@ -22,42 +24,27 @@ from wedgeline.archive.wedges import WedgeOutcome, preserve_replaced_file
 from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.run import Run
 from wedgeline.errors import StorageError
-from wedgeline.formats.export_layout import COPY_SUFFIX, MARKER_NAME, ExportLayout, get_copy_path
-from wedgeline.formats.master_file import read_frame_lists
+from wedgeline.formats.export_layout import COPY_SUFFIX, MARKER_NAME, get_copy_directory, list_copy_paths
 from wedgeline.formats.wedge_file import read_contents, read_stub_rows
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap, format_numbers
 from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
+from wedgeline.storage.files import sync_directory
 
 
 def find_copied_frames(run: Run, directory: ExportDirectory) -> BitMap:
     """Return the intact frames of the copies in `directory` whose release a recovery may have forgotten."""
-    paths = list(directory.path.glob(f"{directory.data_name or directory.run_name}_data_*.h5{COPY_SUFFIX}"))
+    pattern = Path(f"{directory.data_name or directory.run_name}_data_*.h5")
+    paths = [
+        *directory.path.glob(f"{pattern}{COPY_SUFFIX}"),
+        *directory.path.glob(f"{get_copy_directory(pattern)}/*{COPY_SUFFIX}"),
+    ]
     if not paths or not run.get_status(0).awaits_adoption:
         return BitMap()
     exports = run.registry.call(control.GetExports(run.info.run_id), control.ExportList)
     known_frames = decode_bitmap(exports.released_frames) - decode_bitmap(exports.discarded_frames)
     with name_path_in_errors("read", directory.path):
         return BitMap(row[0] for path in paths for row in read_intact_rows(path)) - known_frames
-
-
-def copy_lost_files(source: ExportLayout, directory: ExportLayout, wedge_indexes: list[int]) -> None:
-    """Call before files of `source` are linked in place of lost ones, because `cp` would overwrite both names."""
-
-    def copy_file(source_path: Path, copy_path: Path, staging: Staging) -> None:
-        shutil.copyfile(source_path, staging.get_temporary_path(copy_path))
-        staging.publish_file(copy_path)
-
-    absent_indexes = [
-        index
-        for index in wedge_indexes
-        if not directory.get_wedge_path(index).exists() and source.get_wedge_path(index).exists()
-    ]
-    lists = read_frame_lists(directory.master_path) if absent_indexes else None
-    for index in lists.wedge_checksums.keys() & absent_indexes if lists else ():
-        source_path, copy_path = source.get_wedge_path(index), get_copy_path(directory.get_wedge_path(index))
-        if not (copy_path.exists() or get_copy_path(source_path).exists()):
-            update_file(copy_path, partial(copy_file, source_path, copy_path))
 
 
 def record_export(path: Path) -> None:
@@ -84,9 +71,15 @@ def _find_absent_frames(path: Path, outcome: WedgeOutcome) -> BitMap:
         return (outcome.verified_frames | absent_stubs) - BitMap(row[0] for row in read_intact_rows(path))
 
 
+def _find_current_copy(wedge_paths: Iterable[Path], outcome: WedgeOutcome) -> Path | None:
+    """Return a copy of one of `wedge_paths` that has all frames and stubs of `outcome`."""
+    copy_paths = (copy_path for path in wedge_paths for copy_path in list_copy_paths(path))
+    return next((path for path in copy_paths if not _find_absent_frames(path, outcome)), None)
+
+
 class RewrittenFile:
     def __init__(self, path: Path, history: control.FileHistory) -> None:
-        self._copy_path = get_copy_path(path)
+        self._copy_directory = get_copy_directory(path)
         self._path = path
         self._marker_path = path.with_name(f".{path.name}.lost")
         self._replacement_marker_path = _get_replacement_marker_path(path)
@@ -98,16 +91,19 @@ class RewrittenFile:
         return bool(frames - self._frames or stub_frames - self._described_frames)
 
     def _was_lost(self) -> bool:
-        return self._has_recorded_loss or self._marker_path.exists() or self._copy_path.exists()
+        """Whether an earlier version of the file was lost or replaced, so that a backup can differ from it."""
+        paths = self._marker_path, self._replacement_marker_path, *list_copy_paths(self._path)
+        return self._has_recorded_loss or any(map(Path.exists, paths))
 
     def list_merge_sources(self) -> list[Path]:
         """A `cp` that a job has interrupted by replacing the file ends in `*.damaged-*`."""
         if not self._was_lost():
             return []
-        return [self._copy_path, *sorted(self._path.parent.glob(f"{glob.escape(self._path.name)}.damaged-*"))]
+        damaged_paths = self._path.parent.glob(f"{glob.escape(self._path.name)}.damaged-*")
+        return [*list_copy_paths(self._path), *sorted(damaged_paths)]
 
     def record_loss(self, frames: BitMap, stub_frames: BitMap) -> None:
-        """Call before `frames` and `stub_frames` are written, which would hide a loss that the registry never saw."""
+        """Call before `frames` and `stub_frames` are written, which would hide an earlier version or its loss."""
         if self._has_recorded_loss or not self._described_frames:
             return
         if self._path.exists():
@@ -115,7 +111,8 @@ class RewrittenFile:
                 return
             with name_path_in_errors("read", self._path):
                 contents, rows = read_contents(self._path), read_intact_rows(self._path)
-            if contents and self._described_frames <= BitMap([*contents.stubs, *(row[0] for row in rows)]):
+            intact_frames, described_frames = BitMap(row[0] for row in rows), self._described_frames | stub_frames
+            if contents and frames <= intact_frames and described_frames <= intact_frames | BitMap(contents.stubs):
                 return
         _create_marker(self._marker_path)
 
@@ -126,17 +123,34 @@ class RewrittenFile:
         if self._was_lost():
             _create_marker(self._replacement_marker_path)
 
+    def _iter_hard_links(self) -> Iterator[Path]:
+        """Yield the names that the wedge file has in the directories of other runs."""
+        paths = self._path.parent.parent.glob(f"*/{glob.escape(self._path.name)}")
+        return (path for path in paths if path != self._path and path.samefile(self._path))
+
     def update_copy(self, frame_numbers: range, outcome: WedgeOutcome) -> None:
         def copy_file(staging: Staging) -> None:
-            shutil.copyfile(self._path, temporary_path := staging.get_temporary_path(self._copy_path))
+            shared_path = _find_current_copy(self._iter_hard_links(), outcome)
+            path = self._copy_directory / (shared_path.name if shared_path else f"{secrets.token_hex(8)}{COPY_SUFFIX}")
+            old_paths, temporary_path = list_copy_paths(self._path), staging.get_temporary_path(path)
+            if shared_path:
+                os.link(shared_path, temporary_path)
+            else:
+                shutil.copyfile(self._path, temporary_path)
             if absent_frames := _find_absent_frames(temporary_path, outcome):
-                raise StorageError(f"could not copy frames {format_numbers(absent_frames)} to {self._copy_path}")
-            preserve_replaced_file(self._copy_path, frame_numbers, temporary_path)
-            staging.publish_file(self._copy_path)
+                raise StorageError(f"could not copy frames {format_numbers(absent_frames)} to {path}")
+            for old_path in old_paths:
+                preserve_replaced_file(old_path, frame_numbers, temporary_path)
+            self._copy_directory.mkdir(exist_ok=True)
+            sync_directory(self._path.parent)
+            staging.publish_file(path)
+            for old_path in set(old_paths) - {path}:
+                staging.remove_file(old_path)
 
-        if not self._was_lost():
+        if not (outcome.verified_frames or outcome.stub_frames) or not self._was_lost():
             return
-        if self._has_new_frames(outcome.verified_frames, outcome.stub_frames) or (
-            self._replacement_marker_path.exists() and _find_absent_frames(self._copy_path, outcome)
-        ):
-            update_file(self._copy_path, copy_file)
+        is_due = self._replacement_marker_path.exists() or self._has_new_frames(
+            outcome.verified_frames, outcome.stub_frames
+        )
+        if is_due and not _find_current_copy([self._path], outcome):
+            update_file(self._copy_directory, copy_file)

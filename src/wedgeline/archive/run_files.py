@@ -19,7 +19,6 @@ from wedgeline.archive.directory import ExportDirectory, RunDescription
 from wedgeline.archive.earlier_files import EarlierFrames, require_responsive_objects
 from wedgeline.archive.master import MasterContents, MasterWriter
 from wedgeline.archive.results import ResultExporter
-from wedgeline.archive.rewritten_files import copy_lost_files
 from wedgeline.archive.wedges import WedgeExporter, WedgeOutcome
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
@@ -109,9 +108,7 @@ class RunFiles:
     def link_absent_files(self, sources: Iterable[ExportDirectory], wedge_indexes: list[int] | None = None) -> None:
         for source in sources:
             if source.path != self.directory.path:
-                source_indexes = wedge_indexes or source.list_wedge_indexes()
-                copy_lost_files(source, self.directory, source_indexes)
-                links.link_absent_files(source, self.directory, source_indexes)
+                links.link_absent_files(source, self.directory, wedge_indexes or source.list_wedge_indexes())
 
     def update_master(
         self, generation: int, validate_lease: Callable[[], None]

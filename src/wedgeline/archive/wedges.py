@@ -38,7 +38,7 @@ from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.lease import Frame, iter_table_frames
 from wedgeline.errors import StorageError
 from wedgeline.formats.continuation import get_first_image_id
-from wedgeline.formats.export_layout import get_copy_path
+from wedgeline.formats.export_layout import list_copy_paths
 from wedgeline.formats.legacy_files import is_complete_file
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.nxmx import load_start_message
@@ -362,7 +362,7 @@ class WedgeExporter:
         for location in old.table.archived.locations if old.table.archived else ():
             for wedge_index in find_wedges(_get_numbers(absent_rows), location.wedge_size):
                 path = get_layout(location).get_wedge_path(wedge_index)
-                for source_path in (path, get_copy_path(path)):
+                for source_path in (path, *list_copy_paths(path)):
                     stubs += [stub for stub in read_stubs(source_path) if stub.row in absent_rows]
                     absent_rows -= {stub.row for stub in stubs}
         return stubs

@@ -10,7 +10,7 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError, WedgelineError
-from wedgeline.formats.export_layout import ExportLayout, get_copy_path, read_marker
+from wedgeline.formats.export_layout import ExportLayout, list_copy_paths, read_marker
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, decode_bitmap
 from wedgeline.rpc.registry_client import RegistryClient
@@ -129,7 +129,7 @@ def _iter_source_files(archived: control.ArchivedFrames, number: int) -> Iterato
     for location in archived.locations:
         path = get_layout(location).get_wedge_path(number // location.wedge_size)
         yield location, path
-        yield location, get_copy_path(path)
+        yield from ((location, copy_path) for copy_path in list_copy_paths(path))
 
 
 def _iter_file_views(location: control.FrameLocation, path: Path, rows: list[Row]) -> Iterator[tuple[Row, memoryview]]:

@@ -1,5 +1,6 @@
 """The names of a run's files in an export or in the archive, and the marker that identifies an archive."""
 
+import contextlib
 import os
 import re
 from dataclasses import dataclass
@@ -20,9 +21,17 @@ def get_draft_path(wedge_path: Path, token: int | None = None) -> Path:
     return wedge_path.with_name(f"{wedge_path.name}{'' if token is None else f'.{token}'}{DRAFT_SUFFIX}")
 
 
-def get_copy_path(wedge_path: Path) -> Path:
-    """An archiver copies a wedge file that was written again after a loss, because a backup can overwrite it."""
-    return wedge_path.with_name(f"{wedge_path.name}{COPY_SUFFIX}")
+def get_copy_directory(wedge_path: Path) -> Path:
+    """Each version of a copy has its own name there, so a backup of the run's directory overwrites no newer one."""
+    return wedge_path.with_name(f"{wedge_path.name}.copies")
+
+
+def list_copy_paths(wedge_path: Path) -> list[Path]:
+    """Return the copies that an archiver has made of `wedge_path`. Version 0.3.2 wrote one beside it."""
+    paths = [wedge_path.with_name(f"{wedge_path.name}{COPY_SUFFIX}")]
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+        paths += sorted(path for path in get_copy_directory(wedge_path).iterdir() if path.suffix == COPY_SUFFIX)
+    return list(filter(os.path.exists, paths))
 
 
 def get_results_file_name(run_name: str) -> str:
