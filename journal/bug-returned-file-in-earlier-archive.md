@@ -7,6 +7,8 @@ was readable, although `*.h5.rewritten` had them.
 
 **Fix.** Readers fall back to the copy, in any archive. So do jobs that fetch stubs or forgotten frames from an earlier archive.
 
-**Cost.** A read that the copy satisfies reports no loss, so the wedge file lacks the frames until the scrub or `verify` notices.
+A read from a copy tells the registry. At first it did not, and an independent tester (a model) saw `is_archived` stay true for an overwritten file.
 
-**Test.** `test_frames_stay_readable_after_a_file_returns_to_an_earlier_archive`.
+**Cost.** In an earlier archive the wedge file is not repaired, and status and `verify` count its frames as lost although they can be read.
+
+**Tests.** `test_frames_stay_readable_after_a_file_returns_to_an_earlier_archive` and `test_read_from_a_copy_reports_the_overwritten_file`.

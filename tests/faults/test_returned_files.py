@@ -438,3 +438,18 @@ def test_outdated_backup_erases_no_frame_of_a_file_that_grew_before_the_upgrade(
     wait_until_archived(commit_wedges(client, run))
     path.write_bytes(backup)
     assert find_frame_paths(path, 7)
+
+
+@pytest.mark.timeout(400)
+def test_read_from_a_copy_reports_the_overwritten_file(client, start_archiver, released_gap):
+    run, archiver, path, backup = released_gap
+    rewrite_lost_file(client, run, path)
+    wait_until_archived(commit_wedges(client, run))
+    stop_archiver(client, archiver)
+    path.write_bytes(backup)
+    assert run.read_frame(7) == create_frame(7)
+    assert not run.get_status().is_archived
+    assert [frame.payload for frame in run.iter_frames(range(10))] == list(map(create_frame, range(10)))
+    start_archiver("--release")
+    wait_until_archived(run)
+    assert dict(iter_intact_frames(path)) == {number: create_frame(number) for number in range(5, 10)}

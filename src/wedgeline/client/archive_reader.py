@@ -3,14 +3,14 @@
 import contextlib
 import os
 import socket
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError, WedgelineError
-from wedgeline.formats.export_layout import ExportLayout, list_copy_paths, read_marker
+from wedgeline.formats.export_layout import COPY_SUFFIX, ExportLayout, list_copy_paths, read_marker
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, decode_bitmap
 from wedgeline.rpc.registry_client import RegistryClient
@@ -109,13 +109,24 @@ def select_trusted_rows(location: control.FrameLocation, saved_rows: list[Row]) 
     return saved_rows
 
 
-def iter_archived_frames(archived: control.ArchivedFrames, rows: list[Row]) -> Iterator[tuple[int, bytes]]:
-    """Yield the number and the verified payload for each of the sorted `rows`."""
+def iter_archived_frames(
+    archived: control.ArchivedFrames,
+    rows: list[Row],
+    report_loss: Callable[[ArchiveReadError], None] = lambda _: None,
+) -> Iterator[tuple[int, bytes]]:
+    """Yield the number and the verified payload for each of the sorted `rows`.
+
+    `report_loss` gets the first frame of each read from a copy, because the wedge file lacks that frame.
+    """
     read_count = 0
     while read_count < len(rows):
         first_count = read_count
         for location, path in _iter_source_files(archived, rows[read_count][0]):
             for frame in _iter_file_frames(location, path, rows, read_count):
+                if read_count == first_count and path.suffix == COPY_SUFFIX:
+                    wedge_path = get_layout(location).get_wedge_path(frame[0] // location.wedge_size)
+                    directory_ids = [location.directory_id] if can_confirm_loss(location, wedge_path) else []
+                    report_loss(ArchiveReadError(f"{wedge_path} lacks frame {frame[0]}", [frame[0]], directory_ids))
                 read_count += 1
                 yield frame
             if read_count > first_count:
