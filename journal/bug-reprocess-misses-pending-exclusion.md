@@ -13,9 +13,10 @@ would then be missing from the reprocessed run too, and status would call them l
 
 **Format.** A run that reprocessed a reprocessed run at first got such an exclusion only from the original. The `run` record now has
 an optional `source_run_id`, and every descendant inherits. A run that an earlier version created, or that returned from the archive, has none.
+The deletion of a run passes its source on to the runs that reprocess it; an independent tester (a model) found that it had cut the chain.
 
 **Limit.** The reprocessed run's wedge waits until the sender ends or reports the gap.
 
 **Tests.** `test_exclusion_of_a_pending_frame_is_inherited_once_it_is_missing`,
 `test_frames_that_are_excluded_in_advance_are_neither_late_nor_inherited`,
-`test_exclusion_of_a_pending_frame_is_inherited_from_a_reprocessed_run`.
+`test_exclusion_of_a_pending_frame_is_inherited_from_a_reprocessed_run`, `test_exclusion_of_a_pending_frame_is_inherited_past_a_deleted_run`.

@@ -209,3 +209,15 @@ def test_stopped_early_during_the_seal_of_a_crashed_sender_excludes_its_unsent_f
         admin.call(control.FinishRun(run.run_id, None, stopped_early=True))
     harness.advance_time(SENDER_SILENCE_TIMEOUT)
     assert list_excluded_frames(admin, run) == [2, 3]
+
+
+def test_exclusion_of_a_pending_frame_is_inherited_past_a_deleted_run(harness, admin, run):
+    session_id = send_frames(admin, run, set(range(10)) - {5}, is_final=False)
+    second_run = reprocess_open_run(admin, run, session_id)
+    exclude_frames(admin, second_run, [5])
+    third_run = reprocess_open_run(admin, second_run, session_id, "third")
+    fourth_run = reprocess_open_run(admin, third_run, session_id, "fourth")
+    admin.call(control.DeleteRun(third_run.run_id, True))
+    harness.restart_coordinator()
+    admin.report_frames(session_id, is_final=True)
+    assert list_excluded_frames(admin, fourth_run) == [5]

@@ -219,6 +219,11 @@ class Deleter:
                 return INVENTORY_TOPIC
             self._require_copies(run, request.verified or NO_CONTENTS)
             self._discards.protect_hits(run)
+        for other in state.list_runs(frame_set):
+            if other.record.source_run_id == run.run_id:  # It still inherits from the sources of `run`.
+                other.record.source_run_id = run.record.source_run_id
+                state.batches.put_record(other.record)
+                state.batches.end_group()
         if max(frame_set.run_ids) > run.run_id:
             state.add_superseded_runs([run.run_id])
         self._scheduler.forget_run(run)
