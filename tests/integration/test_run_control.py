@@ -387,3 +387,12 @@ def test_finish_that_timed_out_takes_no_effect_later(client, name):
     client.registry.call(control.CloseSender(run.info.frame_set_id, opened.session_id, "next"), control.Done)
     send_frames(run, range(3))
     assert not run.get_status().is_finished
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-report-gaps-after-close.md")
+def test_report_gaps_of_a_closed_sender_is_refused(client, name):
+    with client.create_run(name, None).open_sender() as sender:
+        sender.send_frame(1, b"frame")
+    with pytest.raises(wedgeline.InvalidRequestError):
+        sender.report_gaps([0], "detector veto")
