@@ -723,6 +723,7 @@ class CancelClaim(Message, frozen=True):
     """Reply: `Done`. Answers the parked claim with `NoWork`, or releases its lease without counting a failure.
 
     With the key of an `OpenSession`, it fails that parked request, or seals its session if no sender has reported.
+    With the `format_call_key` of a parked call of the same client, it removes that call without an answer.
     """
 
     request_key: Key
