@@ -29,7 +29,7 @@ With real processes and etcd paused, the count of 100 is now uncertain. Without 
 That includes an archived run, and a sender whose close only an earlier coordinator received.
 
 **Limits.** Frames that a sender accepted in the last 0.5 s before a crash, or during a coordinator pause of under 1 s, can be unreported. Neither they
-nor a forgotten sender without any frame on the receivers leave a trace.
+nor a forgotten sender without any frame on the receivers or in a master file leave a trace.
 
 **Test.** `test_count_covers_an_unreported_extent_or_is_uncertain`. Its instantaneous stall is xfail: to the registry it is an ordinary crash.
 Also `test_count_is_certain_if_a_stall_follows_the_exit_of_the_sender`, `test_close_of_one_forgotten_partition_hides_no_crash_of_another`,

@@ -144,9 +144,11 @@ def test_close_of_one_forgotten_partition_hides_no_crash_of_another(harness, adm
     assert admin.get_status(run).is_frame_count_uncertain
 
 
-def test_extent_of_a_master_file_hides_no_forgotten_crash(harness, admin, run):
+@pytest.mark.parametrize("has_frames_on_receivers", [True, False])
+def test_extent_of_a_master_file_hides_no_forgotten_crash(harness, admin, run, has_frames_on_receivers):
     snapshot = dict(harness.store.values)
-    start_sender(harness, run, range(10), 20)[0].disconnect()
+    if has_frames_on_receivers:
+        start_sender(harness, run, range(10), 20)[0].disconnect()
     recover_from(harness, snapshot)
     harness.advance_time(LONG_WAIT)
     machine = harness.active_node.core.machine

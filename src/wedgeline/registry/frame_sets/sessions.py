@@ -111,7 +111,7 @@ class Sessions:
         self._client_activity_seconds: dict[int, set[int]] = {}  # While a sender is silent, by session id.
         self._peer_closes: OrderedDict[str, PeerClose] = OrderedDict()  # By client id, oldest first.
         self._outage_end_time = -math.inf
-        self._forgotten_close_ids: set[int] = set()  # Of sessions that a recovery forgot, and whose sender has closed.
+        self._forgotten_closes: dict[int, int] = {}  # The frame set id of each forgotten session that has closed.
 
     def finish_restore(self) -> None:
         """Seal the sessions from before `registry recover`. Their senders would not repeat a forgotten report."""
@@ -163,7 +163,15 @@ class Sessions:
         """Whether a recovery forgot a session with adopted frames, and its sender may have accepted higher ones.
 
         Only a later session of that partition or the sender's own close states an extent that covers them.
+        If only the archive has those frames, the session shows as the extent of a master file, which no sender states.
         """
+        if (
+            self._predates_recovery(frame_set.frame_set_id)
+            and frame_set.record.sender_extent
+            > max((each.frame_extent for each in frame_set.sessions.values()), default=0)
+            and frame_set.frame_set_id not in self._forgotten_closes.values()
+        ):
+            return True
         last_frames = (
             (series.origin, numbers.max())
             for series, numbers in self._state.locations.required.items()
@@ -179,7 +187,7 @@ class Sessions:
                 for record in frame_set.sessions.values()
             )
             for session_id, number in last_frames
-            if session_id not in self._forgotten_close_ids
+            if session_id not in self._forgotten_closes
         )
 
     def has_two_absent_domains(self, collection_id: int | None = None) -> bool:
@@ -443,7 +451,7 @@ class Sessions:
                     self._state.save_frames(frame_set, record.session_id, parse_rows(b""), failures)
             self._update_sender(record, SenderState.CLOSED, request.frame_extent)
         if not records and self._predates_recovery(request.session_id):
-            self._forgotten_close_ids.add(request.session_id)
+            self._forgotten_closes[request.session_id] = frame_set.frame_set_id
         if not records and request.frame_extent > frame_set.record.sender_extent:  # A recovery forgot its session.
             frame_set.record.sender_extent = min(request.frame_extent, limits.MAX_FRAME_COUNT)
             self._state.batches.put_record(frame_set.record)
