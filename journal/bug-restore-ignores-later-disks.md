@@ -25,8 +25,14 @@ only an absent one now stays known: `test_restore_awaits_no_disk_that_was_replac
 **A receiver reports no list if each of its directories is an empty mount point.** That matters only if the dump lacks the receiver,
 as with `--without-dump`, the replaced registry is lost, and no mount configuration reveals the missing mounts. It then looked like a new receiver, and took writes.
 Such a restore now gives the known disk `unknown` to each receiver of the dump or its cluster file that has none. So that receiver's disks are refused and awaited,
-until one of them is in its own stored list. The cost is `accept-disks` for such a receiver if it is really new, or last ran 0.3.1 or earlier.
-The test is `test_restore_on_empty_disks_refuses_the_mount_point_of_a_configured_receiver`.
+until one of them is in its own stored list. The test is `test_restore_on_empty_disks_refuses_the_mount_point_of_a_configured_receiver`.
+
+**That refused intact disks of 0.3.1,** which stores no list, as an independent tester (a model) showed. Without a list, any record in the inventory now
+ends the refusal, because a refused disk takes no writes: `test_restore_without_a_dump_accepts_disks_with_records_of_0_3_1`.
+
+**Cost.** Such a receiver needs `accept-disks` if its disks are really new, or have no record and were last used by 0.3.1 or earlier. The same tester showed that
+with two receivers, forgotten frames are unreadable until then, because their adoption needs a second copy. The refusal stays: a replaced disk and an empty
+mount point send the same messages, status names the command, and frames that a mount hides are worse than a wait.
 
 **Limit.** If the restore's cluster file lacks the receiver too, the restore has no record of it, and its messages equal those of a receiver that is added
 after the restore. Refusing it would refuse every receiver that is ever added to a restored cluster. The members that other receivers store would reveal it only if one of those reports first.

@@ -226,6 +226,28 @@ def test_restore_on_empty_disks_refuses_the_mount_point_of_a_configured_receiver
         assert UNKNOWN_DISK_ID.encode() not in (directory / METADATA_NAME).read_bytes()
 
 
+@pytest.mark.timeout(300)
+def test_restore_without_a_dump_accepts_disks_with_records_of_0_3_1(create_cluster):
+    cluster = create_cluster(receiver_count=2)
+    with wedgeline.connect(cluster.config_path) as client, client.create_run("run", None).open_sender() as sender:
+        sender.send_frame(0, b"frame")
+    for receiver in cluster.config.receivers:
+        cluster.signal_node(receiver.name, signal.SIGKILL)
+    wipe_registry(cluster)
+    for receiver in cluster.config.receivers:
+        with RecordingStore(receiver.data_directories[0]) as store:
+            store.known_disks = KnownDisks()  # 0.3.1 stores no known disks.
+            store.save_registry_state(store.registry_id, store.seen_position)
+        cluster.start_node(receiver.name)
+    wait_until(lambda: collect_seen_epoch(cluster.config).silent_receivers == [])
+    backup.restore_registry(cluster.config, None, force=False)
+    with wedgeline.connect(cluster.config_path) as client:
+        wait_until(lambda: all(each.is_up and each.health.accepts_frames for each in client.get_status(120).receivers))
+        wait_until(client.list_runs)
+        wait_until(lambda: client.list_runs()[0].get_status().saved_frame_count == 1)
+        assert client.list_runs()[0].read_frame(0) == b"frame"
+
+
 @pytest.mark.xfail(strict=True, raises=wedgeline.UnavailableError, reason=JOURNAL_PATH)
 @pytest.mark.timeout(300)
 def test_finish_after_a_restore_ignores_receivers_that_never_started(create_cluster, tmp_path, monkeypatch):
