@@ -121,7 +121,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [buffered-frames-called-missing](bug-buffered-frames-called-missing.md): After `finish`, a live sender's buffered frames were missing, and the run was drained
 - [bursts-starve-repair](bug-bursts-starve-repair.md): A sender's bursts starved repair
 - [calls-after-main-thread](bug-calls-after-main-thread.md): Reads and commits failed once the main thread had ended
-- [cancelled-session-counts-as-lost-sender](bug-cancelled-session-counts-as-lost-sender.md): The session of a timed-out `open_sender` counts as a crashed sender (open)
+- [cancelled-session-counts-as-lost-sender](bug-cancelled-session-counts-as-lost-sender.md): The session of a timed-out `open_sender` counts as a crashed sender
 - [caught-read-error](bug-caught-read-error.md): A caught MemoryError in a frame read committed a partial result
 - [check-passes-for-stuck-run](bug-check-passes-for-stuck-run.md): `status --check` passed for runs that only an operator could end
 - [check-passes-with-missing-partition](bug-check-passes-with-missing-partition.md): `status --check` passed while a partition was missing
@@ -144,12 +144,14 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [corrupt-chunk-in-master](bug-corrupt-chunk-in-master.md): An image with a corrupt compressed block failed reads of the master file
 - [corrupt-database-blocks-restart](bug-corrupt-database-blocks-restart.md): A corrupt database with the longest log kept the registry down
 - [corrupt-dump-replaces-intact](bug-corrupt-dump-replaces-intact.md): A dump of a corrupt registry replaced an intact one
+- [corrupt-forgotten-frame](bug-corrupt-forgotten-frame.md): One corrupt forgotten frame held an adoption for ever
 - [corrupt-frame-rewrites-master](bug-corrupt-frame-rewrites-master.md): The archive's master file mapped a corrupt released frame, and was rewritten every 10 s
 - [corrupt-leader-spreads](bug-corrupt-leader-spreads.md): Rejoining registry nodes copied a corrupt leader's database
 - [corrupt-repeat-blocks-adoption](bug-corrupt-repeat-blocks-adoption.md): One corrupt forgotten repeat blocked the adoption of its run
 - [corrupt-result-index-is-accepted](bug-corrupt-result-index-is-accepted.md): The scrub and `run delete` accepted a corrupt index of results
 - [corrupt-results-file-stays-lost](bug-corrupt-results-file-stays-lost.md): A result stayed lost after a backup replaced its corrupt file without the index
-- [count-omits-unreported-extent](bug-count-omits-unreported-extent.md): A derived frame count can omit frames that a sender could not report (open)
+- [count-omits-unreported-extent](bug-count-omits-unreported-extent.md): A derived frame count omitted frames that a sender could not report
+- [crystal-counts-outside-wedge](bug-crystal-counts-outside-wedge.md): `crystal_counts` accepts a frame outside the wedge (open)
 - [cursor-after-restore](bug-cursor-after-restore.md): A result iterator silently mixed two histories across a restore
 - [dashboard-redirect](bug-dashboard-redirect.md): The dashboard redirected a request without its secret to the secret URL
 - [dead-sender-blocks-archived-reads](bug-dead-sender-blocks-archived-reads.md): A dead sender made reads of archived hits time out without a reason
@@ -165,6 +167,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [deleted-part-loses-start](bug-deleted-part-loses-start.md): The deletion of a series' first part left later images without their start message
 - [deletion-accepts-master-from-before-the-finish](bug-deletion-accepts-master-from-before-the-finish.md): `run delete` accepted a master file from before the finish
 - [deletion-drops-last-copies](bug-deletion-drops-last-copies.md): A deletion removed the only copy of results or metadata, or left a stale master file
+- [deletion-hides-unadopted-run](bug-deletion-hides-unadopted-run.md): The deletion of a later run kept an unadopted run from returning
 - [deletion-trusts-lost-link](bug-deletion-trusts-lost-link.md): A run was deleted while its directory had another run's only wedge file
 - [destructor-at-exit-times-out](bug-destructor-at-exit-times-out.md): A call after the last exit handler timed out
 - [detector-link-outage](bug-detector-link-outage.md): An outage of the detector's link lost its queued images
@@ -183,21 +186,27 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [empty-disk-erases-repeat](bug-empty-disk-erases-repeat.md): An empty disk made the other copy of a repeat count as stale
 - [empty-member-list-ends-guard](bug-empty-member-list-ends-guard.md): An empty member list ended a registry node
 - [empty-mount-points](bug-empty-mount-points.md): Receivers acknowledged frames into empty mount points
+- [empty-run-takes-later-series](bug-empty-run-takes-later-series.md): A run without an image takes those of a later series (open)
 - [empty-voter-omits-learner](bug-empty-voter-omits-learner.md): The registry stayed down after a power loss during a rejoin, plus one lost disk
 - [end-message-ends-next-series](bug-end-message-ends-next-series.md): After a gateway restart, an end message ended the next series
+- [escaped-dollar-in-command](bug-escaped-dollar-in-command.md): `--command` kept the backslash of `\$` in double quotes
 - [example-marks-no-hits](bug-example-marks-no-hits.md): `--keep hits` discarded nothing with the tutorial's processor
 - [exclude-gaps-of-late-partition](bug-exclude-gaps-of-late-partition.md): `exclude_gaps` excluded a partition that had not opened
 - [exclusion-erases-history](bug-exclusion-erases-history.md): An exclusion erased the history of a wedge
+- [expiring-leases-never-critical](bug-expiring-leases-never-critical.md): A run whose leases all expired was never critical
 - [export-json-undecodable-directory](bug-export-json-undecodable-directory.md): `export frames --json` crashed for a directory whose name is not UTF-8
 - [export-refuses-valid-input](bug-export-refuses-valid-input.md): An export needed huge pages, and a valid bitshuffle chunk was refused
 - [failed-partition-excludes-retry](bug-failed-partition-excludes-retry.md): The failed sender of a partition excluded the frames of its retry
 - [failed-partition-truncates-run](bug-failed-partition-truncates-run.md): A finish derived the frame count from a failed partition
+- [failed-repeat-excludes-its-original](bug-failed-repeat-excludes-its-original.md): A failed repeat excluded its original
 - [failing-run-jobs-starve-wedges](bug-failing-run-jobs-starve-wedges.md): Failing run jobs occupied every slot of the archiver
 - [failure-hides-no-workers](bug-failure-hides-no-workers.md): One failure hid that a run had no workers
 - [filled-gap-excluded-by-number](bug-filled-gap-excluded-by-number.md): Status did not warn about a filled gap that was excluded by number
+- [finish-during-seal-excludes-nothing](bug-finish-during-seal-excludes-nothing.md): A finish during the seal of a closed sender excluded nothing
+- [finish-ignores-images-in-the-encoder](bug-finish-ignores-images-in-the-encoder.md): A run drained while its sender was still compressing images
 - [finish-never-takes-effect](bug-finish-never-takes-effect.md): `finish` never took effect after a paused partition had closed, or on full disks
 - [finish-omits-frames](bug-finish-omits-frames.md): `finish` omitted frames without listing a gap
-- [finish-omits-partition-of-nested-layout](bug-finish-omits-partition-of-nested-layout.md): A finish does not await a partition of a nested layout
+- [finish-omits-partition-of-nested-layout](bug-finish-omits-partition-of-nested-layout.md): A finish did not await a partition of a nested layout
 - [finish-omits-unlisted-gaps](bug-finish-omits-unlisted-gaps.md): `finish` omitted trailing gaps that did not fit in a report
 - [finish-outdates-the-result-index](bug-finish-outdates-the-result-index.md): `run delete` refused an intact export of results
 - [finish-remedy-names-reprocessed-run](bug-finish-remedy-names-reprocessed-run.md): Status advised finishing a reprocessed run
@@ -208,10 +217,13 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [followers-skip-unreachable-records](bug-followers-skip-unreachable-records.md): A following export listed intact records as lost
 - [foreign-directory-finalized](bug-foreign-directory-finalized.md): A receiver finalizes the segments of another cluster's directory (open)
 - [foreign-dump](bug-foreign-dump.md): A restore accepted another cluster's dump
+- [forget-during-adoption](bug-forget-during-adoption.md): `archive --forget` during an adoption left discarded frames unexcluded
 - [forgotten-repeats-count-as-discarded](bug-forgotten-repeats-count-as-discarded.md): Forgotten repeats counted as discarded while their archive was unmounted
 - [forgotten-run-reported-as-deleted](bug-forgotten-run-reported-as-deleted.md): Just after a restore, an open sender was told that its run was deleted
 - [forked-child-blocks-finish](bug-forked-child-blocks-finish.md): The forked child of a killed sender blocked the finish
 - [frames-after-an-abort-are-no-gaps](bug-frames-after-an-abort-are-no-gaps.md): Frames that failed after a sender's abort were no gaps
+- [full-directory-blocks-registry-state](bug-full-directory-blocks-registry-state.md): One full directory kept the registry's state from a receiver's other directories
+- [full-queue-splits-series](bug-full-queue-splits-series.md): A full queue at the detector splits a series (open)
 - [gap-reasons-replaced](bug-gap-reasons-replaced.md): Status replaced the reasons of `report_gaps` with a false one
 - [gaps-after-an-abort-are-dropped](bug-gaps-after-an-abort-are-dropped.md): The frame count omitted gaps that were reported after a sender's abort
 - [gateway-drops-too-many](bug-gateway-drops-too-many.md): A full gateway dropped more images than necessary
@@ -224,7 +236,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [hidden-errors-and-growth](bug-hidden-errors-and-growth.md): Background errors were hidden or fatal, and bookkeeping grew without limit
 - [hit-rate-after-discards](bug-hit-rate-after-discards.md): The hit rate read 100% for wedges that were processed after their non-hits were discarded
 - [host-name-splits-domain](bug-host-name-splits-domain.md): Two names of one host were two failure domains
-- [hung-archive-without-frame-backlog](bug-hung-archive-without-frame-backlog.md): A hung archive stays healthy for minutes if no frame is due (open)
+- [hung-archive-without-frame-backlog](bug-hung-archive-without-frame-backlog.md): A hung archive stayed healthy for minutes if no frame was due
 - [hung-disk-blocks-export](bug-hung-disk-blocks-export.md): Exports omitted readable records of a receiver with a hung read
 - [hung-disk-holds-buffer-pool](bug-hung-disk-holds-buffer-pool.md): A hung disk held the buffers that a receiver's other disks needed
 - [hung-disk-starves-repair](bug-hung-disk-starves-repair.md): Records on a hung disk stalled the repair of the receiver's other disks
@@ -233,6 +245,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [hung-reads-count-as-copies](bug-hung-reads-count-as-copies.md): A run stayed complete while its last copies were on a disk that answered no read
 - [hung-scratch-disk](bug-hung-scratch-disk.md): A worker with a hung scratch disk renewed its lease for ever
 - [hung-second-disk-stops-sender](bug-hung-second-disk-stops-sender.md): One hung disk of a receiver with two stopped an open sender
+- [icon-request-fails-browser-tests](bug-icon-request-fails-browser-tests.md): A browser test failed now and then with a console error
 - [idle-claims-starve-other-fingerprint](bug-idle-claims-starve-other-fingerprint.md): Expiring claims of one fingerprint starved the claims of another
 - [idle-claims-starve-other-processor](bug-idle-claims-starve-other-processor.md): Expiring claims of one processor starved the claims of another
 - [idle-endpoint-drops-series](bug-idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
@@ -252,7 +265,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [inotify-limits-fail-attempts](bug-inotify-limits-fail-attempts.md): The limits of inotify failed correct attempts
 - [intact-earlier-archive-called-unreadable](bug-intact-earlier-archive-called-unreadable.md): Status called an intact earlier archive unreadable
 - [intact-old-files-called-damaged](bug-intact-old-files-called-damaged.md): Intact files of 0.2.0 counted as damaged
-- [integer-options-are-rounded](bug-integer-options-are-rounded.md): An integer option rounds a fraction (open)
+- [integer-options-are-rounded](bug-integer-options-are-rounded.md): An integer option rounded a fraction
 - [interrupt-at-start-of-close](bug-interrupt-at-start-of-close.md): One interrupt at the start of `close` skipped the flush
 - [interrupt-raises-runtime-error](bug-interrupt-raises-runtime-error.md): Ctrl-C during a client call could raise `RuntimeError`
 - [interrupted-close](bug-interrupted-close.md): One Ctrl-C discarded the buffer without naming it, or made `close` hang
@@ -291,6 +304,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [mtz-label-with-comment-character](bug-mtz-label-with-comment-character.md): libccp4 could not open an MTZ file with a group such as "5 ps"
 - [mtz-mean-without-sigma](bug-mtz-mean-without-sigma.md): cctbx loaded no array from the MTZ file of `merge`
 - [new-archive-omits-stub-files](bug-new-archive-omits-stub-files.md): A reprocessed run in a new archive lacked the wedge files without hits
+- [newer-dump-excludes-later-frames](bug-newer-dump-excludes-later-frames.md): A newer dump erased or hid frames that were sent after the restore of an older one
 - [no-dump-unreachable-frames](bug-no-dump-unreachable-frames.md): Without a dump, the loss of every registry disk made intact frames unreachable
 - [nothing-integrated](bug-nothing-integrated.md): A run in which every crystal failed was "ok"
 - [old-absent-disk-blocks](bug-old-absent-disk-blocks.md): A disk that had left long before blocked seals, deletions and adoption
@@ -304,7 +318,8 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [omit-damaged-prints-traceback](bug-omit-damaged-prints-traceback.md): A successful `registry restore --omit-damaged` printed a traceback
 - [on-gap-excludes-deliverable-frames](bug-on-gap-excludes-deliverable-frames.md): `on_gap="exclude"` excluded frames that another sender delivered, and kept gaps that nobody would fill
 - [other-cluster-file-aborts-clients](bug-other-cluster-file-aborts-clients.md): Another cluster's file ended running clients
-- [outdated-backup-erases-frames](bug-outdated-backup-erases-frames.md): A backup that is older than the lost wedge file erases frames (open)
+- [other-python-syntax-hides-imports](bug-other-python-syntax-hides-imports.md): A script with the syntax of another Python hid its imports from the digest
+- [outdated-backup-erases-frames](bug-outdated-backup-erases-frames.md): An outdated backup of a wedge file erased frames
 - [outdated-discards](bug-outdated-discards.md): Outdated discards survived a restore and the upgrade
 - [outdated-master-file](bug-outdated-master-file.md): The archive's master file stayed or became outdated
 - [output-read-early](bug-output-read-early.md): A program's output was read before its end, or was truncated by a full disk
@@ -350,6 +365,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [replaced-moved-archive-lists-no-loss](bug-replaced-moved-archive-lists-no-loss.md): Replacing an archive that had once been moved listed no frame as lost
 - [replaced-registry-hosts-disconnect-receivers](bug-replaced-registry-hosts-disconnect-receivers.md): Receivers and clients kept the addresses of replaced registry hosts
 - [replaced-sender-returns](bug-replaced-sender-returns.md): A run stayed complete after refusing the frames of a replaced sender
+- [report-gaps-after-close](bug-report-gaps-after-close.md): `report_gaps` of a closed sender is ignored (open)
 - [reported-gaps-block-repair](bug-reported-gaps-block-repair.md): Reported gaps stopped repair on nearly empty disks
 - [reprocess-blocked-by-excluded-gaps](bug-reprocess-blocked-by-excluded-gaps.md): A reprocessed run blocked on gaps that the original had excluded
 - [reprocess-excludes-acknowledged-gap](bug-reprocess-excludes-acknowledged-gap.md): A reprocessed run inherited the exclusion of a gap that had been filled
@@ -363,6 +379,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [restart-with-a-host-down](bug-restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bug-restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
 - [restarted-program-counts-twice](bug-restarted-program-counts-twice.md): A program that was started again multiplied the counts of its wedge
+- [restore-after-directory-change](bug-restore-after-directory-change.md): A restore soon after a change of `DIR` omitted what the old archive held
 - [restore-awaits-moved-disks](bug-restore-awaits-moved-disks.md): A restore awaits disks whose replacements were accepted before the dump
 - [restore-denied-released-frames](bug-restore-denied-released-frames.md): After a restore, acknowledged frames read as not saved
 - [restore-discards-repeats-in-earlier-archive](bug-restore-discards-repeats-in-earlier-archive.md): A restore discarded repeats that only an earlier archive held
@@ -370,11 +387,13 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [restore-forgets-added-receivers](bug-restore-forgets-added-receivers.md): A restore forgot the receivers that were added after the dump
 - [restore-forgets-earlier-archive](bug-restore-forgets-earlier-archive.md): A restore forgot the frames of an earlier archive
 - [restore-forgets-final-gap](bug-restore-forgets-final-gap.md): After a restore, the finish of an archived run dropped the gap at its end
+- [restore-forgets-moved-archive](bug-restore-forgets-moved-archive.md): A restore forgot the move of an earlier archive
 - [restore-forgets-released-frames](bug-restore-forgets-released-frames.md): A restore made released frames unreadable
 - [restore-forgets-uncertain-count](bug-restore-forgets-uncertain-count.md): A run that returned from the archive lost its uncertain frame count
 - [restore-forgets-waiting-sender](bug-restore-forgets-waiting-sender.md): `finish` omitted the buffer of a sender whose session a restore had forgotten
 - [restore-ignores-later-disks](bug-restore-ignores-later-disks.md): A restore ignores disks that were mounted after the dump
 - [restore-omits-accept-disks](bug-restore-omits-accept-disks.md): The restore procedure omitted `receiver accept-disks`
+- [restore-omits-damaged-wedge-file](bug-restore-omits-damaged-wedge-file.md): A restore omitted the frames of a damaged or absent wedge file
 - [restore-reactivates-receivers](bug-restore-reactivates-receivers.md): A restore returned retired receivers to service
 - [restore-rejects-replaced-archive](bug-restore-rejects-replaced-archive.md): A restore rejected an archive whose file system was replaced after the dump
 - [restore-resumes-cancelled-drain](bug-restore-resumes-cancelled-drain.md): A restore resumed a cancelled drain
@@ -390,12 +409,13 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [retired-name-reused](bug-retired-name-reused.md): A new receiver got a retired name, and stored nothing
 - [returned-file-after-indirect-loss](bug-returned-file-after-indirect-loss.md): Putting a wedge file back erased frames after three kinds of loss
 - [returned-file-erases-resent-wedge](bug-returned-file-erases-resent-wedge.md): Putting back a lost wedge file erased a wedge that was sent again
-- [returned-file-in-earlier-archive](bug-returned-file-in-earlier-archive.md): A file that is put back into an earlier archive hides newer frames (open)
+- [returned-file-in-earlier-archive](bug-returned-file-in-earlier-archive.md): A file that is put back into an earlier archive hid newer frames
 - [returned-results-file-stays-lost](bug-returned-results-file-stays-lost.md): Released results stayed lost after their one lost file was put back
 - [returned-run-excludes-forgotten-repeats](bug-returned-run-excludes-forgotten-repeats.md): A returned run excluded forgotten repeats, and an export omitted them
 - [returned-stub-file-erases-frames](bug-returned-stub-file-erases-frames.md): Putting back a wedge file without hits erased frames that were released meanwhile
 - [rewritten-file-refuses-commits](bug-rewritten-file-refuses-commits.md): A file that the program rewrote on some wedges had the other commits refused
 - [rewritten-parameter-file](bug-rewritten-parameter-file.md): A command that wrote a parameter file failed for ever
+- [run-metadata-changed-silently](bug-run-metadata-changed-silently.md): `create_run` changed metadata that is not JSON data
 - [same-code-has-two-fingerprints](bug-same-code-has-two-fingerprints.md): Workers with the same code had different fingerprints
 - [sealed-repeat-counts-as-discarded](bug-sealed-repeat-counts-as-discarded.md): A repeat counted as discarded after its session had ended
 - [sealed-repeat-omitted-during-restart](bug-sealed-repeat-omitted-during-restart.md): The repeat of a sealed session was omitted while no holder had an inventory
@@ -407,7 +427,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [sender-queue-starves-repair](bug-sender-queue-starves-repair.md): A queue on a sender's own link starved repair on idle receivers
 - [shadowed-import-mixes-results](bug-shadowed-import-mixes-results.md): An edit of an imported module mixed the results of two programs
 - [short-future-timeout-never-expires](bug-short-future-timeout-never-expires.md): A very short timeout of a frame's future never expired
-- [short-loss-never-critical](bug-short-loss-never-critical.md): Refused frames never made health critical (partly open)
+- [short-loss-never-critical](bug-short-loss-never-critical.md): Refused frames never made health critical
 - [sigcont-hides-sigterm](bug-sigcont-hides-sigterm.md): SIGCONT before SIGTERM hid the signal from a slot's trace
 - [signal-handler-disables-timeout](bug-signal-handler-disables-timeout.md): A slow signal handler disabled the timeout of a frame's future
 - [sigpipe-kills-sender](bug-sigpipe-kills-sender.md): A receiver's death killed the sender's program
@@ -441,10 +461,12 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [takeover-hides-forgotten-deletion](bug-takeover-hides-forgotten-deletion.md): A forced deletion just after a takeover removed a forgotten run's frames
 - [takeover-keeps-dead-lease](bug-takeover-keeps-dead-lease.md): A takeover kept the lease of a dead worker
 - [takeover-loses-exclusion](bug-takeover-loses-exclusion.md): A takeover lost the exclusion that a sender's close had asked for
+- [timed-out-finish-takes-effect](bug-timed-out-finish-takes-effect.md): A finish that had timed out took effect later
 - [timed-out-open-holds-partition](bug-timed-out-open-holds-partition.md): An `open_sender` that had timed out opened a session without a sender
 - [timed-queue-waits](bug-timed-queue-waits.md): A signal handler disabled the timeouts of the worker's supervisor and of `shed_frames`
 - [timeout-despite-progress](bug-timeout-despite-progress.md): Frames timed out on a slow link while acknowledgments kept arriving
 - [tmpdir-too-long-for-sockets](bug-tmpdir-too-long-for-sockets.md): A program's `TMPDIR` was too long for Unix sockets
+- [tracebacks-for-malformed-arguments](bug-tracebacks-for-malformed-arguments.md): Three malformed arguments gave a traceback
 - [transform-ignores-markers-of-other-channels](bug-transform-ignores-markers-of-other-channels.md): A transform turned the invalid pixels of a second channel into photons
 - [transform-refuses-large-user-data](bug-transform-refuses-large-user-data.md): `--transform` failed on every attempt for an image with large `user_data`
 - [two-markers-at-first-start](bug-two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
@@ -454,6 +476,8 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [unchecked-registry-records](bug-unchecked-registry-records.md): One flipped bit in one etcd database gave a wedge a second result
 - [unclosed-client-crashes-at-exit](bug-unclosed-client-crashes-at-exit.md): A program that does not close its client could crash at exit
 - [unfinished-run-is-healthy](bug-unfinished-run-is-healthy.md): A run with every frame but no finish read as healthy
+- [unhashed-directory-and-file-lists](bug-unhashed-directory-and-file-lists.md): The digest missed `python DIRECTORY` and parameter files in two notations
+- [unhashed-script-forms](bug-unhashed-script-forms.md): Three ways to name code were missing from the digest
 - [unobserved-signals](bug-unobserved-signals.md): A signal that the worker did not see truncated an accepted result
 - [unreadable-segment-counts-as-listed](bug-unreadable-segment-counts-as-listed.md): Segments that were unreadable at startup were invisible to seals and drains
 - [unreported-repeat-counts-as-discarded](bug-unreported-repeat-counts-as-discarded.md): An acknowledged repeat of a discarded frame still counted as discarded
@@ -469,6 +493,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [verify-does-not-report-lost-results](bug-verify-does-not-report-lost-results.md): Status stayed complete after `verify` missed released results
 - [verify-leaves-the-loss-warning](bug-verify-leaves-the-loss-warning.md): `verify` reported lost results, but never cleared the report
 - [verify-reads-an-export-for-the-archive](bug-verify-reads-an-export-for-the-archive.md): An export hid a corrupt archive file from `verify`
+- [warning-hides-critical-headline](bug-warning-hides-critical-headline.md): A warning hid another run's critical finding from the headline
 - [wedge-file-times](bug-wedge-file-times.md): `--transform` dropped the times of images, and the manual did not say which frame a time belongs to
 - [wedges-wait-for-operator](bug-wedges-wait-for-operator.md): Three kinds of wedge with saved frames wait for an operator
 - [whole-run-retry-truncates-run](bug-whole-run-retry-truncates-run.md): A failed retry without a partition applied a stored finish
