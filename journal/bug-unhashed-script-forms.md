@@ -8,11 +8,15 @@ of two versions of an edited file.
 **Fix.** `-m` may end a group of Python's options, the known options of an interpreter that starts a command are skipped,
 and `*` stands for the names in the package's `__all__`.
 
+A third tester found that `/usr/bin/env` and `env -C DIRECTORY` still hid the script. Both now count as launchers.
+
 **Failed attempt.** Skipping every option after every word such as `python` hashed the system program in `sh -c 'PROGRAM ...'`, and the log
 in `--backend python --log run.log`. Such runs were not served. A second tester found both.
 
 **Limit.** A script with neither a known suffix nor `#!` is still missed after an unknown option, or after options under an unknown launcher
-such as `conda run`. So is a computed `__all__`.
+such as `conda run`. So are a computed `__all__`, the matches of `*.phil` and the imports of `python -c`.
+No fix was tried for these: each changes the digest of commands that work today, and a pattern can match outputs.
+`test_digest_covers_a_file_that_a_command_names_indirectly` is expected to fail.
 
 **Cost.** The fingerprint of such a command changes with the upgrade.
 

@@ -67,6 +67,9 @@ def load_files(script, run_name=None):
         ("true\nA=1 srun -n 1 /usr/bin/python3 -u 'beam time/refine'", {"beam time/refine"}),
         ("cd pipeline && csh -f ../step", {"step", "thresholds.py"}),
         ("Rscript --vanilla step", {"step", "thresholds.py"}),
+        ("/usr/bin/env bash -e step", {"step", "thresholds.py"}),
+        ("env -C 'beam time' bash -e refine", {"beam time/refine"}),
+        ("program /usr/bin/env bash -e step", set()),
         ("step --version", set()),
         ("bash -ec step", set()),
         ("program --backend python --log step", set()),
@@ -113,6 +116,24 @@ def test_digest_covers_the_files_that_a_command_reads(script, expected_names):
 @pytest.mark.parametrize("script", [f"{PYTHON} -V", "/bin/cat step", "bash -e /usr/bin/ldd"])
 def test_digest_omits_python_and_system_programs(script):
     assert load_files(script).compute_digest() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The scan of the command line misses the file")
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize(
+    ("script", "name"),
+    [
+        ("program *.phil", "index.phil"),
+        ("python3 -c 'import thresholds'", "thresholds.py"),
+        ("julia --sysimage image.so step", "step"),
+        ("conda run bash -e step", "step"),
+    ],
+)
+def test_digest_covers_a_file_that_a_command_names_indirectly(script, name):
+    Path(name).write_text("# original\n")
+    digest = load_files(script).compute_digest()
+    Path(name).write_text("# edited\n")
+    assert load_files(script).compute_digest() != digest
 
 
 def test_digest_covers_a_script_after_interpreter_options_without_a_shell():

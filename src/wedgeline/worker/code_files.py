@@ -51,9 +51,10 @@ _OUTPUT_PATH = re.compile(
 _PYTHON_FLAGS = r"-[bBdEiIOPqsSuv]+"
 _PYTHON_OPTION = rf" +(?:{_PYTHON_FLAGS}|-[WX] *\S+)"
 _GROUPED_MODULE_OPTION = re.compile(rf"python[\d.]*(?:{_PYTHON_OPTION})* +{_PYTHON_FLAGS}m +([\w.]+)")
+_ENV_LAUNCHER = rf"(?:/usr/bin/|/bin/)?env(?: +-C +{_SHELL_WORD})?"
 # The interpreter must start a command, because `python` may also be an argument. `-c` and `-m` take no script file.
 _SCRIPT_AFTER_OPTIONS = re.compile(
-    r"(?:^|[;|&(\n])\s*(?:(?:env|exec|nice|nohup|srun|time|timeout|\w+=\S*|[-\d]\S*) +)*(?:[^\s;|&(]*/)?"
+    rf"(?:^|[;|&(\n])\s*(?:(?:{_ENV_LAUNCHER}|exec|nice|nohup|srun|time|timeout|\w+=\S*|[-\d]\S*) +)*(?:[^\s;|&(]*/)?"
     rf"(?:(?:\w+\.)?python[\d.]*(?:{_PYTHON_OPTION})+"
     r"|(?:ba|c|tc|z)?sh(?: +(?:-[aeflux]*o +\w+|-[aefluvx]+|--[a-z]+))+"
     r"|(?:perl|julia|Rscript)(?: +(?:-[wWT]|--\S+))+"
