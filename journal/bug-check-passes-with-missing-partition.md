@@ -8,10 +8,17 @@
 closed. It now lasts until the run is finished. After `finish(frame_count)`, the warning for the gaps needs action while they wait for
 the sender of a partition, and names `--stopped-early`, without which `run exclude --gaps` omits them.
 A third tester found a false alarm after a refill in another layout, so a partition that has closed in any layout counts as started.
-A sender that an exception had closed before `finish(frame_count)` was missed too, so the finish now sets `expects_partitions` for it.
+A sender that an exception had closed before `finish(frame_count)` was missed too, so the finish now sets `expects_retries` for it.
+A fourth tester found that the alarm ended after a partial retry in another layout, and when five later runs existed. The unsent frames of a
+failed sender now count until a later sender of their partition has closed, and the cluster's status includes each such run.
 
-**Failed attempt.** Reporting such a sender without that flag kept the alarm on after `--stopped-early`.
+**Failed attempts.** Reporting such a sender without a stored flag kept the alarm on after `--stopped-early`. Setting `expects_partitions`
+for it made `run exclude --gaps` omit gaps after a successful retry and a refill in another layout.
 
-**Tests.** `test_refill_in_another_layout_needs_no_action_after_both_partitions_closed`,
+**Cost.** The optional field `expects_retries` in the record of a frame set. Runs that 0.3.2 or earlier finished lack it.
+
+**Tests.** `test_gaps_are_excluded_after_a_retry_and_a_refill_in_another_layout`, `test_failed_partition_needs_action_until_its_retry_is_complete`,
+`test_missing_partition_of_an_earlier_run_needs_action_in_the_cluster_status`,
+`test_refill_in_another_layout_needs_no_action_after_both_partitions_closed`,
 `test_missing_partition_needs_action_while_another_sends`, `test_missing_partition_needs_action_after_the_other_sender_has_closed`
 and `test_missing_partition_needs_action_after_a_finish_with_a_frame_count`.

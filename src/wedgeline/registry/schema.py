@@ -156,6 +156,7 @@ class FrameSetRecord(Record):
     abandoned_epoch: int = 0  # The recovery epoch whose forgotten frames a forced finish has stopped waiting for.
     lost_session_ids: list[int] = []  # Their senders' buffers were unknown when `frame_count` was fixed.
     confirmed_epoch: int = 0  # The recovery epoch in which a caller last confirmed a fixed or pending frame count.
+    expects_retries: bool = False  # As `expects_partitions`, for a partition that had failed. Only status uses it.
 
 
 class ArchiveRecord(Record):

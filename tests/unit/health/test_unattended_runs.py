@@ -7,6 +7,7 @@ from tests.unit.registry.harness import Harness
 from wedgeline.health.indicators import describe_replication
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
+from wedgeline.registry.status.overview import NEWEST_RUN_COUNT
 
 
 @pytest.fixture
@@ -133,6 +134,61 @@ def test_refill_in_another_layout_needs_no_action_after_both_partitions_closed(h
     harness.advance_time(20)
     (finding,) = (finding for finding in client.get_status(run).findings if "not saved" in finding.detail)
     assert not finding.needs_action and "partition" not in finding.detail
+
+
+def send_frames(harness, client, run, partition, numbers, has_caller_failed=False):
+    session_id = client.open_session(run, partition)
+    harness.store_frames(run, session_id, numbers)
+    client.report_frames(session_id, numbers, is_final=True, has_sent_all=True, has_caller_failed=has_caller_failed)
+
+
+def create_run_with_failed_partition(harness, client):
+    """Return a run with a frame count of 40, which lacks the frames 13 and 17, and the even ones from 4 on."""
+    run = client.create_run(processor=None)
+    send_frames(harness, client, run, Partition(0, 2), [0, 2], has_caller_failed=True)
+    send_frames(harness, client, run, Partition(1, 2), sorted({*range(1, 40, 2)} - {13, 17}))
+    client.finish_run(run, 40)
+    return run
+
+
+def needs_action(status):
+    return any(finding.needs_action for finding in status.findings)
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["retry first", "refill first"])
+def test_gaps_are_excluded_after_a_retry_and_a_refill_in_another_layout(harness, order):
+    client = harness.create_client()
+    run = create_run_with_failed_partition(harness, client)
+    for partition, numbers in [(Partition(0, 2), range(4, 40, 2)), (Partition(1, 3), [13])][::order]:
+        send_frames(harness, client, run, partition, numbers)
+    assert not needs_action(client.get_status(run))
+    reply = client.wait_for_reply(control.ExcludeFrames(run.run_id, None, "missing"))
+    assert list(BitMap.deserialize(reply.frames)) == [17]
+
+
+@pytest.mark.parametrize("retry", ["one of two partitions", "failed whole run"])
+def test_failed_partition_needs_action_until_its_retry_is_complete(harness, retry):
+    client = harness.create_client()
+    run = create_run_with_failed_partition(harness, client)
+    if retry == "failed whole run":
+        send_frames(harness, client, run, Partition(0, 1), [4], has_caller_failed=True)
+    else:
+        send_frames(harness, client, run, Partition(0, 4), range(4, 40, 4))
+    assert needs_action(client.get_status(run))
+    send_frames(harness, client, run, Partition(2, 4), range(6, 40, 4))
+    if retry == "failed whole run":
+        send_frames(harness, client, run, Partition(0, 1), range(8, 40, 4))
+    assert not needs_action(client.get_status(run))
+
+
+def test_missing_partition_of_an_earlier_run_needs_action_in_the_cluster_status(harness):
+    client = harness.create_client()
+    run = create_run_with_failed_partition(harness, client)
+    for index in range(NEWEST_RUN_COUNT):
+        client.finish_run(client.create_run(name=f"later-{index}", processor=None), 0)
+    assert [finding.run_name for finding in client.get_cluster_status().findings if finding.needs_action] == [run.name]
+    client.finish_run(run, stopped_early=True)
+    assert run.name not in [each.name for each in client.get_cluster_status().runs]
 
 
 def test_repeated_preemption_is_not_critical(harness):

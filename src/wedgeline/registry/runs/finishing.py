@@ -80,8 +80,9 @@ class Finisher:
         if record.frame_count is not None:
             self._validate_same_count(run, request, record.frame_count)
             self._record_confirmation(frame_set, request)
-            if record.expects_partitions or record.is_frame_count_uncertain:
-                record.expects_partitions &= not self._abandons_partitions(call, frame_set, request)
+            if record.expects_partitions or record.expects_retries or record.is_frame_count_uncertain:
+                if self._abandons_partitions(call, frame_set, request):
+                    record.expects_partitions = record.expects_retries = False
                 record.is_frame_count_uncertain &= request.frame_count is None or request.may_lack_last_frames
                 self._state.batches.put_record(record)
                 self._state.notify_frame_set_waiters(frame_set)  # Exclusions and the master file depend on these.
@@ -282,8 +283,9 @@ class Finisher:
             record.is_frame_count_uncertain |= may_lack_last_frames and not has_expected_count
         self._exclude_unsent_frames(frame_set, frame_count, finish.stopped_early)
         has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
-        has_unclosed_partition |= partitions.has_unclosed_partition(frame_set, awaits_retries=True)
-        record.expects_partitions = has_unclosed_partition and not (finish.stopped_early or finish.abandons_partitions)
+        is_abandoned = finish.stopped_early or finish.abandons_partitions
+        record.expects_partitions = has_unclosed_partition and not is_abandoned
+        record.expects_retries = partitions.has_unclosed_partition(frame_set, awaits_retries=True) and not is_abandoned
         record.frame_count = frame_count
         record.lost_session_ids = partitions.list_unconfirmed_session_ids(frame_set)
         record.lost_session_ids += [session.session_id for session in late_sessions]

@@ -86,6 +86,16 @@ def select_gaps(gap_classes: list[GapClass], is_pending: bool, frames: BitMap) -
     ]
 
 
+def _select_unretried_gaps(frame_set: FrameSet, gaps: BitMap) -> BitMap:
+    """Return the `gaps` past the `frame_extent` of a failed sender that are in the partition of no later closed one."""
+    numbers = BitMap()
+    for record in filter(is_sender_closed, frame_set.sessions.values()):
+        numbers -= bitmaps.select_partition(numbers, record.partition)
+        if record.is_failed_partition:
+            numbers |= bitmaps.select_partition(gaps - bitmaps.create_range(0, record.frame_extent), record.partition)
+    return numbers
+
+
 def _has_missing_partition(frame_set: FrameSet, gaps: BitMap) -> bool:
     """Whether one of the `gaps` of a finished run belongs to a sender that has failed, was lost or has not started."""
     for record in list_latest_sessions(frame_set):
@@ -97,7 +107,7 @@ def _has_missing_partition(frame_set: FrameSet, gaps: BitMap) -> bool:
     partitions = (
         each.partition for each in frame_set.sessions.values() if each.partition.count > 1 and is_sender_closed(each)
     )
-    return bitmaps.select_partitions(gaps, partitions) != gaps
+    return bitmaps.select_partitions(gaps, partitions) != gaps or bool(_select_unretried_gaps(frame_set, gaps))
 
 
 class Observer:
@@ -328,6 +338,15 @@ class Observer:
         overdue_frames = required_frames & bitmaps.create_range(0, overdue_extent)
         return select_gaps(gap_classes, False, required_frames), select_gaps(gap_classes, True, overdue_frames)
 
+    def lacks_partition(self, run: Run) -> bool:
+        """Whether `run` is finished, and has gaps that wait for the sender of a partition."""
+        frame_set, record = run.frame_set, run.frame_set.record
+        if not (record.expects_partitions or record.expects_retries) or len(frame_set.saved) == record.frame_count:
+            return False
+        final_classes, _ = self.classify_missing_frames(run)
+        gaps = bitmaps.compute_union(each.frames for each in final_classes) - frame_set.find_failed_frames()
+        return bool(gaps) and is_partitioned(frame_set, awaits_retries=True) and _has_missing_partition(frame_set, gaps)
+
     def measure_pool(self, processor: str | None) -> WorkerPool:
         """The cost is that of all undrained runs of `processor`. A run that awaits its first sample adds no load."""
         if processor is None:
@@ -346,10 +365,7 @@ class Observer:
         self._describe_adoption(run.frame_set, status)
         has_failed_frames = status.missing_frame_count > status.pending_frame_count
         status.is_losing_frames = has_failed_frames and now - run.frame_set.failure_time < RECENT_SECONDS
-        expects_partitions = run.frame_set.record.expects_partitions and not status.sender_count
-        if expects_partitions and status.blocking_frames and is_partitioned(run.frame_set):
-            gaps = bitmaps.compute_union(each.frames for each in final_classes) - run.frame_set.find_failed_frames()
-            status.is_partition_missing = _has_missing_partition(run.frame_set, gaps)
+        status.is_partition_missing = not status.sender_count and self.lacks_partition(run)
         if run.is_drained:
             return
         history = self._get_history(run)

@@ -133,7 +133,10 @@ class Overview:
             for run_id in undrained_ids
             if runs[run_id].backlog_wedge_count or runs[run_id].frame_set.active_sessions
         ]
-        for candidate_ids in (active_ids, undrained_ids, damaged_run_ids):
+        incomplete_ids = [
+            run_id for run_id, run in runs.items() if run.is_drained and self._observer.lacks_partition(run)
+        ]
+        for candidate_ids in (active_ids, undrained_ids, damaged_run_ids, incomplete_ids):
             run_ids.update(heapq.nlargest(MAX_RUN_COUNT - len(run_ids), candidate_ids))
         return self._summarize_runs([runs[run_id] for run_id in sorted(run_ids)])
 
