@@ -5,8 +5,11 @@
 
 **Cause.** The removal of the tombstone raised the archive's `deleted_id_bound` above the id of the forgotten run, which then counted as deleted.
 
-**Fix.** An archive with `unadopted_runs` is treated like one that awaits its scan: its bound stays, and if it is the present one, so do the tombstones.
+**Fix.** While any archive has `unadopted_runs`, the tombstones stay, and so does its bound.
 
-**Cost.** One key for each deleted run while status shows "Runs not restored".
+**Failed attempt.** Keeping the tombstones only for the present archive. An independent tester (a model) changed `DIR`, and changed it back after their
+removal. Nothing then recorded a deletion, and the deleted run returned.
 
-**Test.** `test_unadopted_run_returns_after_a_later_run_is_deleted`.
+**Cost.** One key for each deleted run while the present or an earlier archive has unadopted runs.
+
+**Tests.** `test_unadopted_run_returns_after_a_later_run_is_deleted`, `test_deleted_run_stays_deleted_while_an_earlier_archive_has_an_unadopted_run`.

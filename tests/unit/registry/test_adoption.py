@@ -112,3 +112,24 @@ def test_archive_that_is_forgotten_during_adoption_excludes_the_discarded_frames
     archiver.client.disconnect()
     admin.call(control.ForgetArchive(ARCHIVE_PATH))
     assert set(decode_bitmap(admin.claim_wedge().excluded_frames)) == set(range(10)) - {3}
+
+
+def test_deleted_run_stays_deleted_while_an_earlier_archive_has_an_unadopted_run(harness, admin, monkeypatch):
+    monkeypatch.setattr(orphans, "TOMBSTONE_SECONDS", 1.0)
+    deleted_run = create_finished_run(admin, "deleted")
+    dump, run = dict(harness.store.values), create_finished_run(admin)
+    archiver = ModelArchiver(harness)
+    complete_all_jobs(harness, archiver)
+    restore_registry(harness, dump)
+    description = archiver.files.runs.pop(run.run_id)
+    job, undescribed = archiver.claim_job(), {run.name: run.frame_set_id}
+    archiver.client.call(control.CommitArchiveJob(job.token, "/archive", {}, undescribed_directories=undescribed))
+    complete_all_jobs(harness, archiver)
+    admin.call(control.DeleteRun(deleted_run.run_id, force=True))
+    archiver.client.disconnect()
+    complete_all_jobs(harness, other := ModelArchiver(harness, path=b"/other"))
+    harness.advance_time(10)
+    other.client.disconnect()
+    archiver.files.runs[run.run_id] = description
+    complete_all_jobs(harness, ModelArchiver(harness))
+    assert admin.call(control.ListRuns()).runs == [run]

@@ -106,6 +106,8 @@ class OrphanCollector:
             return
         if state.copies.archive and self._may_have_forgotten_runs(state.copies.archive):
             return
+        if any(archive.unadopted_runs for archive in state.copies.archives.values()):
+            return  # Its `deleted_id_bound` cannot rise, so only the tombstones record the deletions.
         self._tombstone_scan_time = state.clock.service + TOMBSTONE_SECONDS
         held_ids = (receiver.list_collection_ids() for receiver in locations.receivers.values() if receiver.is_up)
         collection_ids = sorted(self._scanned_tombstones.difference(*held_ids))
