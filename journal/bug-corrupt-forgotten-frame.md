@@ -8,4 +8,7 @@ archive", `finish` failed, and nothing named the frame.
 **Fix.** A wedge job also reports the rows of corrupt frames. One that no receiver holds is saved without a release, and so is listed as lost. That is the
 state which a dump from before the release gives, and a backup of the file or a repeat ends it.
 
-**Test.** `test_corrupt_frame_is_adopted_as_lost`.
+An independent tester (a model) then showed that a job which fills a gap drops the corrupt frame from the file before it reports it, so the adoption waited
+for that frame. The job now also reports the corrupt rows of the file that it replaced. If it crashes before its commit, the adoption waits and status names the file.
+
+**Tests.** `test_corrupt_frame_is_adopted_as_lost`, `test_corrupt_frame_is_adopted_as_lost_if_its_file_is_rewritten`.

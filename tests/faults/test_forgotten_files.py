@@ -85,3 +85,41 @@ def test_corrupt_frame_is_adopted_as_lost(client, wedge_path, restore_registry, 
     wait_until(lambda: run.get_status().archived_frame_count == FRAME_COUNT, 120)
     wait_until_archived(process_run(client, run))
     assert [run.read_frame(number) for number in range(FRAME_COUNT)] == FRAMES
+
+
+def test_corrupt_frame_is_adopted_as_lost_if_its_file_is_rewritten(
+    cluster, client, archive, release_run, restore_registry, tmp_path
+):
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    send_frames(run := client.create_run("run", None, WEDGE_SIZE), range(1, FRAME_COUNT))
+    run.finish(FRAME_COUNT)
+    archiver = release_run(run)
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+    send_frames(run, [0])
+    flip_bit(archive / "run/run_data_000000.h5", FRAMES[1])
+    wait_for_adoption(run := restore_registry())
+    wait_until(lambda: run.get_status().lost_frame_count == 1)
+    assert [run.read_frame(number) for number in (0, *range(2, FRAME_COUNT))] == FRAMES[:1] + FRAMES[2:]
+
+
+def test_removal_of_the_master_file_gives_up_a_damaged_file(client, wedge_path, restore_registry):
+    flip_bit(wedge_path, b"NXentry")
+    flip_bit(wedge_path, FRAMES[1])
+    run = restore_registry()
+    wait_until(lambda: str(wedge_path) in (client.get_status().archive.error or ""), 120)
+    assert run.get_status().awaits_adoption
+    wedge_path.with_name("run_master.h5").unlink()
+    wait_for_adoption(run)
+    assert wedge_path.exists()
+    assert [run.read_frame(number) for number in range(WEDGE_SIZE, FRAME_COUNT)] == FRAMES[WEDGE_SIZE:]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the frames that the master file lists are awaited")
+@pytest.mark.timeout(400)
+def test_adoption_awaits_a_damaged_file_if_the_master_file_is_damaged_too(client, wedge_path, restore_registry):
+    flip_bit(wedge_path, b"NXentry")
+    flip_bit(wedge_path.with_name("run_master.h5"), b"NXentry")
+    run = restore_registry()
+    wait_until(lambda: client.get_status().archive.error or not run.get_status().awaits_adoption, 120)
+    assert run.get_status().awaits_adoption

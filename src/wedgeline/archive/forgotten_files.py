@@ -1,7 +1,8 @@
 """Keeps an adoption from ending without the forgotten frames of a wedge file that is absent or has damaged metadata.
 
 A run job reports only the frames of readable wedge files, and replaces the master file, which is the only other record
-of them. So it first writes a damaged file again if the master file confirms its frames, and fails for any other.
+of them. So it first writes a damaged file again if the master file confirms its frames, and fails for any other
+frame that the master file lists. Only that list blocks the adoption, so ending it never requires moving a wedge file.
 """
 
 from pyroaring import BitMap
@@ -29,7 +30,6 @@ def require_forgotten_files(files: RunFiles) -> None:
             with name_path_in_errors("read", path):
                 rows = read_intact_rows(path)
             frame_numbers = range(wedge_index * wedge_size, (wedge_index + 1) * wedge_size)
-            frames |= BitMap(row[0] for row in rows if row[0] in frame_numbers)
             if lists.has_wedge_rows(wedge_index, rows):
                 files.add_outcome(files.exporter.export_wedge(wedge_index, frame_numbers, BitMap()))
     frames -= writer.list_frames() | writer.list_stub_frames()
@@ -43,6 +43,6 @@ def require_forgotten_files(files: RunFiles) -> None:
         if absent_frames := absent_frames - files.earlier_frames.locate_forgotten_frames(wedge_index, frame_numbers)[0]:
             raise StorageError(
                 f"the registry has forgotten frames {format_numbers(absent_frames):.200} of run {files.run.name}, and "
-                f"their file {directory.get_wedge_path(wedge_index)} is absent or damaged; put it back, or move it and "
-                f"{directory.master_path.name} away to give up the frames of every such file"
+                f"their file {directory.get_wedge_path(wedge_index)} is absent, damaged or lacks them; put back a "
+                'version that has them, or see "After a registry restore" in docs/archive.md'
             )

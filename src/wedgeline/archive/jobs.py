@@ -31,7 +31,7 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, MAX_TEXT_LENGTH
-from wedgeline.protocol.records import RecordSet, decode_bitmap, format_numbers, pack_rows
+from wedgeline.protocol.records import RecordSet, Row, decode_bitmap, format_numbers, pack_rows
 from wedgeline.protocol.status import RunStatus
 
 CLAIM_WAIT_SECONDS = 5.0
@@ -168,8 +168,11 @@ class Slot:
                 job.wedge_index, frame_numbers
             )
             other_paths += earlier_paths
+        dropped_rows: list[Row] = []  # Corrupt in the replaced file, so the new file does not list them.
 
         def record_replacement(old_frames: BitMap) -> None:
+            if old_contents := read_contents(path):
+                dropped_rows[:] = [row for row in old_contents.rows if row[0] not in old_frames]
             if isinstance(self._settings, control.ExportSettings):
                 record_export(path)
             for rewritten_file in rewritten_files:
@@ -200,12 +203,14 @@ class Slot:
         listed_frames = outcome.summary.frames if outcome.summary else BitMap()
         corrupt_frames = listed_frames - outcome.verified_frames
         contents = read_contents(path) if corrupt_frames else None
+        corrupt_rows = [row for row in contents.rows if row[0] in corrupt_frames] if contents else []
+        corrupt_rows += [row for row in dropped_rows if row[0] not in listed_frames | outcome.stub_frames]
         commit = replace(
             self._create_commit(job.token, run_files),
             frames=outcome.verified_frames.serialize(),
             stub_frames=outcome.stub_frames.serialize(),
             corrupt_frames=corrupt_frames.serialize(),
-            corrupt_table=pack_rows([row for row in contents.rows if row[0] in corrupt_frames] if contents else []),
+            corrupt_table=pack_rows(corrupt_rows),
             unsaved_table=pack_rows(outcome.unsaved_rows),
             is_complete=not outcome.skipped_frames,
             has_written_wedge=outcome.written_bytes > 0,
