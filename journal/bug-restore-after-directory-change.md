@@ -10,6 +10,9 @@ run's first run job writes.
 released meanwhile, so the new archive has no only copy. A restore in that time makes the old archive the present one, and an archiver on the new one, running or
 not, is refused until the old one is adopted.
 
+An independent tester (a model) then showed that the pause after a slow run job in the old archive, ten times its duration, delayed that run's first job
+in the new one, and with it every release. A change of the archive now ends those pauses.
+
 **Rejected.** Scanning earlier archives: the dump can lack them, one can hang, and released results and attachments would need a second path.
 
 **Cost.** After a change of `DIR`, releases pause for one run job of each such run. One optional field in the `destination` record.

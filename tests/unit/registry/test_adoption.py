@@ -10,6 +10,7 @@ from tests.unit.registry.test_retention import overfill_receivers, release_frame
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap
+from wedgeline.registry.archive import planning
 from wedgeline.registry.replicas import orphans
 
 
@@ -133,3 +134,14 @@ def test_deleted_run_stays_deleted_while_an_earlier_archive_has_an_unadopted_run
     archiver.files.runs[run.run_id] = description
     complete_all_jobs(harness, ModelArchiver(harness))
     assert admin.call(control.ListRuns()).runs == [run]
+
+
+def test_run_job_pause_of_the_earlier_archive_does_not_delay_releases(harness, admin, monkeypatch):
+    monkeypatch.setattr(planning, "RUN_JOB_INTERVAL", 3600.0)
+    run = admin.create_run("open", processor=None)
+    admin.save_frames(run, range(20))
+    release_frames(harness).client.disconnect()
+    assert list_held_frames(harness) == []
+    admin.save_frames(run, range(20, 40))
+    release_frames(harness, path=b"/other")
+    assert list_held_frames(harness) == []

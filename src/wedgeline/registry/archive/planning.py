@@ -295,6 +295,10 @@ class Planner:
             self._failed_run_keys.pop(key, None)
             self._failed_run_keys[key] = None
 
+    def clear_run_job_pauses(self) -> None:
+        """Call when the archive changes, because releases then wait for its first run jobs."""
+        self._run_job_times.clear()
+
     def has_failed(self, key: JobKey) -> bool:
         """Return whether the last attempt of the run job `key` has failed."""
         return key in self._failed_run_keys

@@ -176,6 +176,7 @@ class ArchiveScheduler:
         if is_change or (archive and not archive.marker_id):  # The results of format 2 justify no discard.
             self._retention.cancel_discards()
             self._failures.clear()
+            self._planner.clear_run_job_pauses()
             self._marker_conflicts.clear()
         if not self._list_archivers():
             self._progress_time = state.clock.service
