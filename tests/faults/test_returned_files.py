@@ -29,6 +29,9 @@ from wedgeline.protocol import control
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
 start_archiver = test_archive.start_archiver
+xfail_without_copy = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a file that an archiver writes again after a loss gets a copy"
+)
 
 
 @pytest.mark.timeout(400)
@@ -66,7 +69,7 @@ def test_returned_file_erases_no_frame_that_was_released_into_its_successor(
     if is_loss_reported:
         assert not verify_run(client, run).is_valid
     send_frames(run, gap)
-    send_frames(run, [0, *repeats])  # The file of frame 0 was never lost, and grows only if `keep` is "hits".
+    send_frames(run, [0, *repeats])  # The file of frame 0 grows too, but was never lost.
     archiver = start_archiver("--release", "--keep", keep)
     test_archive_files.release_run(client, run)  # Lost stubs keep `is_archived` false.
     stop_archiver(client, archiver)
@@ -78,8 +81,7 @@ def test_returned_file_erases_no_frame_that_was_released_into_its_successor(
     wait_until(lambda: dict(iter_intact_frames(path)) == expected_frames)
     wait_until(lambda: verify_run(client, run).is_valid)
     assert {frame.number: frame.payload for frame in run.iter_frames(range(5, 10))} == expected_frames
-    expected_names = ["run_data_000000.h5", path.name] if keep == "hits" else [path.name]
-    assert sorted(each.stem for each in path.parent.glob("*.copies")) == expected_names
+    assert [each.stem for each in path.parent.glob("*.copies")] == [path.name]
 
 
 @pytest.mark.timeout(400)
@@ -304,6 +306,35 @@ def reprocess_run(cluster, client, name):
     return successor
 
 
+@pytest.mark.parametrize("is_exported", [False, True], ids=["archiver", "export"])
+@pytest.mark.timeout(400)
+def test_file_that_grows_without_a_loss_is_not_copied(cluster, client, start_archiver, released_gap, is_exported):
+    run, archiver, path, _ = released_gap
+    stop_archiver(client, archiver)
+    send_frames(run, range(7, 10))
+    if is_exported:
+        run_cli("export", "frames", "run", path.parent, "--jobs", "1", cluster=cluster)
+    start_archiver("--release")
+    release_run(client, run)
+    reprocess_run(cluster, client, "again")
+    assert list(dict(iter_intact_frames(path))) == list(range(5, 10))
+    assert not list(path.parent.parent.rglob("*.rewritten"))
+
+
+@pytest.mark.timeout(400)
+def test_unreleased_file_is_not_copied_on_a_replaced_file_system(cluster, client, archive, start_archiver):
+    archiver = start_archiver()
+    wait_until_archived(run := create_run(client, "run", WEDGE_SIZE))
+    stop_archiver(client, archiver)
+    shutil.rmtree(archive)
+    run_cli("archive", archive, "--forget", cluster=cluster)
+    start_archiver()
+    wait_until((archive / "run/run_data_000000.h5").exists)
+    wait_until_archived(run)
+    assert not list(archive.rglob("*.rewritten"))
+
+
+@xfail_without_copy
 @pytest.mark.parametrize("case", ["file", "link", "directory"])
 @pytest.mark.timeout(400)
 def test_outdated_backup_erases_no_frame_of_a_file_that_was_linked_again(cluster, client, released_gap, tmp_path, case):
@@ -311,26 +342,32 @@ def test_outdated_backup_erases_no_frame_of_a_file_that_was_linked_again(cluster
     send_frames(run, range(7, 10))
     release_run(client, run)
     successor = reprocess_run(cluster, client, "again")
+    if copy_paths := list(path.parent.parent.rglob("*.rewritten")):
+        pytest.fail(f"a file that was never lost has the copies {copy_paths}")
     if case == "link":
         run, path = successor, path.parent.with_name("again") / path.name
     (path.parent if case == "directory" else path).rename(tmp_path / "lost")
     verify_run(client, run)
     wait_until(path.exists)
     path.write_bytes(backup)  # Overwrites the inode that both directories share.
+    assert find_frame_paths(path, 7)
     assert_wedge_is_merged(client, run, path)
 
 
+@xfail_without_copy
 @pytest.mark.timeout(400)
 def test_outdated_backup_erases_no_frame_of_a_file_that_was_never_lost(client, released_gap):
     run, _, path, backup = released_gap
     send_frames(run, range(7, 10))
     release_run(client, run)
     path.write_bytes(backup)
+    assert find_frame_paths(path, 7)
     assert run.read_frame(7) == create_frame(7)
     assert_wedge_is_merged(client, run, path)
     assert list(path.parent.glob("*.copies")) == [get_copy_directory(path)]
 
 
+@xfail_without_copy
 @pytest.mark.timeout(400)
 def test_outdated_backup_erases_no_frame_that_an_export_has_added(cluster, client, start_archiver, released_gap):
     run, archiver, path, backup = released_gap
@@ -340,14 +377,54 @@ def test_outdated_backup_erases_no_frame_that_an_export_has_added(cluster, clien
     start_archiver("--release")
     release_run(client, run)
     path.write_bytes(backup)
+    assert find_frame_paths(path, 7)
     assert run.read_frame(7) == create_frame(7)
+
+
+@xfail_without_copy
+@pytest.mark.timeout(400)
+def test_outdated_backup_erases_no_frame_after_an_export_hides_the_loss(cluster, client, start_archiver, released_gap):
+    run, archiver, path, backup = released_gap
+    stop_archiver(client, archiver)
+    path.unlink()
+    send_frames(run, range(5, 10))
+    run_cli("export", "frames", "run", path.parent, "--jobs", "1", cluster=cluster)
+    start_archiver("--release")
+    release_run(client, run)
+    path.write_bytes(backup)
+    assert find_frame_paths(path, 7)
+
+
+@xfail_without_copy
+@pytest.mark.timeout(400)
+def test_outdated_backup_erases_no_frame_of_a_file_that_grew_after_a_restore(
+    cluster, client, archive, start_archiver, tmp_path
+):
+    run = client.create_run("run", "processor", WEDGE_SIZE)
+    send_frames(run, range(7))
+    run.finish(10)
+    run.exclude_gaps("not delivered yet")
+    commit_wedges(client, run)
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    archiver = start_archiver("--release")
+    wait_until_archived(run)
+    backup = (path := archive / "run/run_data_000001.h5").read_bytes()
+    stop_archiver(client, archiver)
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    send_frames(run, range(7, 10))
+    start_archiver("--release")
+    release_run(client, run)
+    path.write_bytes(backup)
+    assert find_frame_paths(path, 7)
 
 
 @pytest.mark.timeout(400)
 def test_runs_that_share_a_wedge_file_share_its_copy(cluster, client, released_gap):
     run, _, path, _ = released_gap
     reprocess_run(cluster, client, "again")
-    send_frames(run, range(7, 10))
+    path.write_bytes(b"truncated")  # Overwrites the inode that both directories share.
+    assert not verify_run(client, run).is_valid
+    send_frames(run, range(5, 10))
     release_run(client, run)
     (copy_path,), (other_path,) = map(list_copy_paths, (path, path.parent.with_name("again") / path.name))
     assert copy_path.samefile(other_path) and not copy_path.samefile(path)
@@ -400,7 +477,9 @@ def find_frame_paths(path, number):
 @pytest.mark.timeout(400)
 def test_backup_of_a_whole_directory_with_an_outdated_copy_erases_no_frame(client, released_gap):
     run, _, path, _ = released_gap
-    send_frames(run, [7])
+    path.unlink()
+    assert not verify_run(client, run).is_valid
+    send_frames(run, range(5, 8))
     release_run(client, run)
     backups = {each: each.read_bytes() for each in (path, *list_copy_paths(path))}
     send_frames(run, [8, 9])

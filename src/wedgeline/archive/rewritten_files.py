@@ -1,12 +1,12 @@
 """Keeps a second copy of a wedge file that a user may overwrite with a backup of an earlier version.
 
 Putting such a backup back erases the frames and stubs that were added since, and after a release those have no other
-copy. A file that grows is therefore copied before the job's commit. So is one that is written again after a loss,
-because its earlier versions are unknown. Readers fall back to that copy, and each later job merges it into the wedge
-file. A hard link to the wedge file would not do, because `cp` overwrites the inode.
+copy. A file that is written again after a loss is therefore copied before the job's commit. Readers fall back to that
+copy, and each later job merges it into the wedge file. A hard link to the wedge file would not do, because `cp`
+overwrites the inode. A file that grows without a loss is not copied: that would double the archive in plain use.
 
 The replacement is marked on disk before it is published, so a job that follows a crash or a full disk still makes the
-copy. A file that was only put back or linked again has no such marker, and is not copied until it grows.
+copy. A file that was only put back or linked again has no such marker.
 """
 
 import glob
@@ -91,9 +91,7 @@ class RewrittenFile:
         return bool(frames - self._frames or stub_frames - self._described_frames)
 
     def _was_lost(self) -> bool:
-        """Whether an earlier version of the file was lost or replaced, so that a backup can differ from it."""
-        paths = self._marker_path, self._replacement_marker_path, *list_copy_paths(self._path)
-        return self._has_recorded_loss or any(map(Path.exists, paths))
+        return self._has_recorded_loss or self._marker_path.exists() or bool(list_copy_paths(self._path))
 
     def list_merge_sources(self) -> list[Path]:
         """A `cp` that a job has interrupted by replacing the file ends in `*.damaged-*`."""
@@ -103,7 +101,7 @@ class RewrittenFile:
         return [*list_copy_paths(self._path), *sorted(damaged_paths)]
 
     def record_loss(self, frames: BitMap, stub_frames: BitMap) -> None:
-        """Call before `frames` and `stub_frames` are written, which would hide an earlier version or its loss."""
+        """Call before `frames` and `stub_frames` are written, which would hide a loss that the registry never saw."""
         if self._has_recorded_loss or not self._described_frames:
             return
         if self._path.exists():
@@ -111,8 +109,7 @@ class RewrittenFile:
                 return
             with name_path_in_errors("read", self._path):
                 contents, rows = read_contents(self._path), read_intact_rows(self._path)
-            intact_frames, described_frames = BitMap(row[0] for row in rows), self._described_frames | stub_frames
-            if contents and frames <= intact_frames and described_frames <= intact_frames | BitMap(contents.stubs):
+            if contents and self._described_frames <= BitMap([*contents.stubs, *(row[0] for row in rows)]):
                 return
         _create_marker(self._marker_path)
 

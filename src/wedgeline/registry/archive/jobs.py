@@ -119,7 +119,8 @@ class Jobs:
             for each in copies.list_archive_directories(self._archive.archive_id)
             if each.has_names_of(run.info)
         )
-        # So can a file of an archive that had the same path, whose file system was replaced.
+        # So can a file of an archive that had the same path, whose file system was replaced, if its frames were
+        # released. A repeat moves a frame from `released` to `protected`.
         for each in copies.list_archive_directories():
             archive = self._state.copies.archives[each.archive_id or 0]
             if archive.is_forgotten and each.has_names_of(run.info) and any(map(archive.has_path, self._archive.paths)):
@@ -128,7 +129,7 @@ class Jobs:
                     copies.get_stubs(each).numbers,
                     copies.get_losses(each).numbers,
                 ):
-                    lost_frames |= numbers & frames
+                    lost_frames |= numbers & frames & (copies.released.numbers | copies.protected.numbers)
         if (directory := copies.find_directory(run.info, self._archive.archive_id)) is None:
             return control.FileHistory(bitmaps.serialize_bitmap(lost_frames), has_recorded_loss=bool(lost_frames))
         return control.FileHistory(
