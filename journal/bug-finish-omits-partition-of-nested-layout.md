@@ -10,7 +10,17 @@ It replaces all senders of other layouts that succeeded. The rule only adds wait
 **Regression.** An independent tester (a model) split 1/2 into 1/4 and 3/4 while 0/2 sent the whole run. The finish then waited for ever, as
 it did after a refill with an empty partition. A sender that has sent its share of the continuation now stays, and an empty one counts like its layout.
 
-**Rejected on paper.** Replacing the other layout in every case: 1/4 and 3/4 could not retry a crashed 1/2 beside a closed 0/2.
+**Second regression.** Another independent tester (a model) let 0/2 report its last frame as a gap. With `block_size` 100, the continuation then
+seemed to start at that gap, so 1/2 seemed to have sent its share, and the finish took effect at 300 of 400 frames. After a split, the same gap made
+the finish wait. The continuation now starts at its first saved frame, and reported gaps count as sent.
+
+**Open.** If a split lies in the last block, the other partition has no share of the continuation, and a plain finish needs `frame_count`:
+`test_finish_takes_effect_after_a_split_in_the_last_block` (xfail).
+
+**Failed attempt.** Keeping a sender with an empty share. The finish of a continued run then took effect before its last partition had started.
+
+**Rejected on paper.** Adding reported gaps to `frame_extent`: a reported gap would then also confirm the count of a sender that is presumed dead.
+Replacing the other layout in every case: 1/4 and 3/4 could not retry a crashed 1/2 beside a closed 0/2.
 
 **Cost.** If 0/4 and 2/4 continue after 0/2 closed, and an earlier 1/2 omits its last frame, a plain finish can wait and need `frame_count`.
 
@@ -20,4 +30,5 @@ it did after a refill with an empty partition. A sender that has sent its share 
 **Tests.** `test_finish_awaits_unstarted_partitions_of_a_nested_layout`,
 `test_finish_of_a_continued_run_takes_effect_when_the_nested_layout_is_complete`,
 `test_refill_in_a_nested_layout_keeps_the_other_closed_partitions`,
-`test_finish_after_a_split_awaits_only_a_partition_that_stopped_earlier`, `test_empty_partition_of_a_refill_keeps_the_other_closed_partitions`.
+`test_finish_after_a_split_awaits_only_a_partition_that_stopped_earlier`, `test_empty_partition_of_a_refill_keeps_the_other_closed_partitions`,
+`test_finish_awaits_a_continuation_after_a_missing_last_frame`, `test_finish_after_a_split_counts_a_reported_gap_as_sent`.

@@ -3,10 +3,12 @@
 import itertools
 
 import pytest
+from pyroaring import BitMap
 
 from tests.unit.registry import test_gap_exclusion
-from tests.unit.registry.test_gap_exclusion import send_partition
+from tests.unit.registry.test_gap_exclusion import send_frames, send_partition
 from tests.unit.registry.test_run_control import exclude_frames
+from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 from wedgeline.registry.frame_sets import partitions
 from wedgeline.registry.frame_sets.partitions import _list_overlapping_indexes
@@ -14,6 +16,7 @@ from wedgeline.registry.schema import SessionRecord
 
 excluding_run = test_gap_exclusion.excluding_run
 pytestmark = pytest.mark.timeout(60)
+NESTED_LAYOUT_BUG = "journal/bug-finish-omits-partition-of-nested-layout.md"
 
 
 def test_overlapping_indexes_match_pairwise_comparison():
@@ -155,3 +158,41 @@ def test_finish_awaits_unstarted_partitions_of_a_second_pass_in_the_same_layout(
         send_partition(harness, run, Partition(index, 2), range(10))
     send_partition(harness, run, Partition(0, 2), range(10, 20)).finish_run(run)
     assert admin.get_status(run).frame_count in (None, 20)
+
+
+def send_partition_with_last_gap(harness, run, partition, numbers):
+    *numbers, gap = filter(partition.__contains__, numbers)
+    failures = [control.FailedFrames(BitMap([gap]).serialize(), "detector veto")]
+    send_frames(harness.create_client(), run, numbers, partition, frame_extent=numbers[-1] + 1, failures=failures)
+
+
+@pytest.mark.parametrize("is_reported", [True, False])
+def test_finish_awaits_a_continuation_after_a_missing_last_frame(harness, admin, run, is_reported):
+    if is_reported:
+        send_partition_with_last_gap(harness, run, Partition(0, 2, 10), range(20))
+    else:
+        send_partition(harness, run, Partition(0, 2, 10), range(9))
+    send_partition(harness, run, Partition(1, 2, 10), range(20))
+    for index in (0, 2, 1, 3):
+        send_partition(harness, run, Partition(index, 4, 10), range(20, 40))
+        admin.finish_run(run)
+        assert admin.get_status(run).frame_count == (40 if index == 3 else None)
+
+
+def test_finish_after_a_split_counts_a_reported_gap_as_sent(harness, admin, run):
+    send_partition_with_last_gap(harness, run, Partition(0, 2), range(22))
+    send_partition(harness, run, Partition(1, 2), range(10))
+    for index in (1, 3):
+        send_partition(harness, run, Partition(index, 4), range(10, 22))
+    admin.finish_run(run)
+    assert admin.get_status(run).frame_count == 22
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=NESTED_LAYOUT_BUG)
+def test_finish_takes_effect_after_a_split_in_the_last_block(harness, admin, run):
+    send_partition(harness, run, Partition(0, 2, 10), range(38))
+    send_partition(harness, run, Partition(1, 2, 10), range(32))
+    for index in (1, 3):
+        send_partition(harness, run, Partition(index, 4, 10), range(32, 38))
+    admin.finish_run(run)
+    assert admin.get_status(run).frame_count == 38

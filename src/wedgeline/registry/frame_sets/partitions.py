@@ -42,10 +42,15 @@ class _LayoutSessions:
 
 def list_latest_sessions(frame_set: FrameSet) -> list[SessionRecord]:
     """Return the sessions that no later session has replaced."""
-    return _select_latest_sessions(frame_set.sessions.values())
+    return _select_latest_sessions(frame_set.sessions.values(), None, frame_set.saved, frame_set.find_failed_frames())
 
 
-def _select_latest_sessions(records: Collection[SessionRecord], known_extent: int | None = None) -> list[SessionRecord]:
+def _select_latest_sessions(
+    records: Collection[SessionRecord],
+    known_extent: int | None = None,
+    saved_frames: BitMap | None = None,
+    failed_frames: BitMap | None = None,
+) -> list[SessionRecord]:
     """A session replaces each earlier one that it overlaps, even in part, so the returned partitions are disjoint.
 
     A partial overlap shows that the frames were divided again. The close of the earlier sender then says nothing about
@@ -53,12 +58,15 @@ def _select_latest_sessions(records: Collection[SessionRecord], known_extent: in
     the new layout is not its retry. Unless the new sessions are *refills*, whose frames all lie below an earlier one,
     the acquisition has continued. They then replace each session of another layout that succeeded, overlapped or not,
     unless it has sent its own share of that continuation. A session without frames counts like the rest of its layout.
+    The continuation starts at the first of `saved_frames` that follows the overlapped sender in its partition.
+    Unsaved `failed_frames` count as sent.
 
     Pass `known_extent` only if a caller has stated where the run ends. Frames below it count as refills too, and a
     refill that succeeded then replaces no partition of another layout that did, so the result can have overlaps.
     """
     layouts: dict[Layout, _LayoutSessions] = {}
     extent = known_extent or 0
+    saved_frames, failed_frames = saved_frames or BitMap(), failed_frames or BitMap()
     layout_extents: dict[Layout, int] = {}
     for record in records:
         layout = record.partition.count, record.partition.block_size
@@ -77,26 +85,32 @@ def _select_latest_sessions(records: Collection[SessionRecord], known_extent: in
                 siblings.predecessor = others.records[succeeded_indexes.max()]
             others.latest -= indexes - others.succeeded if keeps_closes and count > 1 else indexes
         if siblings.predecessor and not is_refill:
-            continuation = range(_compute_next_frame(siblings.predecessor), layout_extents[layout])
+            unsaved_frames = bitmaps.create_range(0, layout_extents[layout]) - saved_frames
+            gaps = failed_frames - saved_frames
+            continuation = range(_compute_next_frame(siblings.predecessor, unsaved_frames), layout_extents[layout])
             siblings.predecessor = None
             for others in layouts.values():
                 indexes = others.latest & others.succeeded
-                others.latest -= BitMap(each for each in indexes if not _has_sent(others.records[each], continuation))
+                others.latest -= BitMap(
+                    each for each in indexes if not _has_sent(others.records[each], continuation, gaps)
+                )
         layouts = {key: others for key, others in layouts.items() if others.latest} | {layout: siblings}
     return [sessions.records[index] for sessions in layouts.values() for index in sessions.latest]
 
 
-def _compute_next_frame(record: SessionRecord) -> int:
-    """Return the first frame number from `frame_extent` on in the partition of `record`."""
-    partition = record.partition
-    block = record.frame_extent // partition.block_size
+def _compute_next_frame(record: SessionRecord, gaps: BitMap) -> int:
+    """Return the first frame number from `frame_extent` on in the partition of `record` that is not in `gaps`."""
+    partition, extent = record.partition, max(record.frame_extent, gaps.max() + 1 if gaps else 0)
+    if numbers := bitmaps.select_partition(bitmaps.create_range(record.frame_extent, extent) - gaps, partition):
+        return numbers.min()
+    block = extent // partition.block_size
     block += (partition.index - block) % partition.count
-    return max(record.frame_extent, block * partition.block_size)
+    return max(extent, block * partition.block_size)
 
 
-def _has_sent(record: SessionRecord, numbers: range) -> bool:
-    """Whether the last frame of `record` is among or past `numbers`, and its partition has no later one of them."""
-    return record.frame_extent > numbers.start and _compute_next_frame(record) >= numbers.stop
+def _has_sent(record: SessionRecord, numbers: range, gaps: BitMap) -> bool:
+    """Whether the last frame of `record` is among or past `numbers`, and its later share of them is in `gaps`."""
+    return record.frame_extent > numbers.start and _compute_next_frame(record, gaps) >= numbers.stop
 
 
 def _list_overlapping_indexes(partition: Partition, count: int, block_size: int) -> Iterable[int]:
@@ -119,7 +133,7 @@ def _list_effective_sessions(
     last = records[-1] if awaits_retries and records else None
     if last and (last.partition.count > 1 or last.is_failed_partition or _is_sender_lost(last)):
         records = [record for record in records if record.partition.count > 1 or _has_succeeded(record)]
-    return _select_latest_sessions(records, known_extent)
+    return _select_latest_sessions(records, known_extent, frame_set.saved, frame_set.find_failed_frames())
 
 
 def is_partitioned(frame_set: FrameSet, awaits_retries: bool = False) -> bool:
