@@ -23,6 +23,15 @@ With real processes and etcd paused, the count of 100 is now uncertain. Without 
   the inheritance of exclusions. Each close is now kept, and marked when it arrives.
 - It missed an etcd stall of 0.85 s.
 
+A third independent tester (a model) found two correct counts that were marked as uncertain:
+
+- The extent of a master file includes trailing reported gaps, so it looked like a forgotten sender. Known gaps now explain that extent:
+  `test_reported_gaps_in_a_master_file_are_no_forgotten_sender`.
+- Open: the close of a forgotten sender is kept only in memory, and names only its last session. A takeover, or an earlier forgotten session, leaves
+  the count uncertain: `test_close_of_a_forgotten_sender_survives_a_takeover` (xfail).
+
+**Failed attempt.** Taking the stored `sender_extent` as that close. It also comes from master files and other partitions, so it hid crashes again.
+
 **Rejected on paper.** Distrusting every close while a receipt is pending. A busy sender often has one, so ordinary crashes would be uncertain at random.
 
 **Cost.** After a restore, a run whose sender had closed properly looks the same as one whose sender crashed. `finish(frame_count)` confirms its count.
@@ -31,6 +40,7 @@ That includes an archived run, and a sender whose close only an earlier coordina
 **Limits.** Frames that a sender accepted in the last 0.5 s before a crash, or during a coordinator pause of under 1 s, can be unreported. Neither they
 nor a forgotten sender without any frame on the receivers or in a master file leave a trace.
 
-**Test.** `test_count_covers_an_unreported_extent_or_is_uncertain`. Its instantaneous stall is xfail: to the registry it is an ordinary crash.
+**Test.** `test_count_covers_an_unreported_extent_or_is_uncertain`. Its instantaneous stall, and its crash in the first 0.5 s of a longer one, are xfail:
+to the registry each is an ordinary crash.
 Also `test_count_is_certain_if_a_stall_follows_the_exit_of_the_sender`, `test_close_of_one_forgotten_partition_hides_no_crash_of_another`,
 `test_extent_of_a_master_file_hides_no_forgotten_crash`, `test_exclusion_is_inherited_if_the_idle_sender_exits_after_a_stall`.

@@ -4,12 +4,15 @@ import pytest
 
 from tests.unit.registry.test_finish_evidence import LONG_WAIT, format_reopen, start_sender
 from tests.unit.registry.test_forgotten_frames import recover_from
+from tests.unit.registry.test_gap_exclusion import report_gaps
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 
 pytestmark = pytest.mark.timeout(60)
+EXTENT_BUG = "journal/bug-count-omits-unreported-extent.md"
 STALL_SECONDS = {  # Before and after the crash.
     "crash during an instantaneous etcd stall": (0, 0),
+    "crash at the start of an etcd stall": (0.2, 2),
     "crash during a short etcd stall": (0.7, 0.1),
     "crash during an etcd stall": (1, 1),
 }
@@ -56,11 +59,9 @@ def test_cancelled_session_hides_no_crashed_sender(harness, admin, run, is_await
 @pytest.mark.parametrize(
     "fault",
     [
-        pytest.param(
-            "crash during an instantaneous etcd stall",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-count-omits-unreported-extent.md"
-            ),
+        *(
+            pytest.param(fault, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=EXTENT_BUG))
+            for fault in ("crash during an instantaneous etcd stall", "crash at the start of an etcd stall")
         ),
         "crash during a short etcd stall",
         "crash during an etcd stall",
@@ -155,3 +156,31 @@ def test_extent_of_a_master_file_hides_no_forgotten_crash(harness, admin, run, h
     machine._archive._adopter.adopt_extent(machine.state.runs[run.run_id], generation=1, frame_count=10)
     admin.finish_run(run)
     assert admin.get_status(run).is_frame_count_uncertain
+
+
+@pytest.mark.parametrize(("master_extent", "is_uncertain"), [(12, False), (13, True)])
+def test_reported_gaps_in_a_master_file_are_no_forgotten_sender(harness, admin, run, master_extent, is_uncertain):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    report_gaps(sender, session_id, [10, 11])
+    sender.report_frames(session_id, is_final=True)
+    recover_from(harness, dict(harness.store.values))
+    harness.advance_time(LONG_WAIT)
+    machine = harness.active_node.core.machine
+    machine._archive._adopter.adopt_extent(machine.state.runs[run.run_id], generation=1, frame_count=master_extent)
+    admin.finish_run(run)
+    status = admin.get_status(run)
+    assert (status.frame_count, status.is_frame_count_uncertain) == (master_extent, is_uncertain)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=EXTENT_BUG)
+def test_close_of_a_forgotten_sender_survives_a_takeover(harness, admin, run):
+    snapshot = dict(harness.store.values)
+    _, session_id = start_sender(harness, run, range(10), 10)
+    recover_from(harness, snapshot)
+    harness.advance_time(LONG_WAIT)
+    harness.create_client().call(control.CloseSender(run.frame_set_id, session_id, "next", 10))
+    harness.restart_coordinator()
+    harness.advance_time(LONG_WAIT)
+    admin.finish_run(run)
+    status = admin.get_status(run)
+    assert (status.frame_count, status.is_frame_count_uncertain) == (10, False)

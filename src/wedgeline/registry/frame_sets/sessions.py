@@ -164,11 +164,13 @@ class Sessions:
 
         Only a later session of that partition or the sender's own close states an extent that covers them.
         If only the archive has those frames, the session shows as the extent of a master file, which no sender states.
+        That extent includes reported gaps, which the `frame_extent` of a session can omit.
         """
         if (
             self._predates_recovery(frame_set.frame_set_id)
             and frame_set.record.sender_extent
             > max((each.frame_extent for each in frame_set.sessions.values()), default=0)
+            and all(frame_set.record.sender_extent > gaps.max() + 1 for gaps in frame_set.failures.values() if gaps)
             and frame_set.frame_set_id not in self._forgotten_closes.values()
         ):
             return True
