@@ -24,3 +24,8 @@ an idle sender. A run that was reprocessed before the exit then waits until the 
 `test_exclusion_while_the_sender_is_idle_is_inherited_at_its_close`, `test_exclusion_is_inherited_once_the_idle_sender_has_exited`,
 `test_exclusion_is_inherited_when_a_reopened_sender_closes_by_an_exception`,
 `test_exclusion_is_inherited_after_an_unobserved_exit_of_the_idle_sender` (xfail for a run that was reprocessed first).
+
+**After a takeover.** Another independent tester (a model) reprocessed a run before its paused idle sender had reconnected, and the new run excluded
+frames that the sender then saved. For 10 s after a takeover or restore, `reprocess` now counts an idle sender as connected. If that sender has exited,
+the new run waits until the exclusion is repeated. A longer pause still looks like an exit. Awaiting every such sender was the second version, above.
+Test: `test_reprocess_before_an_idle_sender_reconnects_inherits_no_exclusion` (xfail for a pause of 15 s).

@@ -221,3 +221,19 @@ def test_exclusion_of_a_pending_frame_is_inherited_past_a_deleted_run(harness, a
     harness.restart_coordinator()
     admin.report_frames(session_id, is_final=True)
     assert list_excluded_frames(admin, fourth_run) == [5]
+
+
+@pytest.mark.parametrize(
+    "pause_seconds",
+    [1, pytest.param(15, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=IDLE_SENDER_BUG))],
+)
+def test_reprocess_before_an_idle_sender_reconnects_inherits_no_exclusion(harness, admin, run, pause_seconds):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
+    exclude_frames(admin, run, [20, 21])
+    harness.restart_coordinator()
+    harness.advance_time(pause_seconds)
+    second_run = admin.create_run("second", source=run)
+    assert list_excluded_frames(admin, second_run) == []
+    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
+    assert list_excluded_frames(admin, second_run) == [20, 21]

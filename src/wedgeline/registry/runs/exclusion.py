@@ -126,7 +126,10 @@ class Excluder:
 
     def inherit_exclusions(self, run: Run, source: Run) -> None:
         frame_set = source.frame_set
-        gaps = source.excluded_gaps | self._omit_idle_gaps(frame_set, source.excluded & frame_set.find_final_gaps())
+        gaps = self._omit_idle_gaps(frame_set, source.excluded & frame_set.find_final_gaps())
+        # For `SENDER_SILENCE_TIMEOUT` after a takeover, an idle sender without a connection may be about to reconnect.
+        reconnecting = (each for each in partitions.list_idle_sessions(frame_set) if not self._sessions.is_silent(each))
+        gaps = source.excluded_gaps | (gaps - self._select_unreported_gaps(frame_set, gaps, reconnecting))
         for reason, frames in list(source.exclusions.items()):
             self._exclude_gaps(run, frames & gaps, reason)
         self.exclude_reported_gaps(run.frame_set)
