@@ -9,18 +9,21 @@ Its tombstone erased the acknowledged frames, or its frame count hid them. Statu
 is an earlier state of the history that the receivers hold.
 
 **Fix.** If the replaced registry has had a recovery since the dump, the restore reads its frame sets before it changes anything. It is refused
-if a session from after the dump is active in, or has saved frames of, a frame set that the dump has as deleted, or as finished below those frames.
-Released frames do not count against a tombstone, which leaves their files for `run import`.
-If a recovery has followed the dump, and then a second one or the loss of the registry's disks, the replaced registry may not know those frames.
-The restore then omits each tombstone that the replaced registry lacks.
-The frames then return as a `recovered-*` run, or from the archive.
+if a session from after the dump is active in, or has saved frames of, a frame set that the dump has as deleted.
+Released frames do not count, because a tombstone leaves their files for `run import`.
 
-**Cost.** In that second case, any run whose tombstone was in the dump can return, and must be deleted again. No format changes.
+**Cost.** The restore is also refused for an open sender without frames, or for a corrupt archived frame that was adopted as lost. Deleting the run, which the dump
+has as deleted anyway, ends the refusal. No format changes.
 
-**Still open.** If the replaced registry is lost, or has not adopted later frames yet, a frame count in the dump still hides them. They stay on disk, and the older dump or
-`--without-dump` brings them back. The refusal was tried, and has no evidence there: the case `finish` of `test_restore_on_empty_disks_keeps_later_frames` is expected to fail.
+**Failed attempts** (656757e, undone in part after the report of a second tester, a model).
 
-**Rejected without a trial.** Clearing the count, as the tombstones are omitted, would reopen every finished run of the dump. Raising it at the adoption would leave
+- Refusing a dump with a lower frame count too. The way forward, deleting the run, then erased results that only the newer dump knew. That is worse than hidden frames.
+- Omitting each tombstone that the replaced registry could not confirm. Deleted runs then returned from the archive without any later frame, and replaced their archived results.
+
+**Still open.** A frame count in the dump hides later frames. They stay on disk, and the older dump or `--without-dump` brings them back. A tombstone still erases
+them if the replaced registry is lost, has a damaged record of that run, or has not adopted them yet. Those tests are expected to fail; none covers the damaged record.
+
+**Rejected without a trial.** Clearing the count would reopen every finished run of the dump. Raising it at the adoption would leave
 the committed result of a short last wedge, and the closed master file, without the added frames.
 
 **Tests.** `tests/faults/test_restore_conflicts.py`.

@@ -27,10 +27,11 @@ as with `--without-dump`, the replaced registry is lost, and no mount configurat
 Such a restore now gives the known disk `unknown` to each receiver of the dump or its cluster file that has none. So that receiver's disks are refused and awaited,
 until one of them is in its own stored list. The test is `test_restore_on_empty_disks_refuses_the_mount_point_of_a_configured_receiver`.
 
-**That refused intact disks of 0.3.1,** which stores no list, as an independent tester (a model) showed. Without a list, any record in the inventory now
-ends the refusal, because a refused disk takes no writes: `test_restore_without_a_dump_accepts_disks_with_records_of_0_3_1`.
+**That refused intact disks of 0.3.1,** which stores no list, as an independent tester (a model) showed. Letting any record end the refusal of a receiver
+without a list (532e46b) was reverted: a second tester (a model) mounted one of two disks, whose list the empty mount point's hid, and `finish` then omitted
+the other disk's frames. `test_restore_without_a_dump_accepts_disks_with_records_of_0_3_1` is expected to fail.
 
-**Cost.** Such a receiver needs `accept-disks` if its disks are really new, or have no record and were last used by 0.3.1 or earlier. The same tester showed that
+**Cost.** Such a receiver needs `accept-disks` if its disks are really new, or were last used by 0.3.1 or earlier. The same tester showed that
 with two receivers, forgotten frames are unreadable until then, because their adoption needs a second copy. The refusal stays: a replaced disk and an empty
 mount point send the same messages, status names the command, and frames that a mount hides are worse than a wait.
 

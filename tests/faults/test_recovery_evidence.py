@@ -226,6 +226,7 @@ def test_restore_on_empty_disks_refuses_the_mount_point_of_a_configured_receiver
         assert UNKNOWN_DISK_ID.encode() not in (directory / METADATA_NAME).read_bytes()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-ignores-later-disks.md")
 @pytest.mark.timeout(300)
 def test_restore_without_a_dump_accepts_disks_with_records_of_0_3_1(create_cluster):
     cluster = create_cluster(receiver_count=2)

@@ -11,6 +11,10 @@ from wedgeline.cluster.backup import dump_registry, restore_registry
 
 pytestmark = pytest.mark.timeout(300)
 
+JOURNAL_PATH = "journal/bug-newer-dump-excludes-later-frames.md"
+NO_REFUSAL_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=JOURNAL_PATH)
+NO_EVIDENCE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason=JOURNAL_PATH)
+
 
 def send_frame(run, number):
     with run.open_sender() as sender:
@@ -34,7 +38,9 @@ def wait_for_saved_frame(client):
     wait_until(lambda: any(run.get_status().saved_frame_count for run in client.list_runs()))
 
 
-@pytest.mark.parametrize(("operation", "effect"), [("delete", "erase"), ("finish", "hide")])
+@pytest.mark.parametrize(
+    ("operation", "effect"), [("delete", "erase"), pytest.param("finish", "hide", marks=NO_REFUSAL_MARK)]
+)
 def test_restore_refuses_a_dump_that_excludes_later_frames(create_cluster, tmp_path, operation, effect):
     cluster = create_cluster(receiver_count=2)
     with wedgeline.connect(cluster.config_path) as client:
@@ -74,6 +80,7 @@ def test_restore_accepts_a_newer_dump_that_excludes_no_frame(create_cluster, tmp
             assert run.read_frame(0) == b"frame 0"
 
 
+@NO_EVIDENCE_MARK
 def test_restore_keeps_later_frames_that_the_replaced_registry_has_not_adopted(create_cluster, tmp_path):
     cluster = create_cluster(receiver_count=2)
     with wedgeline.connect(cluster.config_path) as client:
@@ -86,12 +93,8 @@ def test_restore_keeps_later_frames_that_the_replaced_registry_has_not_adopted(c
         assert client.list_runs()[0].read_frame(0) == b"frame 0"
 
 
-HIDDEN_FRAMES_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-newer-dump-excludes-later-frames.md"
-)
-
-
-@pytest.mark.parametrize("operation", ["delete", pytest.param("finish", marks=HIDDEN_FRAMES_MARK)])
+@NO_EVIDENCE_MARK
+@pytest.mark.parametrize("operation", ["delete", "finish"])
 def test_restore_on_empty_disks_keeps_later_frames(create_cluster, tmp_path, operation):
     cluster = create_cluster(receiver_count=2)
     with wedgeline.connect(cluster.config_path) as client:

@@ -23,7 +23,7 @@ from wedgeline.protocol.records import EPOCH_MARGIN, ID_COUNTER_BITS
 from wedgeline.registry import migration, schema
 from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, BATCH_SIZE_LIMIT
 from wedgeline.registry.damaged_records import DamagedRecords, LoadError
-from wedgeline.registry.digest import DIGEST_MODULUS, compute_digest
+from wedgeline.registry.digest import DIGEST_MODULUS, compute_digest, hash_record
 from wedgeline.registry.election import RESTORE_HALT_REASON, create_first_head, decode_head
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.recovery import retry_until_available
@@ -171,13 +171,8 @@ async def restore_dump(config: ClusterConfig, dump: Dump, seen_epoch: int, force
         previous = decode_head((await retry_until_available(store.read_head)).value)
         is_same_registry = previous is not None and previous.registry_id == dumped_head.registry_id
         seen_epoch = max(seen_epoch, dump_epoch := dumped_head.position.epoch)
-        forgotten_epoch = seen_epoch  # The replaced registry may lack the frames of the epochs up to this one.
-        if previous and is_same_registry and stored:
-            forgotten_epoch = previous.recovery_epoch - EPOCH_MARGIN
-            if previous.recovery_epoch > dump_epoch:
-                await validate_later_frames(store, dump, dump_epoch)
-        if forgotten_epoch >= dump_epoch + EPOCH_MARGIN:
-            dump = await _omit_unconfirmed_tombstones(store, dump)
+        if previous and is_same_registry and stored and previous.recovery_epoch > dump_epoch:
+            await validate_later_frames(store, dump, dump_epoch)
         dump = _add_members(dump, stored if is_same_registry else {}, config, seen_epoch)
         dumped_head = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head)
         # The membership is written with the mark, so that the repetition of an interrupted restore finds it.
@@ -239,26 +234,12 @@ def _add_members(dump: Dump, replaced_records: Dump, config: ClusterConfig, seen
     record.superseded_run_ids = run_ids
     if list(entries.values()) != record.receivers:
         record.receivers, record.version = list(entries.values()), 0  # The first coordinator then issues a new version.
-    return _replace_records(dump, {MEMBERSHIP_KEY: schema.encode_stored(record)})
-
-
-async def _omit_unconfirmed_tombstones(store: EtcdStore, dump: Dump) -> Dump:
-    """Keep only the tombstones that `store` has too. The run of any other may have returned and taken frames."""
-    prefix = schema.TombstoneRecord.format_key()
-    stored = await retry_until_available(store.read_prefix, prefix)
-    return _replace_records(dump, {key: None for key in dump if key.startswith(prefix) and key not in stored})
-
-
-def _replace_records(dump: Dump, writes: Mapping[bytes, bytes | None]) -> Dump:
-    """Return `dump` with `writes` applied to its records and its digest. None deletes a key."""
-    head = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head)
-    new_records = {key: value for key, value in writes.items() if value is not None}
+    head, value = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head), schema.encode_stored(record)
     if head.digest is not None:  # `update_digest` would also accept the damage of any other record.
-        old_digest = compute_digest({key: dump[key] for key in writes if key in dump})
-        digest = (head.digest - old_digest + compute_digest(new_records)) % DIGEST_MODULUS
+        old_hash = hash_record(MEMBERSHIP_KEY, dump[MEMBERSHIP_KEY]) if MEMBERSHIP_KEY in dump else 0
+        digest = (head.digest - old_hash + hash_record(MEMBERSHIP_KEY, value)) % DIGEST_MODULUS
         head = msgspec.structs.replace(head, digest=digest)
-    kept_records = {key: value for key, value in dump.items() if key not in writes}
-    return kept_records | new_records | {schema.HEAD_KEY: schema.encode_stored(head)}
+    return dump | {schema.HEAD_KEY: schema.encode_stored(head), MEMBERSHIP_KEY: value}
 
 
 def _create_marked_head(dumped_head: schema.Head, epoch: int) -> schema.Head:

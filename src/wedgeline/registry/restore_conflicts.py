@@ -1,7 +1,7 @@
-"""Refuses a dump that would delete or hide frames which were sent after another restore.
+"""Refuses a dump that would delete frames which were sent after another restore.
 
-The restore of an older dump undoes a deletion or a finish, and the run then takes frames again. The tombstone or the
-frame count in a newer dump predates those frames, but would apply to them.
+The restore of an older dump undoes a deletion, and the run then takes frames again. The tombstone in a newer dump
+predates those frames, but would apply to them.
 """
 
 import contextlib
@@ -23,29 +23,23 @@ _Record = TypeVar("_Record", bound=schema.Record)
 
 
 async def validate_later_frames(store: EtcdStore, dump: dict[bytes, bytes], dump_epoch: int) -> None:
-    """Raise `PreconditionError` if `store` has frames from after `dump_epoch` that `dump` excludes from their run."""
+    """Raise `PreconditionError` if `store` has frames from after `dump_epoch` of a run that `dump` has as deleted."""
+    first_id = (dump_epoch + 1) << ID_COUNTER_BITS
     for record in await _read_records(store, schema.FrameSetRecord):
-        dumped_records = _decode_records([dump[record.key]] if record.key in dump else [], schema.FrameSetRecord)
-        frame_count = dumped_records[0].frame_count if dumped_records else None
-        if schema.TombstoneRecord.format_key(record.frame_set_id) in dump:
-            state, effect = "deleted", "erase"
-        elif frame_count is not None and (record.frame_count is None or record.frame_count > frame_count):
-            state, effect = f"finished with {frame_count} frames", "hide"
-        else:
-            continue
-        if await _has_later_frames(store, record.frame_set_id, (dump_epoch + 1) << ID_COUNTER_BITS, frame_count):
+        is_deleted = schema.TombstoneRecord.format_key(record.frame_set_id) in dump
+        if is_deleted and await _has_later_frames(store, record.frame_set_id, first_id):
             runs = await _read_records(store, schema.RunRecord)
             names = ", ".join(run.info.name for run in runs if run.info.frame_set_id == record.frame_set_id)
             raise PreconditionError(
-                f"the dump has run {names} as {state}, but an earlier restore has undone that, and the run has taken "
-                f"frames or has a sender since; this restore would {effect} those frames, and nothing was changed. "
+                f"the dump has run {names} as deleted, but an earlier restore has undone that, and the run has taken "
+                "frames or has a sender since; this restore would erase those frames, and nothing was changed. "
                 "Restore a later dump, or export and delete the run (and any `recovered-*` run that the deletion "
                 "names), then repeat this restore. If no coordinator runs, first restore the older dump again"
             )
 
 
-async def _has_later_frames(store: EtcdStore, frame_set_id: int, first_id: int, frame_count: int | None) -> bool:
-    """Whether a session from `first_id` on may have saved a frame at or past `frame_count`, or any if that is None."""
+async def _has_later_frames(store: EtcdStore, frame_set_id: int, first_id: int) -> bool:
+    """Whether a session from `first_id` on may have saved a frame that is not released."""
     for session in await _read_records(store, schema.SessionRecord, frame_set_id):
         if session.session_id >= first_id and session.state in (schema.SessionState.OPEN, schema.SessionState.SEALING):
             return True  # It can have acknowledged frames that it has not reported.
@@ -60,10 +54,8 @@ async def _has_later_frames(store: EtcdStore, frame_set_id: int, first_id: int, 
                 frames |= records.decode_numbers()
     blocks = await _read_records(store, schema.BitmapBlockRecord, frame_set_id, RELEASED_BITMAP_ID)
     released_frames = bitmaps.compute_union(decode_bitmap(block.numbers) for block in blocks)
-    if frame_count is None:  # A tombstone removes no archive file, and adoption gives archived frames a new session id.
-        return bool(frames - released_frames)
-    frames |= released_frames  # A summary does not keep their session ids.
-    return bool(frames) and frames.max() >= frame_count
+    # A tombstone removes no archive file, and adoption gives archived frames a new session id.
+    return bool(frames - released_frames)
 
 
 async def _read_records(store: EtcdStore, record_type: type[_Record], *identifiers: int) -> list[_Record]:

@@ -305,9 +305,7 @@ class Receivers:
         receiver.info, receiver.disk_ids, receiver.boot_id = info, disk_ids, request.boot_id
         previous_disks = receiver.known_disks, set(receiver.abandoned_disk_ids), receiver.copied_disk_ids
         self._add_forgotten_disks(receiver, forgotten_disks)
-        stored_ids = request.known_disks.mount_points.keys() - {UNKNOWN_DISK_ID}
-        # A known disk has named all the others. Version 0.3.1 stored no list, but only an accepted disk has records.
-        if not stored_ids.isdisjoint(disk_ids) or (request.added and not stored_ids):
+        if not request.known_disks.mount_points.keys().isdisjoint(disk_ids):  # A known disk has named all the others.
             receiver.known_disks.pop(UNKNOWN_DISK_ID, None)
         review_disks(receiver, disks, receivers.values())
         if is_changed or previous_disks != (
