@@ -20,3 +20,6 @@ With real processes and a paused registry, 0 of 300 new frames were unsaved, aga
 **Rejected on paper.** Charging a duplicate to the buffer of repeats at its submission. If it is stored before its original, the original is the one that waits.
 
 **Tests.** `test_unannounced_repeats_leave_buffer_space_for_new_frames`, `test_duplicate_that_exceeds_the_repeat_buffer_is_refused_unless_the_sender_blocks`.
+
+**Cost for distinct frames.** One process sent 500,000 frames of 4 KiB with `send_frame` to three local receivers on a 32-core VM, five times for each commit.
+The median was 251,000 frames/s on 94150ef (212,000 to 260,000), and 252,000 on 7f09d3f (227,000 to 264,000). Repeats were not measured.
