@@ -64,7 +64,7 @@ def test_export_is_readable_and_can_be_resumed(cluster, tmp_path, archive_path):
     check_master(directory / "released_master.h5", frames)
 
 
-@pytest.mark.parametrize("version", ["0.1.0-0490d7a", "0.2.0", "0.3.0", "0.3.1", "0.3.2"])
+@pytest.mark.parametrize("version", ["0.1.0-0490d7a", "0.2.0", "0.3.0", "0.3.1", "0.3.2", "0.3.3"])
 def test_index_separates_the_exported_results(tmp_path, version):
     shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{version}.tar.xz", tmp_path)
     data = (tmp_path / RESULTS_FILE).read_bytes()
