@@ -15,6 +15,9 @@ failed sender now count until a later sender of their partition has closed, and 
 **Failed attempts.** Reporting such a sender without a stored flag kept the alarm on after `--stopped-early`. Setting `expects_partitions`
 for it made `run exclude --gaps` omit gaps after a successful retry and a refill in another layout.
 
+**Open,** and not tried. A fifth tester found a false alarm that 0.3.2 does not raise: a failed sender of the whole run counts as a failed partition, even after every partition has closed.
+`test_failed_refill_needs_no_action_after_both_partitions_closed` is expected to fail.
+
 **Cost.** The optional field `expects_retries` in the record of a frame set. Runs that 0.3.2 or earlier finished lack it.
 
 **Tests.** `test_gaps_are_excluded_after_a_retry_and_a_refill_in_another_layout`, `test_failed_partition_needs_action_until_its_retry_is_complete`,

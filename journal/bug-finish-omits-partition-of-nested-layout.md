@@ -15,7 +15,9 @@ seemed to start at that gap, so 1/2 seemed to have sent its share, and the finis
 the finish wait. The continuation now starts at its first saved frame, and reported gaps count as sent.
 
 **Open.** If a split lies in the last block, the other partition has no share of the continuation, and a plain finish needs `frame_count`:
-`test_finish_takes_effect_after_a_split_in_the_last_block` (xfail).
+`test_finish_takes_effect_after_a_split_in_the_last_block` (xfail). A third tester (a model) showed the same wait if that partition reports its whole share as gaps,
+or omits its last frame: `test_finish_takes_effect_after_a_split_although_the_last_frame_is_omitted` (xfail). Version 0.3.2 finished these runs. The rule stays,
+because a wait that names its remedy is better than a short count.
 
 **Failed attempt.** Keeping a sender with an empty share. The finish of a continued run then took effect before its last partition had started.
 

@@ -29,3 +29,7 @@ an idle sender. A run that was reprocessed before the exit then waits until the 
 frames that the sender then saved. For 10 s after a takeover or restore, `reprocess` now counts an idle sender as connected. If that sender has exited,
 the new run waits until the exclusion is repeated. A longer pause still looks like an exit. Awaiting every such sender was the second version, above.
 Test: `test_reprocess_before_an_idle_sender_reconnects_inherits_no_exclusion` (xfail for a pause of 15 s).
+
+**Open,** as a further tester (a model) showed, and not tried. Nothing inherits when those 10 s end, so the new run can wait where 0.3.2 did not:
+`test_reprocess_right_after_a_takeover_inherits_an_exclusion_if_the_idle_sender_never_returns` (xfail). `exclude_frames` lacks the same check:
+`test_exclusion_before_an_idle_sender_reconnects_is_not_inherited` (xfail).

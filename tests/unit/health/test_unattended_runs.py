@@ -238,3 +238,17 @@ def test_copies_are_not_green_while_a_released_frame_is_lost(harness):
     cluster.runs[0].lost_frame_count = 100
     indicator = describe_replication(cluster)
     assert (indicator.level, indicator.detail) == ("critical", "100 records with no reachable copy")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-check-passes-with-missing-partition.md")
+@pytest.mark.timeout(60)
+def test_failed_refill_needs_no_action_after_both_partitions_closed(harness):
+    client = harness.create_client()
+    run = client.create_run(processor=None)
+    for index in range(2):
+        send_frames(harness, client, run, Partition(index, 2), sorted({*range(index, 40, 2)} - {13}))
+        client.finish_run(run, 40)
+    if needs_action(client.get_status(run)):
+        pytest.fail("the run needs action before the refill")
+    send_frames(harness, client, run, Partition(0, 1), [], has_caller_failed=True)
+    assert not needs_action(client.get_status(run))

@@ -196,3 +196,13 @@ def test_finish_takes_effect_after_a_split_in_the_last_block(harness, admin, run
         send_partition(harness, run, Partition(index, 4, 10), range(32, 38))
     admin.finish_run(run)
     assert admin.get_status(run).frame_count == 38
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=NESTED_LAYOUT_BUG)
+def test_finish_takes_effect_after_a_split_although_the_last_frame_is_omitted(harness, admin, run):
+    send_partition(harness, run, Partition(0, 2), range(20))
+    send_partition(harness, run, Partition(1, 2), range(10))
+    for index in (1, 3):
+        send_partition(harness, run, Partition(index, 4), range(10, 22))
+    admin.finish_run(run)
+    assert admin.get_status(run).frame_count == 22

@@ -237,3 +237,24 @@ def test_reprocess_before_an_idle_sender_reconnects_inherits_no_exclusion(harnes
     assert list_excluded_frames(admin, second_run) == []
     sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
     assert list_excluded_frames(admin, second_run) == [20, 21]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=IDLE_SENDER_BUG)
+def test_exclusion_before_an_idle_sender_reconnects_is_not_inherited(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
+    second_run = admin.create_run("second", source=run)
+    harness.restart_coordinator()
+    exclude_frames(admin, run, [20, 21])
+    assert list_excluded_frames(admin, second_run) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=IDLE_SENDER_BUG)
+def test_reprocess_right_after_a_takeover_inherits_an_exclusion_if_the_idle_sender_never_returns(harness, admin, run):
+    sender, session_id = start_sender(harness, run, range(10), 10)
+    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
+    exclude_frames(admin, run, [20, 21])
+    harness.restart_coordinator()
+    second_run = admin.create_run("second", source=run)
+    harness.advance_time(60)
+    assert list_excluded_frames(admin, second_run) == [20, 21]
