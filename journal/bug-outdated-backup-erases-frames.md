@@ -33,6 +33,7 @@ original's directory was removed.
   `..._of_a_file_that_grew_after_a_restore` and `..._of_a_file_that_grew_before_the_upgrade`.
 - It was lost, and only linked again from another run's directory: `..._of_a_file_that_was_linked_again`.
 - An export wrote it again before its loss was reported: `..._after_an_export_hides_the_loss`.
+- A restore forgot the lost file before an archiver wrote it again: `..._after_a_restore_hides_the_loss`.
 
 **Tests.** `test_backup_older_than_the_lost_file_erases_no_frame`, the other `test_outdated_backup_*`,
 `test_backup_of_a_whole_directory_with_an_outdated_copy_erases_no_frame`, `test_runs_that_share_a_wedge_file_share_its_copy`,

@@ -1,5 +1,7 @@
 """Damaged and absent wedge files whose released frames a restore has forgotten, on the cluster of `test_archive`."""
 
+import signal
+
 import pytest
 
 from tests.faults import test_archive, test_earlier_archives
@@ -7,6 +9,7 @@ from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run, proc
 from tests.faults.test_archive_files import stop_archiver, wait_until_archived
 from tests.support import run_cli, wait_until
 from wedgeline.errors import UnavailableError
+from wedgeline.formats.wedge_file import iter_intact_frames
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
 start_archiver, release_run = test_archive.start_archiver, test_earlier_archives.release_run
@@ -123,3 +126,27 @@ def test_adoption_awaits_a_damaged_file_if_the_master_file_is_damaged_too(client
     run = restore_registry()
     wait_until(lambda: client.get_status().archive.error or not run.get_status().awaits_adoption, 120)
     assert run.get_status().awaits_adoption
+
+
+# Not strict: no status shows the job's commit, which a slow disk can delay until the receiver has restarted.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-corrupt-forgotten-frame.md")
+@pytest.mark.timeout(400)
+def test_adoption_ends_if_a_receiver_is_down_while_a_corrupt_frame_is_dropped(
+    cluster, client, archive, release_run, start_archiver, tmp_path
+):
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    send_frames(run := client.create_run("run", None, WEDGE_SIZE), range(1, FRAME_COUNT))
+    run.finish(FRAME_COUNT)
+    archiver = release_run(run)
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+    send_frames(run, [0])
+    flip_bit(path := archive / "run/run_data_000000.h5", FRAMES[1])
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    wait_until(lambda: any(each.get_status().saved_frame_count for each in client.list_runs()))
+    cluster.signal_node("receiver-1", signal.SIGKILL)
+    wait_until(lambda: not all(receiver.is_up for receiver in client.get_status().receivers))
+    start_archiver()
+    wait_until(lambda: 0 in dict(iter_intact_frames(path)))
+    cluster.start_node("receiver-1")
+    wait_until(lambda: not client.get_run("run").get_status().awaits_adoption)

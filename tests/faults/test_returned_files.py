@@ -418,6 +418,29 @@ def test_outdated_backup_erases_no_frame_of_a_file_that_grew_after_a_restore(
     assert find_frame_paths(path, 7)
 
 
+@xfail_without_copy
+@pytest.mark.timeout(400)
+def test_outdated_backup_erases_no_frame_after_a_restore_hides_the_loss(
+    cluster, client, archive, start_archiver, tmp_path
+):
+    run = client.create_run("run", None, WEDGE_SIZE)
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    send_frames(run, range(7))
+    run.finish(10)
+    archiver = start_archiver("--release")
+    test_archive_files.release_run(client, run)
+    backup = (path := archive / "run/run_data_000001.h5").read_bytes()
+    stop_archiver(client, archiver)
+    path.unlink()
+    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
+    start_archiver("--release")
+    send_frames(run, range(5, 10))
+    wait_until(lambda: run.get_status().saved_frame_count == 10)
+    test_archive_files.release_run(client, run)
+    path.write_bytes(backup)
+    assert find_frame_paths(path, 7)
+
+
 @pytest.mark.timeout(400)
 def test_runs_that_share_a_wedge_file_share_its_copy(cluster, client, released_gap):
     run, _, path, _ = released_gap
