@@ -128,7 +128,7 @@ def test_adoption_awaits_a_damaged_file_if_the_master_file_is_damaged_too(client
     assert run.get_status().awaits_adoption
 
 
-# Not strict: no status shows the job's commit, which a slow disk can delay until the receiver has restarted.
+# Not strict, because the order of the archiver's jobs is not forced: the bug shows in about two runs of three.
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-corrupt-forgotten-frame.md")
 @pytest.mark.timeout(400)
 def test_adoption_ends_if_a_receiver_is_down_while_a_corrupt_frame_is_dropped(
