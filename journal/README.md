@@ -303,6 +303,7 @@ One file for each bug: who found it, its cause, its fix and its test. The README
 - [mixed-metadata-text](bug-mixed-metadata-text.md): Equal metadata values had different texts in a master file
 - [mtz-label-with-comment-character](bug-mtz-label-with-comment-character.md): libccp4 could not open an MTZ file with a group such as "5 ps"
 - [mtz-mean-without-sigma](bug-mtz-mean-without-sigma.md): cctbx loaded no array from the MTZ file of `merge`
+- [mutation-check-depends-on-a-race](bug-mutation-check-depends-on-a-race.md): The check of one mutation failed now and then
 - [new-archive-omits-stub-files](bug-new-archive-omits-stub-files.md): A reprocessed run in a new archive lacked the wedge files without hits
 - [newer-dump-excludes-later-frames](bug-newer-dump-excludes-later-frames.md): A newer dump erased or hid frames that were sent after the restore of an older one
 - [no-dump-unreachable-frames](bug-no-dump-unreachable-frames.md): Without a dump, the loss of every registry disk made intact frames unreachable

@@ -91,7 +91,8 @@ MUTATIONS = {
         SKIP_ADOPTION,
     ),
     "accept-conflicting-duplicate": Mutation(
-        "tests/integration/test_main_job.py::test_conflicting_duplicate_is_refused",
+        # If the same session has already saved the original, the registry refuses the other version too.
+        "tests/integration/test_main_job.py::test_conflicting_duplicate_is_refused[next session]",
         "DID NOT RAISE",
         [Replacement("sender/core.py", "if row == pinned_row else", "if True else")],
     ),

@@ -17,7 +17,7 @@ from wedgeline.qualification.scenario import load_scenario
 def test_replacements_apply_and_check_exists(name, tmp_path):
     mutation = MUTATIONS[name]
     copy_package(tmp_path, mutation.replacements)
-    path, _, test_name = mutation.check.partition("::")
+    path, _, test_name = mutation.check.partition("[")[0].partition("::")
     if test_name:
         assert f"def {test_name}(" in (REPOSITORY_DIRECTORY / path).read_text()
     else:
