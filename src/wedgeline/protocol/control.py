@@ -108,6 +108,7 @@ class RunInfo(Message, frozen=True):
     group_by: str | None = None  # A key of each image's metadata. See groups.py.
     parent_run_id: int | None = None  # Set for a stage, also after the deletion of its parent.
     stage_names: list[str] = []  # The stages that were created with this run, without the prefix `PARENT.`.
+    source_run_id: int | None = None  # The run that this run reprocesses, also after the deletion of that run.
 
     @property
     def archive_name(self) -> str:

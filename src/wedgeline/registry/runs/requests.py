@@ -78,6 +78,7 @@ class RunRequests:
             on_gap,
             group_by=group_by,
             stage_names=[stage.name for stage in request.stages],
+            source_run_id=request.source_run_id,
         )
         run_record = schema.RunRecord(request.run_id, info, state.clock.wall, source_run_id=request.source_run_id)
         state.batches.put_record(state.add_run(run_record).record)

@@ -1,0 +1,134 @@
+"""The descriptor of a run: all that is needed, besides its records, to read the run without a registry.
+
+The receivers store it as an object, and a run directory has it in its manifest. It is one JSON object with a format
+version and a checksum, and it has only what is fixed when the run is created. docs/registry-loss.md lists the fields.
+"""
+
+from typing import Any, Self
+
+import msgspec
+
+from wedgeline.errors import StorageError
+from wedgeline.formats.file_checksum import ChecksumState
+from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
+from wedgeline.protocol.control import GapPolicy, RunInfo
+from wedgeline.protocol.limits import validate_name
+from wedgeline.protocol.records import ObjectPointer
+
+FORMAT_VERSION = 1
+
+
+class AttachmentEntry(msgspec.Struct, frozen=True):
+    """An object in the collection of the run. `checksum` is its XXH3-64, in hexadecimal."""
+
+    object_id: int
+    size: int
+    checksum: str
+
+
+class OriginalRun(msgspec.Struct, frozen=True):
+    """The run that stored the frames. The wedge files have its name and its wedge size."""
+
+    name: str
+    wedge_size: int
+
+
+class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
+    """`registry_id` and `run_id` together identify a run, because a registry never issues an id twice."""
+
+    format_version: int = FORMAT_VERSION
+    name: str
+    registry_id: str
+    run_id: int
+    frame_set_id: int
+    creation_time: float
+    processor: str | None
+    wedge_size: int
+    metadata: dict[str, Any]
+    attachments: dict[str, AttachmentEntry]
+    expected_frame_count: int | None = None
+    on_gap: GapPolicy = "wait"
+    group_by: str | None = None
+    original_run: OriginalRun | None = None  # None if this run stored the frames.
+    source_run_id: int | None = None  # The run that this run reprocesses.
+    parent_run_id: int | None = None  # The run of which this run is a stage.
+    stage_names: list[str] = []
+
+    @classmethod
+    def create(cls, registry_id: str, info: RunInfo, creation_time: float) -> Self:
+        return cls(
+            name=info.name,
+            registry_id=registry_id,
+            run_id=info.run_id,
+            frame_set_id=info.frame_set_id,
+            creation_time=creation_time,
+            processor=info.processor,
+            wedge_size=info.wedge_size,
+            metadata=msgspec.json.decode(info.metadata_json or b"{}"),
+            attachments={
+                name: AttachmentEntry(pointer.object_id, pointer.size, pointer.checksum[::-1].hex())
+                for name, pointer in info.attachments.items()
+            },
+            expected_frame_count=info.expected_frame_count,
+            on_gap=info.on_gap,
+            group_by=info.group_by,
+            original_run=OriginalRun(*info.original_run) if info.original_run else None,
+            source_run_id=info.source_run_id,
+            parent_run_id=info.parent_run_id,
+            stage_names=info.stage_names,
+        )
+
+    def to_run_info(self) -> RunInfo:
+        """Return the run as the registry would describe it, but without `primaries`, which only placement needs."""
+        return RunInfo(
+            run_id=self.run_id,
+            frame_set_id=self.frame_set_id,
+            name=self.name,
+            processor=self.processor,
+            wedge_size=self.wedge_size,
+            primaries=[],
+            metadata_json=msgspec.json.encode(self.metadata),
+            attachments={
+                name: ObjectPointer(self.run_id, entry.object_id, entry.size, bytes.fromhex(entry.checksum)[::-1])
+                for name, entry in self.attachments.items()
+            },
+            expected_frame_count=self.expected_frame_count,
+            original_run=(self.original_run.name, self.original_run.wedge_size) if self.original_run else None,
+            on_gap=self.on_gap,
+            group_by=self.group_by,
+            source_run_id=self.source_run_id,
+            parent_run_id=self.parent_run_id,
+            stage_names=self.stage_names,
+        )
+
+    def validate_names(self) -> None:
+        """Raise `InvalidRequestError` unless every name that becomes part of a path is safe as a file name."""
+        validate_name("run name", self.name)
+        if self.original_run:
+            validate_name("run name", self.original_run.name)
+        for name in self.attachments:
+            validate_name("attachment name", name)
+
+
+class _Versioned(msgspec.Struct):
+    format_version: int
+
+
+def encode_descriptor(descriptor: RunDescriptor) -> bytes:
+    return encode_with_checksum(descriptor)
+
+
+def decode_descriptor(payload: bytes) -> RunDescriptor:
+    """Raise `StorageError` if `payload` is damaged, or has a format version that this version cannot read."""
+    if verify_json_checksum(payload) is not ChecksumState.VALID:
+        raise StorageError(f"a run descriptor of {len(payload)} bytes has no valid checksum")
+    try:
+        if (version := msgspec.json.decode(payload, type=_Versioned).format_version) != FORMAT_VERSION:
+            raise StorageError(
+                f"a run descriptor has format version {version}, expected {FORMAT_VERSION}; upgrade wedgeline"
+            )
+        descriptor = msgspec.json.decode(payload, type=RunDescriptor)
+    except msgspec.DecodeError as error:
+        raise StorageError(f"a run descriptor is invalid: {error}") from None
+    descriptor.validate_names()
+    return descriptor
