@@ -25,7 +25,8 @@ export = test_export_frames.export
 
 def flip_wavelength(path):
     with h5py.File(path) as file:
-        offset = file["/entry/instrument/beam/incident_wavelength"].id.get_offset()
+        dataset = file["/entry/instrument/beam/incident_wavelength"]
+        offset = path.read_bytes().index(dataset[()].tobytes(), h5py.h5o.get_info(dataset.id).addr)
     flip_bit(path, offset)
 
 

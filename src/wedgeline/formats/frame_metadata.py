@@ -151,7 +151,7 @@ def _write_column(file: h5py.File, key: str, row_count: int, parts: dict[int, Co
         end_row = first_row + len(part.values)
     for field_index, group_path in enumerate((METADATA_PATH, PRESENCE_PATH)):
         dtype = batches[0][1][0][field_index].dtype
-        options = {"dtype": dtype, "fillvalue": _FILL_VALUES[dtype.kind]}
+        options = {"dtype": dtype, "fillvalue": _FILL_VALUES[dtype.kind], "fletcher32": True}
         if dtype.kind == "O":
             options = {"dtype": h5py.string_dtype()}
         dataset = file[group_path].create_dataset(key, (row_count,), chunks=min(row_count, ROWS_PER_CHUNK), **options)

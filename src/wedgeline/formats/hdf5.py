@@ -9,6 +9,7 @@ from urllib.parse import quote
 
 import h5py
 import hdf5plugin
+import numpy as np
 
 from wedgeline.errors import StorageError
 
@@ -21,13 +22,17 @@ for _filter_name in ("bshuf", "lz4"):
 __all__ = ["h5py", "hdf5plugin"]
 
 TILE_SIZE = 128  # Pixels a side. Smaller chunks cost more in HDF5 calls than they save in decompression.
+# In the file format of HDF5 1.10, the superblock, the object headers and the chunk indexes have checksums. In the
+# default format, a flipped bit in a data type, a filter mask or a chunk address gives wrong pixels without an error.
+LIBRARY_VERSIONS = ("v110", "v110")
+MAX_COMPACT_SIZE = 1024  # Bytes. A numeric field up to this size is stored in its object header.
 
 
 @contextmanager
 def create_file(path: Path | BinaryIO, mode: str = "w") -> Iterator[h5py.File]:
     """Open `path` for writing. A write error, which h5py reports as one of two types, becomes a `StorageError`."""
     try:
-        with h5py.File(path, mode, rdcc_nbytes=0, locking=False) as file:
+        with h5py.File(path, mode, libver=LIBRARY_VERSIONS, rdcc_nbytes=0, locking=False) as file:
             yield file
     except (OSError, RuntimeError) as error:
         errno = getattr(error, "errno", None)  # HDF5's own message for it has several lines of internal values.
@@ -47,10 +52,32 @@ def create_group(parent: h5py.Group, name: str, nexus_class: str) -> h5py.Group:
 
 
 def write_field(group: h5py.Group, name: str, value: Any, units: str | None = None, **attributes: Any) -> None:
-    """Write nothing for None: an absent field is better than an invented value."""
-    if value is not None:
-        dataset = group.create_dataset(name, data=replace_nul(value) if isinstance(value, str) else value)
-        dataset.attrs.update(attributes | ({"units": units} if units else {}))
+    """Write `value` where a checksum covers it, unless it is text, for which HDF5 has none.
+
+    Nothing is written for None, because an absent field is better than an invented value.
+    """
+    if value is None:
+        return
+    if isinstance(value, str):
+        dataset = group.create_dataset(name, data=replace_nul(value))
+    elif (array := np.asarray(value, order="C")).dtype.hasobject:
+        dataset = group.create_dataset(name, data=array)
+    elif array.nbytes > MAX_COMPACT_SIZE:
+        dataset = group.create_dataset(name, data=array, chunks=array.shape, fletcher32=True)
+    else:
+        dataset = _create_compact_dataset(group, name, array)
+    dataset.attrs.update(attributes | ({"units": units} if units else {}))
+
+
+def _create_compact_dataset(group: h5py.Group, name: str, array: "np.ndarray[Any, Any]") -> h5py.Dataset:
+    """h5py's `create_dataset` cannot give a scalar the compact layout."""
+    properties = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+    properties.set_layout(h5py.h5d.COMPACT)
+    properties.set_obj_track_times(False)
+    data_type, space = h5py.h5t.py_create(array.dtype, logical=True), h5py.h5s.create_simple(array.shape)
+    dataset_id = h5py.h5d.create(group.id, name.encode(), data_type, space, dcpl=properties)
+    dataset_id.write(h5py.h5s.ALL, h5py.h5s.ALL, array)
+    return h5py.Dataset(dataset_id)
 
 
 def replace_nul(text: str) -> str:

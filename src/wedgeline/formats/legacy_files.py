@@ -164,7 +164,7 @@ def _has_outline_values(
                 return False
             continue
         is_payload = name.startswith((DATA_PATH, CHANNELS_PATH, BYTES_PATH))
-        if describe_object(item, is_payload) != describe_object(expected_item, is_payload):
+        if describe_object(item, is_payload, False) != describe_object(expected_item, is_payload, False):
             return False
         has_values = isinstance(item, h5py.Dataset) and not is_payload
         if has_values and encode_value(item[()]) != encode_value(expected_item[()]):

@@ -14,7 +14,7 @@ from wedgeline.errors import ProtocolError
 from wedgeline.formats.cbor import convert_to_builtins
 from wedgeline.formats.compression import Compression
 from wedgeline.formats.continuation import advance_start, get_first_image_id
-from wedgeline.formats.hdf5 import create_group, escape_name, h5py, replace_nul, write_field
+from wedgeline.formats.hdf5 import create_file, create_group, escape_name, h5py, replace_nul, write_field
 from wedgeline.formats.nxmx_detector import write_calibration, write_detector
 from wedgeline.formats.stream_v2 import ARRAY_FIELDS, START_ATTACHMENT, StartMessage, parse_cached_start
 
@@ -115,7 +115,7 @@ def _create_template(
 ) -> bytes:
     """Return an HDF5 file with the groups that all files of a run share. Copying them is faster than writing them."""
     buffer = io.BytesIO()
-    with h5py.File(buffer, "w") as file:
+    with create_file(buffer) as file:
         _write_experiment(file, run_name, channels, start or StartMessage.create_empty(), is_master)
     return buffer.getvalue()
 

@@ -90,13 +90,18 @@ def _write_modules(detector: h5py.Group, shape: tuple[int, ...], start: StartMes
         name = "module" if module_count == 1 else f"module_{index:04d}"  # Readers order the modules by name.
         group = create_group(detector, name, "NXdetector_module")
         if not modules:
-            group["data_origin"], group["data_size"] = get_default_region(shape, index)
+            _write_region(group, *get_default_region(shape, index))
             continue
         module, offset_path = modules[index], f"{DETECTOR_PATH}/{name}/module_offset"
-        group["data_origin"], group["data_size"] = module.data_origin, module.data_size
+        _write_region(group, module.data_origin, module.data_size)
         _write_translation(group, "module_offset", 0.0, (1.0, 0.0, 0.0), module.corner, distance_path)
         _write_translation(group, "fast_pixel_direction", start.pixel_size_x, module.fast_axis, _NO_OFFSET, offset_path)
         _write_translation(group, "slow_pixel_direction", start.pixel_size_y, module.slow_axis, _NO_OFFSET, offset_path)
+
+
+def _write_region(group: h5py.Group, origin: tuple[int, ...], size: tuple[int, ...]) -> None:
+    write_field(group, "data_origin", origin)
+    write_field(group, "data_size", size)
 
 
 def _write_translation(

@@ -1,7 +1,8 @@
 """One wedge as one HDF5 file, from which every frame can be restored byte for byte.
 
-The pixel bytes of a Stream V2 image become HDF5 chunks as they are, one for each channel. The rest of the message goes
-to `BYTES_PATH`. So does the whole of any other frame, including an image that cannot be parsed or whose channels differ
+The pixel bytes of a Stream V2 image become HDF5 chunks as they are, one for each channel, followed by the Fletcher-32
+that HDF5 verifies in every read. The rest of the message goes to `BYTES_PATH`. So does the whole of any other frame,
+including an image that cannot be parsed or whose channels differ
 from those of the file. An image that differs only in compression is stored whole, and also recompressed into the image
 datasets. Image `i` of a dataset is frame `first_frame + i`, and an unwritten one reads as the mask value.
 
@@ -34,6 +35,7 @@ import numpy as np
 from wedgeline.errors import ProtocolError, StorageError
 from wedgeline.formats.compression import get_address, get_filter
 from wedgeline.formats.file_checksum import ChecksumState, append_checksum, verify_checksum
+from wedgeline.formats.fletcher32 import FLETCHER32, compute_fletcher32
 from wedgeline.formats.frame_metadata import (
     METADATA_PATH,
     MetadataCollector,
@@ -51,7 +53,7 @@ from wedgeline.protocol.records import ROW_FIELDS, Payload, Row, compute_checksu
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 FRAMES_PATH = "/entry/frames"
 BYTES_PATH = f"{FRAMES_PATH}/bytes"
 STUBS_PATH = f"{FRAMES_PATH}/stubs"
@@ -60,6 +62,7 @@ TIME_FIELDS = ("start_time", "stop_time", "real_time")
 BYTES_CHUNK_SIZE = 256 << 10
 CHANNELS_PATH = "/entry/channels"
 APPEND_SIZE = 1 << 20  # Smaller parts are joined, because each h5py call costs about 0.1 ms.
+MAX_CHUNK_EXPANSION = 255  # HDF5's chunk index gives a chunk's size one byte more than the uncompressed size needs.
 # The channels of a file are the most common ones among its first frames, so that one odd image masks no other.
 MIN_SAMPLE_FRAME_COUNT = 3
 MIN_SAMPLE_SIZE = 32 << 20
@@ -234,8 +237,9 @@ def write_wedge_file(
         if kept_stubs:
             data = cbor2.dumps(list(map(tuple, kept_stubs.values())))
             file.create_dataset(STUBS_PATH, data=np.frombuffer(data, "u1"), fletcher32=True)
-        group["index"] = contents.index
-        group["chunk_offsets"] = np.array([offsets or [0] * len(channels) for offsets in chunk_offsets], "<u4")
+        write_field(group, "index", contents.index)
+        offset_table = np.array([offsets or [0] * len(channels) for offsets in chunk_offsets], "<u4")
+        write_field(group, "chunk_offsets", offset_table)
         if channels:
             write_times(file, start, frame_numbers, datetime.now(UTC))
             for name, seconds in zip(TIME_FIELDS, zip(*times, strict=True), strict=True):
@@ -244,7 +248,7 @@ def write_wedge_file(
         payload_ranges = _list_chunk_ranges(file[BYTES_PATH])
         for dataset in datasets:
             payload_ranges += _list_chunk_ranges(dataset, cut_indexes)
-    if origin and not omits_payloads:
+    if not omits_payloads:
         _append_checksum(path, payload_ranges)
     return contents
 
@@ -352,7 +356,7 @@ def _read_all_frames(path: Path) -> None:
     with _open_file(path) as file:
         _read_stubs(file)
         with contextlib.suppress(*CORRUPTION_ERRORS):
-            deque(_iter_views(file, None), 0)
+            deque(_iter_views(file, None, False), 0)
 
 
 def read_stubs(path: Path) -> list[FrameStub]:
@@ -374,13 +378,17 @@ def iter_intact_frames(path: Path) -> Iterator[tuple[int, bytes]]:
 
 
 def iter_intact_views(
-    source: Path | io.FileIO, frame_numbers: Container[int] | None = None
+    source: Path | io.FileIO, frame_numbers: Container[int] | None = None, verifies_chunks: bool = True
 ) -> Iterator[tuple[Row, memoryview]]:
-    """Like `iter_intact_frames`, with (number, size, checksum) and a view that the next frame overwrites."""
+    """Like `iter_intact_frames`, with (number, size, checksum) and a view that the next frame overwrites.
+
+    Without `verifies_chunks`, the Fletcher-32 of the chunks is not computed. The frames are as certain, as each has
+    its own checksum, but HDF5 may refuse an image. That suits a reader of frames, and never a verification of the file.
+    """
     with contextlib.suppress(*CORRUPTION_ERRORS):
         if _may_read_frames(source if isinstance(source, Path) else Path(os.fsdecode(source.name))):
             with _open_file(source) as file:
-                yield from _iter_views(file, frame_numbers)
+                yield from _iter_views(file, frame_numbers, verifies_chunks)
 
 
 def _read_frame_index(file: h5py.File) -> tuple["NDArray[Any]", list[list[int]], list[h5py.Dataset]]:
@@ -390,16 +398,23 @@ def _read_frame_index(file: h5py.File) -> tuple["NDArray[Any]", list[list[int]],
     return file[FRAMES_PATH]["index"][()], chunk_offsets.tolist(), datasets
 
 
-def _iter_views(file: h5py.File, frame_numbers: Container[int] | None) -> Iterator[tuple[Row, memoryview]]:
+def _iter_views(
+    file: h5py.File, frame_numbers: Container[int] | None, verifies_chunks: bool
+) -> Iterator[tuple[Row, memoryview]]:
     index, chunk_offsets, datasets = _read_frame_index(file)
     first_frame, remainders = int(file[FRAMES_PATH].attrs["first_frame"]), file[BYTES_PATH]
-    buffer = np.empty(min(index["size"].max(initial=0), MAX_FRAME_SIZE), "u1")
+    dataset_ids = [dataset.id for dataset in datasets]
+    suffix_size = FLETCHER32.size if datasets and datasets[0].fletcher32 else 0
+    buffer = np.empty(min(index["size"].max(initial=0), MAX_FRAME_SIZE) + FLETCHER32.size, "u1")
     for (number, size, checksum, remainder_offset, _), offsets in zip(index.tolist(), chunk_offsets, strict=True):
         if frame_numbers is not None and number not in frame_numbers:
             continue
-        chunks = zip((dataset.id for dataset in datasets), offsets, strict=True) if any(offsets) else ()
+        chunks = zip(dataset_ids, offsets, strict=True) if any(offsets) else ()
         try:
-            _restore_frame(buffer[:size], remainders, remainder_offset, number - first_frame, chunks)
+            image_index = number - first_frame
+            _restore_frame(
+                buffer, size, remainders, remainder_offset, image_index, chunks, suffix_size, verifies_chunks
+            )
         except CORRUPTION_ERRORS:
             continue
         if compute_checksum(view := buffer[:size].data) == checksum:
@@ -412,7 +427,7 @@ def _open_file(source: Path | io.RawIOBase) -> h5py.File:
 
 def _read_contents(file: h5py.File) -> WedgeContents:
     group = file[FRAMES_PATH]
-    if (version := group.attrs["format_version"]) != FORMAT_VERSION:
+    if (version := group.attrs["format_version"]) not in (1, FORMAT_VERSION):
         raise ProtocolError(f"{file.filename} has format version {version}, expected {FORMAT_VERSION}")
     channels = msgspec.json.decode(group.attrs["channels"], type=list[Channel])
     first_frame, frame_count = int(group.attrs["first_frame"]), int(group.attrs["frame_count"])
@@ -433,21 +448,32 @@ def _read_stubs(file: h5py.File) -> dict[int, FrameStub]:
 
 def _restore_frame(
     frame: "NDArray[np.uint8]",
+    frame_size: int,
     remainders: h5py.Dataset,
     remainder_offset: int,
     image_index: int,
     chunks: Iterable[tuple[h5py.h5d.DatasetID, int]],
+    suffix_size: int,
+    verifies_chunks: bool,
 ) -> None:
     """Overwrite all of `frame`. `chunks` has the dataset of each channel and the offset of its chunk in the frame."""
     position = 0
-    for dataset, offset in [*chunks, (None, len(frame))]:
+    for dataset, offset in [*chunks, (None, frame_size)]:
         for part_offset in range(position, offset, APPEND_SIZE):
             size = min(offset - part_offset, APPEND_SIZE)
             frame[part_offset : part_offset + size] = remainders[remainder_offset : remainder_offset + size]
             remainder_offset += size
         if dataset is not None:
             chunk_index = (image_index,) + (0,) * (dataset.rank - 1)
-            position = offset + len(dataset.read_direct_chunk(chunk_index, out=frame[offset:])[1])
+            stored_chunk = dataset.read_direct_chunk(chunk_index, out=frame[offset:])[1]
+            chunk_size = len(stored_chunk) - suffix_size
+            position = offset + chunk_size
+            if (
+                verifies_chunks
+                and suffix_size
+                and compute_fletcher32(stored_chunk[:chunk_size]) != stored_chunk[chunk_size:]
+            ):
+                raise ValueError(f"the chunk of image {image_index} fails its Fletcher-32")
 
 
 def _parse_frame(number: int, payload: bytes, is_image: bool | None = None) -> _ParsedFrame:
@@ -494,9 +520,14 @@ def _write_image(
     channel_pixels = frame.image.channels.values()
     offsets = [get_address(pixels.chunk) - get_address(frame.payload) for pixels in channel_pixels]
     is_ordered_slices = offsets == sorted(offsets) and offsets[0] > 0 and offsets[-1] < len(frame.payload)
-    if frame.channels == channels and is_ordered_slices:
+    fits_chunk_index = all(
+        len(pixels.chunk) < MAX_CHUNK_EXPANSION * math.prod(pixels.shape) * pixels.dtype.itemsize
+        for pixels in channel_pixels
+    )
+    if frame.channels == channels and is_ordered_slices and fits_chunk_index:
         for dataset, pixels in () if omits_payloads else zip(datasets, channel_pixels, strict=True):
-            dataset.id.write_direct_chunk((image_index,) + (0,) * len(pixels.shape), pixels.chunk)
+            stored_chunk = b"".join((pixels.chunk, compute_fletcher32(pixels.chunk)))
+            dataset.id.write_direct_chunk((image_index,) + (0,) * len(pixels.shape), stored_chunk)
         return [range(start, start + len(pixels.chunk)) for start, pixels in zip(offsets, channel_pixels, strict=True)]
     for dataset, pixels in zip(datasets, channel_pixels, strict=True):
         dataset[image_index] = pixels.to_array()
@@ -511,6 +542,7 @@ def _create_images(file: h5py.File, channel_index: int, channel: Channel, frame_
         chunks=(1, *channel.shape),
         fillvalue=channel.mask_value,
         fill_time="ifset",
+        fletcher32=True,
         **get_filter(channel.compression),
     )
 

@@ -55,6 +55,7 @@ def _rewrite_dataset(file: h5py.File, path: str, channel: Channel, start: StartM
         np.promote_types(source.dtype, np.float32) if is_float else source.dtype,  # float16 cannot hold the marker.
         chunks=(1, *get_tile_shape(channel.shape)),
         fillvalue=INVALID_FLOAT if is_float else channel.mask_value,
+        fletcher32=True,
         **get_filter(channel.compression),
     )
     target.attrs.update(source.attrs)

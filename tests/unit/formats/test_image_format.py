@@ -40,7 +40,7 @@ def test_every_bit_survives_in_the_array_and_in_the_file(tmp_path, dtype, shape,
     with h5py.File(tmp_path / "wedge.h5") as file:
         dataset = file["/entry/data/data"]
         assert dataset[0].tobytes() == data
-        assert dataset.id.read_direct_chunk((0,) * dataset.ndim)[1] == parse_image(payload).get_channel().chunk
+        assert dataset.id.read_direct_chunk((0,) * dataset.ndim)[1][:-4] == parse_image(payload).get_channel().chunk
 
 
 def test_format_is_restored_from_the_start_message():

@@ -41,7 +41,8 @@ def test_images_are_readable_and_restorable(tmp_path, dtype, compression):
                 expected = series.compute_image(number, channel_index) if number in frames else np.iinfo(dtype).max
                 assert (dataset[number - 10] == expected).all()
         assert (
-            file["/entry/data/data"].id.read_direct_chunk((1, 0, 0))[1] == parse_image(frames[11]).get_channel().chunk
+            file["/entry/data/data"].id.read_direct_chunk((1, 0, 0))[1][:-4]
+            == parse_image(frames[11]).get_channel().chunk
         )
         assert file["/entry/frames/start_time"][()] == pytest.approx([0.011, 0.012, 0.014])
 
