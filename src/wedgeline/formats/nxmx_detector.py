@@ -99,7 +99,7 @@ def _write_modules(detector: h5py.Group, shape: tuple[int, ...], start: StartMes
         _write_translation(group, "slow_pixel_direction", start.pixel_size_y, module.slow_axis, _NO_OFFSET, offset_path)
 
 
-def _write_region(group: h5py.Group, origin: tuple[int, ...], size: tuple[int, ...]) -> None:
+def _write_region(group: h5py.Group, origin: tuple[int, ...] | None, size: tuple[int, ...] | None) -> None:
     write_field(group, "data_origin", origin)
     write_field(group, "data_size", size)
 

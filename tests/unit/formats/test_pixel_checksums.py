@@ -92,7 +92,7 @@ def test_chunk_that_is_too_large_for_the_chunk_index_is_compressed_again(tmp_pat
 @pytest.mark.skipif(shutil.which("h5dump") is None, reason="h5dump is not on PATH")
 def test_hdf5_of_the_system_verifies_the_checksum(tmp_path):
     write_images(path := tmp_path / "wedge.h5", None)
-    command = ["h5dump", "--dataset", PIXEL_PATHS[0], "--binary", "--output", tmp_path / "pixels", path]
+    command = ["h5dump", "-d", PIXEL_PATHS[0], "-b", "LE", "-o", tmp_path / "pixels", path]
     subprocess.run(command, check=True, capture_output=True)
     assert np.fromfile(tmp_path / "pixels", "uint16").tolist() == np.ravel(read_pixels(path.read_bytes())[0]).tolist()
     with h5py.File(path) as file:
