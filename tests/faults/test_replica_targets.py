@@ -47,6 +47,7 @@ def test_second_copies_take_the_last_space_and_a_drain_does_not(create_cluster):
     with connect(cluster.config_path) as client:
         with pin_placement():
             send_frames(run := client.create_run("run", "run", wedge_size=10), range(54))
+        run.finish(54)  # An open run without a count would reserve a tenth of each receiver.
         drain = run_cli("drain", "receiver-0", expected_status=1, cluster=cluster)
         assert "for the copies on receiver-0" in drain.stderr
         assert client.get_status().receivers[0].state == "active"
@@ -119,16 +120,20 @@ def test_run_is_reserved_again_when_its_reservation_has_expired(client, monkeypa
     assert (run.info.run_id > expired_ids[0], run.attachments["mask"]) == (True, b"mask")
 
 
-def test_second_copies_take_the_space_of_frames_that_an_open_sender_skips(create_cluster):
+def test_repair_waits_for_a_reservation_that_does_not_fit_and_says_so(create_cluster):
     cluster = create_cluster(receiver_settings={"capacity": "60MB", "result_reserve": "2MB"})
     with connect(cluster.config_path) as client:
         with pin_placement():
             send_frames(run := client.create_run("run", None), range(12))
-        with client.create_run("live", None, expected_frame_count=2000).open_sender(timeout=60) as sender:
+        live_run = client.create_run("live", None, expected_frame_count=2000)
+        with live_run.open_sender(timeout=60) as sender:
             for number in range(0, 400, 100):
                 sender.send_frame(number, create_payload(number))
             sender.flush()
+            wait_until(lambda: live_run.get_status().saved_frame_count == 4)
             client.drain_receiver("receiver-0", is_dead=True)
-            wait_until(lambda: verify_run(client, run).is_valid)
+            wait_until(lambda: any("repair lacks" in problem for problem in client.get_status().problems))
             for number in range(400, 2000, 100):
                 sender.send_frame(number, create_payload(number))
+        live_run.finish()
+        wait_until(lambda: verify_run(client, run).is_valid)

@@ -103,6 +103,7 @@ class State:
 
     def add_frame_set(self, record: FrameSetRecord) -> FrameSet:
         frame_set = self.frame_sets[record.frame_set_id] = FrameSet(record, self.part_cache, self.row_recovery)
+        frame_set.last_frame_time = self.clock.service
         return frame_set
 
     def add_run(self, record: RunRecord) -> Run:
@@ -175,6 +176,9 @@ class State:
             self._undrained_runs[processor] = runs
         return list(runs.values())
 
+    def list_all_undrained_runs(self) -> list[Run]:
+        return [run for processor in list(self._undrained_runs) for run in self.list_undrained_runs(processor)]
+
     def notify_run_waiters(self, run: Run) -> None:
         """Wake the calls that a change to `run` may let through."""
         self._undrained_runs.setdefault(run.info.processor, {})[run.run_id] = run
@@ -238,6 +242,7 @@ class State:
         self.change_times[frame_set.frame_set_id] = self.clock.service
         if len(rows):
             self.changed_run_ids.update(frame_set.run_ids)
+            frame_set.last_frame_time = self.clock.service
             frame_set.frame_rate.add_amount(self.clock.monotonic, len(rows))
             frame_set.byte_rate.add_amount(self.clock.monotonic, int(rows["size"].sum(dtype=int)))
             self.discover_full_wedges(frame_set, int(rows["number"][0]), int(rows["number"][-1]))

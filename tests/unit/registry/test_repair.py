@@ -247,6 +247,8 @@ def test_repair_leaves_the_space_that_an_open_run_expects(harness, admin, run, s
     harness.advance_time(2)
     assert (count_damage(admin, run), harness.receivers[2].free_bytes) == ((37, 0), reserved_bytes)
     admin.report_frames(session_id, is_final=True)
+    admin.finish_run(live, 1)
+    admin.complete_wedges()
     harness.wait_until(lambda: count_damage(admin, run) == (0, 0))
 
 

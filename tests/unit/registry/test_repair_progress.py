@@ -7,9 +7,7 @@ from pyroaring import BitMap
 from tests.unit.registry.harness import Harness, ModelClient, ModelReceiver
 from wedgeline.protocol import control
 from wedgeline.protocol.records import RecordSet, Series, decode_bitmap
-from wedgeline.registry.frame_sets.sessions import SENDER_SILENCE_TIMEOUT
 from wedgeline.registry.replicas.copying import PROGRESS_TIMEOUT
-from wedgeline.registry.schema import SessionRecord, decode_stored
 
 
 def override_messages(receiver, get_fields):
@@ -146,38 +144,6 @@ def test_repair_leaves_only_measured_entry_overhead_that_fits(harness, admin, ru
     assert count_single_copies(admin) == single_copy_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rate of a paused sender decays to zero")
-@pytest.mark.timeout(300)
-def test_repair_leaves_space_for_a_paused_sender_without_an_expected_count(harness, admin, run):
-    admin.save_frames(run, range(100))  # The repair exceeds 1% of the receiver.
-    live = admin.create_run("live")
-    session_id = admin.open_session(live)
-    harness.store_frames(live, session_id, range(100), holders=(1, 2))
-    admin.report_frames(session_id, range(100))  # 20 s at 100 kB/s and the margin are 4,137,152 bytes.
-    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_200_000
-    harness.advance_time(3 * SENDER_SILENCE_TIMEOUT)
-    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
-    harness.advance_time(3)
-    assert count_single_copies(admin) == 38
-
-
-@pytest.mark.parametrize("silence_seconds", [2, 3 * SENDER_SILENCE_TIMEOUT], ids=["open", "paused and sealed"])
-def test_small_repair_leaves_the_space_of_an_open_sender_whose_frames_fit(harness, admin, run, silence_seconds):
-    admin.save_frames(run, range(10))
-    live = admin.create_run("live", expected_frame_count=91)
-    session_id = admin.open_session(live)
-    harness.store_frames(live, session_id, [0], holders=(1, 2))
-    admin.report_frames(session_id, [0])
-    reserved_bytes = 91_800 + (2 << 20)  # For 90 frames, with their overhead and the margin.
-    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 100_000_000, reserved_bytes + 3000
-    harness.advance_time(1)
-    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
-    harness.advance_time(silence_seconds)
-    assert (count_single_copies(admin), harness.receivers[2].free_bytes) == (7, reserved_bytes)
-    admin.report_frames(admin.open_session(live) if silence_seconds > 2 else session_id, is_final=True)
-    harness.wait_until(lambda: count_single_copies(admin) == 0)
-
-
 @pytest.mark.parametrize("fault", ["replaced disk", "corrupt record", "takeover"])
 def test_unreported_single_copy_counts_from_the_message_that_shows_it(harness, admin, run, fault):
     series = Series(run.frame_set_id, admin.open_session(run))
@@ -226,135 +192,3 @@ def test_drain_of_a_receiver_with_an_absent_disk_waits_for_every_second_copy(har
     harness.receivers[2].accepts_repair = True
     harness.wait_until(lambda: admin.get_cluster_status().receivers[0].state == "retired")
     assert harness.list_holders(series, 9) == [1, 2]
-
-
-@pytest.mark.parametrize(
-    ("gap_state", "single_copy_count"),
-    [
-        ("reported", 0),
-        ("excluded", 0),
-        ("pending", 100),
-        ("retried", 100),
-        ("buffered", 100),
-        ("skipped", 0),
-    ],
-)
-def test_repair_leaves_no_space_for_gaps_that_no_sender_will_fill(harness, admin, run, gap_state, single_copy_count):
-    admin.save_frames(run, range(100))  # The repair exceeds 1% of the receiver.
-    live = admin.create_run("live", expected_frame_count=10_000)
-    session_id, gaps = admin.open_session(live), BitMap(range(9990)).serialize()
-    harness.store_frames(live, session_id, [9990], holders=(1, 2))
-    failures = [control.FailedFrames(gaps, "vetoed")] if gap_state in ("reported", "retried") else []
-    admin.report_frames(session_id, [9990], failures=failures)
-    if gap_state == "excluded":
-        admin.call(control.ExcludeFrames(live.run_id, gaps, "vetoed"))
-    if gap_state == "retried":
-        admin.confirm_reports(session_id, retried_frames=gaps)
-    if gap_state in ("buffered", "skipped"):
-        buffered_count = 9990 if gap_state == "buffered" else 0
-        admin.confirm_reports(session_id, frame_extent=9991, buffered_frame_count=buffered_count)
-    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_000_000
-    harness.advance_time(1)
-    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
-    harness.advance_time(3)
-    assert count_single_copies(admin) == single_copy_count
-
-
-@pytest.mark.parametrize(
-    ("numbers", "partition_count", "single_copy_count"),
-    [
-        (range(0, 400, 20), 1, 0),
-        ([*range(5), *range(2000, 2005)], 1, 100),
-        (range(0, 400, 20), 20, 100),
-        pytest.param(
-            [start + offset for start in range(0, 10_000, 2500) for offset in range(5)],
-            1,
-            100,
-            marks=[
-                pytest.mark.xfail(strict=True, raises=AssertionError, reason="unsent frames count as skipped"),
-                pytest.mark.timeout(300),
-            ],
-        ),
-    ],
-    ids=["regular skips", "one outage", "unstarted partitions", "interleaved blocks"],
-)
-def test_repair_extrapolates_only_regular_skips(harness, admin, run, numbers, partition_count, single_copy_count):
-    admin.save_frames(run, range(100))
-    live = admin.create_run("live", expected_frame_count=10_000)
-    session_id = admin.open_session(live, partition=control.Partition(0, partition_count, 1))
-    harness.store_frames(live, session_id, numbers, holders=(1, 2))
-    admin.report_frames(session_id, numbers, frame_extent=max(numbers) + 1, buffered_frame_count=0)
-    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_000_000
-    harness.advance_time(1)
-    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
-    harness.advance_time(3)
-    assert count_single_copies(admin) == single_copy_count
-
-
-@pytest.mark.parametrize("pause_seconds", [1, 2 * SENDER_SILENCE_TIMEOUT], ids=["open", "sealed"])
-@pytest.mark.parametrize(
-    ("buffered_counts", "single_copy_count"),
-    [([0], 0), ([361, 0], 0), ([0, 361], 100), ([None], 100)],
-    ids=["skipped", "buffer emptied", "buffer filled", "unknown"],
-)
-def test_takeover_keeps_the_buffered_frame_count_of_a_paused_sender(
-    harness, admin, run, pause_seconds, buffered_counts, single_copy_count
-):
-    admin.save_frames(run, range(100))
-    live, numbers = admin.create_run("live", expected_frame_count=10_000), range(0, 400, 20)
-    session_id = admin.open_session(live)
-    harness.store_frames(live, session_id, numbers, holders=(1, 2))
-    for buffered_count in buffered_counts:
-        admin.report_frames(session_id, numbers, frame_extent=381, buffered_frame_count=buffered_count)
-    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_000_000
-    harness.restart_coordinator()
-    admin.get_status(live)  # The connection of its client keeps the sender awaited.
-    harness.advance_time(pause_seconds)
-    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
-    harness.advance_time(3)
-    assert count_single_copies(admin) == single_copy_count
-
-
-@pytest.mark.timeout(300)
-@pytest.mark.parametrize(
-    "has_takeover",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="presumed dead"))],
-)
-def test_repair_leaves_space_for_the_expected_frames_of_a_paused_sender(harness, admin, run, has_takeover):
-    admin.save_frames(run, range(100))
-    live, sender = admin.create_run("live", expected_frame_count=1900), harness.create_client()
-    session_id = sender.open_session(live)
-    harness.store_frames(live, session_id, [0], holders=(1, 2))
-    sender.report_frames(session_id, [0], frame_extent=1, buffered_frame_count=0)
-    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_000_000
-    if has_takeover:
-        harness.restart_coordinator()
-    harness.advance_time(3 * SENDER_SILENCE_TIMEOUT)
-    admin.call(control.DrainReceiver("receiver-0", is_dead=True))
-    harness.advance_time(3)
-    assert count_single_copies(admin) == 100
-
-
-def test_session_record_of_0_3_1_has_no_buffered_frame_count():
-    data = bytes.fromhex(
-        "03dc00120102a163a16b83a5696e64657800a5636f756e7401aa626c6f63"
-        "6b5f73697a65010090c2c0c2cd017d00c2c2c2c2c2c27f003f03c8fb14e4"
-    )
-    record = decode_stored(data, SessionRecord)
-    assert (record.frame_extent, record.buffered_frame_count) == (381, None)
-
-
-def test_repair_leaves_space_for_a_sender_that_is_filling_reported_gaps(harness, admin, run):
-    admin.save_frames(run, range(100))
-    live = admin.create_run("live", expected_frame_count=10_000)
-    session_id = admin.open_session(live)
-    admin.report_frames(session_id, failures=[control.FailedFrames(BitMap(range(10_000)).serialize(), "refused")])
-    harness.receivers[2].used_bytes, harness.receivers[2].free_bytes = 0, 4_000_000
-    for second in range(6):
-        numbers = range(500 * second, 500 * (second + 1))
-        harness.store_frames(live, session_id, numbers, holders=(1, 2))
-        admin.report_frames(session_id, numbers)
-        if second == 3:
-            admin.call(control.DrainReceiver("receiver-0", is_dead=True))
-        harness.advance_time(1)
-    assert count_single_copies(admin) == 100

@@ -183,6 +183,7 @@ class FrameSet:
         self.parts = PartIndex()
         self.version = 0  # Rises with each change of the frames, the sessions or the frame count.
         self.failure_time = -math.inf  # The service time at which a sender last reported failed frames.
+        self.last_frame_time = 0.0  # The service time of the last saved frame, or of the takeover if that is later.
         self.frame_rate = RateMeter()
         self.byte_rate = RateMeter()
         self._gap_classes: tuple[int, list[GapClass]] = (-1, [])

@@ -19,7 +19,8 @@ from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.inventory import Liveness, Receiver, find_readable_copies, find_second_copies
 from wedgeline.registry.model.replica_policy import Inventory
-from wedgeline.registry.replicas.space import IngestEstimate, SpaceBudget
+from wedgeline.registry.replicas.space import Reservation, SpaceBudget
+from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
 TASK_SIZE = 48_000_000
@@ -190,14 +191,17 @@ class CopyPlanner:
         """Objects, and the frames that a seal or a drain waits for, are few, so they do not yield to open senders."""
         locations = self._state.locations
         is_required = numbers.intersect(locations.required.get(series, BitMap()))
-        is_unreported = series in locations.unreported_single_copies and self._space.has_open_sender(series)
+        is_unreported = series in locations.unreported_single_copies and self._has_open_session(series)
         if not (is_required or is_unreported or self._has_archived_frames(series, numbers)):
             return target.health.free_bytes if target.health else 0
         receiver_count = len(locations.list_writable_receivers())
-        ingest = IngestEstimate()
-        if series.holds_frames:
-            ingest = self._space.estimate_ingest_bytes(receiver_count, keeps_headroom)
-        return self._space.compute_spare_bytes(target, ingest, keeps_headroom)
+        reservation = self._space.compute_reservation(receiver_count) if series.holds_frames else Reservation()
+        return self._space.compute_spare_bytes(target, reservation, keeps_headroom)
+
+    def _has_open_session(self, series: Series) -> bool:
+        frame_set = self._state.frame_sets.get(series.collection_id)
+        record = frame_set.active_sessions.get(series.origin) if frame_set else None
+        return record is not None and record.state == SessionState.OPEN
 
     def _has_archived_frames(self, series: Series, numbers: BitMap) -> bool:
         """Return whether one of `numbers` is a released frame that was not discarded."""

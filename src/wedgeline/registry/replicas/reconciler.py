@@ -44,7 +44,7 @@ class Reconciler:
         self._locations = state.locations
         self._sealer = sealer
         task_ids = itertools.count(state.next_id)  # They hold the epoch, so no two coordinators use the same.
-        self._space = SpaceBudget(state, sessions)
+        self._space = SpaceBudget(state)
         self.orphans = orphans
         self.copier = CopyPlanner(state, self._space, task_ids)
         self.drainer = Drainer(state, self._space)

@@ -1,146 +1,103 @@
 """How much of the receivers' free space repair may take.
 
-A refused frame is lost for certain, so what the open senders will still write comes first, unless it does not fit
-anyway and few records have one copy. A second copy outranks the headroom for later runs, an estimate of
-entry overhead that does not fit, and the frames that senders skip.
-Drains and further copies of metadata leave that headroom free.
+A refused frame is lost for certain, whereas a frame with one copy is lost only if a second disk fails. Repair therefore
+leaves free a *reservation* for each run that receives frames:
+
+- A run with a frame count, or an `expected_frame_count`, reserves the frames of that count that are not saved.
+- A run without one reserves the *headroom*, a tenth of each receiver.
+- The reservation ends when the run is drained, or has had no frame for `RESERVATION_TIMEOUT`. The state of the senders
+  plays no part, because a paused sender cannot be told from a dead one.
+- While an archive releases frames, the reservations are capped, because the space of those frames returns.
+- If the reservations do not fit anyway, a small repair ignores them.
+
+Drains, and copies of metadata beyond the second, always leave the headroom free.
 """
 
 import itertools
 from collections import Counter
 from typing import NamedTuple
 
-from pyroaring import BitMap
-
-from wedgeline.protocol.placement import Partition
-from wedgeline.protocol.records import Series
-from wedgeline.registry import bitmaps
-from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.inventory import Receiver, group_by_domain
 from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory
-from wedgeline.registry.model.run import Run
-from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
-HEADROOM_SHARE = 0.1  # Of a receiver's size. It stays free for the next run, also while no sender is open.
+HEADROOM_SHARE = 0.1  # The share of a receiver's size that the headroom has.
 MAX_HEADROOM = 100_000_000_000
-SMALL_REPAIR_SHARE = 0.01  # Of a receiver's size. A repair that is no larger does not yield to senders that lack more.
-RELEASE_HEADROOM_SHARE = 0.25  # The most that ingest needs while an archive releases frames, since their space returns.
-INGEST_HORIZON = 20.0  # Seconds of ingest that are assumed to remain in a run without an expected frame count.
-INGEST_OVERHEAD_FACTOR = 1.02  # For the variation of frame sizes and rates.
-INGEST_MARGIN = 2 << 20  # A receiver refuses frames once less than 1 MiB is free.
+SMALL_REPAIR_SHARE = 0.01  # A repair is small if it is at most this share of a receiver's size.
+RELEASE_RESERVATION_SHARE = 0.25  # The largest share of a receiver that is reserved while an archive releases frames.
+RESERVATION_TIMEOUT = 600.0
+FRAME_SIZE_FACTOR = 1.02  # Later frames may be this much larger than the mean of the saved ones.
+RESERVATION_MARGIN = 2 << 20  # A receiver refuses frames once less than 1 MiB is free.
 
 
-class IngestEstimate(NamedTuple):
-    """The bytes that the open senders will still write to one receiver."""
+class Reservation(NamedTuple):
+    """The space that the runs reserve on one receiver."""
 
     payload_bytes: int = 0
-    stored_bytes: int = 0  # With the headers, padding and indexes of entries, if the batch sizes stay as they were.
-
-
-def estimate_remaining_frame_count(run: Run, frame_count: int, now: float) -> float:
-    """Return how many of `frame_count` frames the senders will still write. It is negative if more are saved.
-
-    Reported and excluded gaps count only while a sender buffers them again, or up to `INGEST_HORIZON` of ingest.
-    """
-    frame_set = run.frame_set
-    unsaved_count = frame_count - len(frame_set.saved)
-    gaps = (frame_set.find_failed_frames() | run.excluded) - frame_set.saved
-    if not gaps:
-        return unsaved_count
-    # A sender also writes excluded frames, so those past `extent` are still expected.
-    gaps &= bitmaps.create_range(0, min(frame_count, frame_set.extent))
-    gap_count = len(gaps - frame_set.find_retried_frames())
-    return min(unsaved_count, max(unsaved_count - gap_count, INGEST_HORIZON * frame_set.frame_rate.get_rate(now)))
-
-
-def _find_skipped_frames(frame_set: FrameSet) -> tuple[BitMap, int]:
-    """Return the unsaved numbers below a saved frame and their sender's `frame_extent`, and how many may be buffered.
-
-    An open sender that has not reported its `buffered_frame_count` may hold any frame of its partition.
-    """
-    unsaved = bitmaps.create_range(0, frame_set.saved.max()) - frame_set.saved
-    unassigned = unsaved - frame_set.select_pending_frames(unsaved)
-    extents: dict[Partition, int] = {}
-    for record in frame_set.sessions.values() if unassigned else ():
-        extents[record.partition] = max(extents.get(record.partition, 0), record.frame_extent)
-    selections, buffered_count = [(unassigned, partition, extent) for partition, extent in extents.items()], 0
-    for record in (frame_set.active_sessions | frame_set.awaited_sessions).values():
-        if record.buffered_frame_count is not None:
-            selections.append((unsaved, record.partition, record.frame_extent))
-            buffered_count += record.buffered_frame_count
-    skipped = bitmaps.compute_union(
-        bitmaps.select_partition(frames & bitmaps.create_range(0, extent), partition)
-        for frames, partition, extent in selections
-    )
-    return skipped, buffered_count
-
-
-def _subtract_skipped_frames(run: Run, remaining_count: float, now: float) -> float:
-    """Reduce `remaining_count` by the frames that the senders have skipped, and will skip at the same ratio.
-
-    The ratio is the lower one of the two halves of the saved frames, so that a late start or a single outage predicts
-    nothing. `INGEST_HORIZON` of ingest always remains, because frames may be sent in any order.
-    """
-    frame_set, saved = run.frame_set, run.frame_set.saved
-    skipped, buffered_count = _find_skipped_frames(frame_set)
-    skipped -= frame_set.find_retried_frames()
-    ratio = min(
-        max(skipped.range_cardinality(start, stop) - buffered_count, 0) / max(stop - start, 1)
-        for start, stop in itertools.pairwise([saved.min(), saved[len(saved) // 2], saved.max()])
-    )
-    unreported_count = len(skipped - frame_set.find_failed_frames() - run.excluded)
-    frame_count = max(remaining_count - unreported_count, 0) * (1 - ratio) + buffered_count
-    return min(remaining_count, max(frame_count, INGEST_HORIZON * frame_set.frame_rate.get_rate(now)))
+    stored_bytes: int = 0  # The payloads with the headers, padding and indexes of their entries, as measured so far.
+    includes_headroom: bool = False
 
 
 class SpaceBudget:
-    def __init__(self, state: State, sessions: Sessions) -> None:
+    def __init__(self, state: State) -> None:
         self._state = state
-        self._sessions = sessions
 
-    def estimate_ingest_bytes(self, receiver_count: int, keeps_headroom: bool) -> IngestEstimate:
-        """Return the bytes that the open senders will still write to each of `receiver_count` receivers."""
-        state, byte_count, overhead_bytes = self._state, 0.0, 0.0
-        for frame_set in self._sessions.list_frame_sets_with_senders():
-            expected_counts = (state.runs[run_id].info.expected_frame_count or 0 for run_id in frame_set.run_ids)
-            saved_count = len(frame_set.saved)
-            run, frame_count = state.runs[min(frame_set.run_ids)], frame_set.record.frame_count or max(expected_counts)
-            remaining_count = estimate_remaining_frame_count(run, frame_count, state.clock.monotonic)
-            if remaining_count >= 0 and saved_count:
-                if not keeps_headroom:
-                    remaining_count = _subtract_skipped_frames(run, remaining_count, state.clock.monotonic)
-                byte_count += remaining_count * frame_set.saved_bytes / saved_count
-                overhead_bytes += remaining_count * self._compute_frame_overhead(frame_set.frame_set_id)
+    def compute_reservation(self, receiver_count: int) -> Reservation:
+        """Return the space that the runs reserve on each of `receiver_count` receivers."""
+        payload_bytes, overhead_bytes, includes_headroom = 0.0, 0.0, False
+        for frame_set in self._list_reserving_frame_sets():
+            remaining_count = self._count_remaining_frames(frame_set)
+            if remaining_count is None:
+                includes_headroom = True
             else:
-                byte_count += INGEST_HORIZON * frame_set.byte_rate.get_rate(state.clock.monotonic)
-        shares = (
-            int(INGEST_OVERHEAD_FACTOR * COPY_COUNT * total_bytes / max(receiver_count, 1))
-            for total_bytes in (byte_count, byte_count + overhead_bytes)
+                payload_bytes += remaining_count * frame_set.saved_bytes / len(frame_set.saved)
+                overhead_bytes += remaining_count * self._compute_frame_overhead(frame_set.frame_set_id)
+
+        def compute_share(byte_count: float) -> int:
+            share_bytes = int(FRAME_SIZE_FACTOR * COPY_COUNT * byte_count / max(receiver_count, 1))
+            return share_bytes + RESERVATION_MARGIN if share_bytes else 0
+
+        return Reservation(
+            compute_share(payload_bytes), compute_share(payload_bytes + overhead_bytes), includes_headroom
         )
-        return IngestEstimate(*(share_bytes + INGEST_MARGIN if share_bytes else 0 for share_bytes in shares))
+
+    def _list_reserving_frame_sets(self) -> list[FrameSet]:
+        oldest_time = self._state.clock.service - RESERVATION_TIMEOUT
+        frame_sets = dict.fromkeys(run.frame_set for run in self._state.list_all_undrained_runs())
+        return [frame_set for frame_set in frame_sets if frame_set.saved and frame_set.last_frame_time > oldest_time]
+
+    def _count_remaining_frames(self, frame_set: FrameSet) -> int | None:
+        """Return how many frames of the declared count are not saved, or None if there is no count that holds."""
+        expected_counts = (run.info.expected_frame_count or 0 for run in self._state.list_runs(frame_set))
+        remaining_count = (frame_set.record.frame_count or max(expected_counts)) - len(frame_set.saved)
+        return remaining_count if remaining_count >= 0 else None
 
     def _compute_frame_overhead(self, frame_set_id: int) -> float:
         """Return the mean bytes beyond its payload that a copy of a frame has taken on disk."""
         totals = [each.entry_overheads.get(frame_set_id, (0, 0)) for each in self._state.locations.receivers.values()]
         return sum(byte_count for _, byte_count in totals) / max(sum(frame_count for frame_count, _ in totals), 1)
 
-    def compute_spare_bytes(self, receiver: Receiver, ingest: IngestEstimate, keeps_headroom: bool) -> int:
+    def compute_spare_bytes(self, receiver: Receiver, reservation: Reservation, keeps_headroom: bool) -> int:
+        """Return the free bytes of `receiver` that repair may take. `keeps_headroom` is false for a second copy."""
         if (health := receiver.health) is None:
             return 0
         size, archive = health.used_bytes + health.free_bytes, self._state.copies.archive
+        minimum_bytes = 0
+        if keeps_headroom or reservation.includes_headroom:
+            minimum_bytes = min(int(HEADROOM_SHARE * size), MAX_HEADROOM)
+        payload_bytes, stored_bytes = reservation.payload_bytes, reservation.stored_bytes
         if archive and archive.releases_frames:
-            ingest = IngestEstimate(*(min(byte_count, int(RELEASE_HEADROOM_SHARE * size)) for byte_count in ingest))
-        ingest_bytes = ingest.stored_bytes
-        if keeps_headroom:
-            return max(health.free_bytes - max(min(int(HEADROOM_SHARE * size), MAX_HEADROOM), ingest_bytes), 0)
+            maximum_bytes = int(RELEASE_RESERVATION_SHARE * size)
+            payload_bytes, stored_bytes = min(payload_bytes, maximum_bytes), min(stored_bytes, maximum_bytes)
+        reserved_bytes = max(stored_bytes, minimum_bytes)
         small_repair_bytes = SMALL_REPAIR_SHARE * size
-        if ingest_bytes - health.free_bytes > small_repair_bytes:
-            ingest_bytes = ingest.payload_bytes  # The senders send larger batches, or are refused in any case.
-        if ingest_bytes - health.free_bytes > small_repair_bytes and self._is_repair_within(small_repair_bytes):
-            return health.free_bytes
-        return max(health.free_bytes - ingest_bytes, 0)
+        if not keeps_headroom and reserved_bytes - health.free_bytes > small_repair_bytes:
+            # Either the senders will send larger batches, which have less padding, or they are refused in any case.
+            reserved_bytes = max(payload_bytes, minimum_bytes)
+            if reserved_bytes - health.free_bytes > small_repair_bytes and self._is_repair_within(small_repair_bytes):
+                return health.free_bytes
+        return max(health.free_bytes - reserved_bytes, 0)
 
     def _is_repair_within(self, byte_limit: float) -> bool:
         locations = self._state.locations
@@ -151,16 +108,12 @@ class SpaceBudget:
         )
         return all(total_bytes <= byte_limit for total_bytes in itertools.accumulate(byte_counts))
 
-    def has_open_sender(self, series: Series) -> bool:
-        session = self._sessions.active.get(series.origin)
-        return session is not None and session.record.state == SessionState.OPEN
-
     def compute_shortfall(self, records: Inventory, targets: list[Receiver], keeps_headroom: bool = True) -> int:
         """Estimate the bytes that `targets` lack for two copies of `records`, which have fewer than two on them."""
-        ingest = self.estimate_ingest_bytes(len(targets), keeps_headroom) if records else IngestEstimate()
+        reservation = self.compute_reservation(len(targets)) if records else Reservation()
         spare_bytes: Counter[str] = Counter()
         for target in targets:
-            spare_bytes[target.info.failure_domain] += self.compute_spare_bytes(target, ingest, keeps_headroom)
+            spare_bytes[target.info.failure_domain] += self.compute_spare_bytes(target, reservation, keeps_headroom)
         mean_sizes = {series: self._state.locations.get_mean_size(series) for series in records}
         record_bytes = sum(len(numbers) * mean_sizes[series] for series, numbers in records.items())
         if sum(min(spare, record_bytes) for spare in spare_bytes.values()) >= (COPY_COUNT + 1) * record_bytes:

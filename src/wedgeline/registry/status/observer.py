@@ -34,7 +34,6 @@ from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet, GapClass, list_gaps
 from wedgeline.registry.model.run import COUNTER_LIMIT, Run
-from wedgeline.registry.replicas.space import estimate_remaining_frame_count
 from wedgeline.registry.runs.finishing import get_sender_extent, list_open_sessions
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.schema import SessionState
@@ -70,11 +69,12 @@ def count_workers(state: State, busy_worker_ids: set[str], processor: str | None
     return len(busy_worker_ids.union(claim.worker_id for claim in state.parked.list_claims(processor)))
 
 
-def estimate_expected_bytes(run: Run, now: float) -> float | None:
+def estimate_expected_bytes(run: Run) -> float | None:
+    """Return the bytes of the expected frames that are neither saved nor reported as gaps."""
     frame_set = run.frame_set
     if run.info.expected_frame_count is None or not frame_set.saved:
         return None
-    remaining_count = estimate_remaining_frame_count(run, run.info.expected_frame_count, now)
+    remaining_count = run.info.expected_frame_count - len(frame_set.saved | frame_set.find_failed_frames())
     return max(remaining_count, 0) * frame_set.saved_bytes / len(frame_set.saved)
 
 
@@ -290,7 +290,7 @@ class Observer:
             self.is_recovering and any(other.frame_set_id < self._first_new_run_id for other in frame_sets)
         ):
             frame_sets = {}
-        expected_bytes = [estimate_expected_bytes(state.runs[min(other.run_ids)], now) for other in frame_sets]
+        expected_bytes = [estimate_expected_bytes(state.runs[min(other.run_ids)]) for other in frame_sets]
         free_bytes: dict[str, int] = {}  # By failure domain.
         for receiver in receivers.values():
             health, domain = receiver.health, receiver.info.failure_domain
