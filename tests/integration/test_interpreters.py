@@ -4,6 +4,7 @@ import random
 import signal
 import subprocess
 import sys
+import sysconfig
 
 import pytest
 
@@ -34,6 +35,12 @@ def test_frames_survive_a_receiver_on_either_interpreter(create_cluster, monkeyp
             sender.send_frames(20, PAYLOADS[20:])
         assert [frame.payload for frame in run.iter_frames(range(30))] == PAYLOADS
         wait_until(lambda: verify_run(client, run).is_valid, interval=0.3)
+
+
+def test_receiver_starts_although_pythonpath_names_the_library_of_another_interpreter(create_cluster, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", sysconfig.get_path("stdlib"))
+    config = create_cluster().config
+    assert probes.get_receiver_report(config.receivers[0], config.load_credential()).is_free_threaded
 
 
 def test_failed_download_is_tried_once_and_stops_no_receiver(tmp_path, monkeypatch, caplog):

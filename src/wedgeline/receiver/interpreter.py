@@ -23,6 +23,8 @@ COMPILED_PACKAGES = ("msgspec", "numpy", "pyroaring", "uvloop", "xxhash")
 # With the value 0, a receiver stays on the interpreter that started it: for debugging, and for tests of that case.
 SWITCH_VARIABLE = "WEDGELINE_FREE_THREADING"
 PATH_VARIABLE = "WEDGELINE_MODULE_PATH"
+# The trial starts with the same options and environment as the receiver, so that it proves that start.
+INTERPRETER_OPTIONS = ("-s", "-P")
 TRIAL_TIMEOUT = 120.0
 TRIAL_PROGRAM = "import wedgeline.cli.receiver, wedgeline.receiver.server"
 
@@ -47,7 +49,7 @@ def get_path_file(prefix: Path) -> Path:
 
 def describe_damage(prefix: Path) -> str | None:
     """Return why the interpreter in `prefix` cannot import the receiver, or None if it can."""
-    command = [str(prefix / "bin/python"), "-I", "-c", TRIAL_PROGRAM]
+    command = [str(prefix / "bin/python"), *INTERPRETER_OPTIONS, "-c", TRIAL_PROGRAM]
     try:
         trial = subprocess.run(command, capture_output=True, env=_create_environment(), timeout=TRIAL_TIMEOUT)
     except (subprocess.TimeoutExpired, OSError) as error:
@@ -71,10 +73,12 @@ def replace_interpreter() -> None:
         )
         return
     python = str(prefix / "bin/python")
-    os.execve(python, [python, "-s", *sys.orig_argv[1:]], _create_environment())
+    os.execve(python, [python, *INTERPRETER_OPTIONS, *sys.orig_argv[1:]], _create_environment())
 
 
 def _create_environment() -> dict[str, str]:
     environment = os.environ | {PATH_VARIABLE: os.pathsep.join(sys.path)}
-    environment.pop("PYTHONHOME", None)
+    # Both describe this interpreter, and would put its modules before the standard library of the other.
+    for name in ("PYTHONHOME", "PYTHONPATH"):
+        environment.pop(name, None)
     return environment
