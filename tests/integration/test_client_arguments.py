@@ -5,6 +5,7 @@ import math
 import subprocess
 import sys
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -69,7 +70,7 @@ def test_malformed_arguments_are_refused(client):
         lambda: run.get_result(0.0),
         lambda: run.get_wedge_history(-1),
         lambda: run.read_frame(1.0),
-        lambda: run.iter_frames([1, 2]),
+        lambda: run.iter_frames([1, "2"]),
         lambda: list(run.iter_results(after=-1)),
         lambda: run.set_priority("high"),
         lambda: run.wait_until_complete("long"),
@@ -161,3 +162,23 @@ def test_each_reason_of_a_gap_is_shown_or_refused(client):
         sender.report_gaps([201], "veto 0")
     reasons = {gap.first_frame: gap.reason for gap in run.get_status().gaps if gap.first_frame != 200}
     assert reasons == {number: f"veto {number}" for number in range(200)} | {201: "veto 0"}
+
+
+@pytest.mark.parametrize(
+    ("frame_numbers", "expected_numbers"),
+    [
+        ([2, 9, 19], [2, 9, 19]),
+        ((19, 2, 2, 5, 200_000), [2, 19, 200_000]),
+        (np.array([200_000, 3]), [3, 200_000]),
+        (range(1, 20, 4), [1, 9, 13, 17]),
+        (range(18, 10**12), [18, 19, 200_000]),
+        ([], []),
+    ],
+)
+def test_iter_frames_takes_any_collection_of_numbers(client, frame_numbers, expected_numbers):
+    run = client.create_run(f"selection-{uuid.uuid4().hex}", None)
+    with run.open_sender() as sender:
+        for number in {*range(20), 200_000} - {5}:
+            sender.send_frame(number, b"%d" % number)
+    frames = [(frame.number, frame.payload) for frame in run.iter_frames(frame_numbers)]
+    assert frames == [(number, b"%d" % number) for number in expected_numbers]

@@ -20,8 +20,9 @@ from wedgeline.errors import (
 )
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.data import BULK_READ_PRIORITY
+from wedgeline.protocol.frame_numbers import convert_frame_numbers
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames
-from wedgeline.protocol.limits import convert_timeout, convert_to_integer, validate_range, validate_type
+from wedgeline.protocol.limits import convert_timeout, convert_to_integer, validate_range
 from wedgeline.protocol.records import (
     ID_COUNTER_BITS,
     Row,
@@ -47,6 +48,14 @@ CURSOR_STRIDE = 1 << 32  # Above the number of results of any run.
 CURSOR_EPOCH_COUNT = 1000  # At most `EPOCH_MARGIN`, the number of epochs that a recovery or restore skips.
 
 _Reply = TypeVar("_Reply")
+
+
+def _select_frames(frame_numbers: Iterable[int]) -> BitMap:
+    """Return `frame_numbers` as a bitmap. A range may end past the highest frame number, like a slice."""
+    if isinstance(frame_numbers, range) and frame_numbers.step > 0:
+        validate_range("frame number", frame_numbers.start, 0, limits.MAX_FRAME_COUNT)
+        frame_numbers = range(frame_numbers.start, min(frame_numbers.stop, limits.MAX_FRAME_COUNT), frame_numbers.step)
+    return convert_frame_numbers("frame_numbers", frame_numbers)
 
 
 class _OutdatedTableError(Exception):
@@ -281,36 +290,34 @@ class RunReader:
     def read_frame(self, frame_number: int, timeout: float = DEFAULT_TIMEOUT) -> bytes | None:
         """Return None if the frame is not saved. A saved frame without a readable copy is an `UnavailableError`."""
         frame_number = convert_to_integer("frame_number", frame_number)
-        frame = next(self._iter_frames(range(frame_number, frame_number + 1), timeout, skips_discarded=False), None)
+        numbers = _select_frames(range(frame_number, frame_number + 1))
+        frame = next(self._iter_frames(numbers, timeout, skips_discarded=False), None)
         return frame.payload if frame else None
 
-    def iter_frames(self, frame_numbers: range, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
-        """Yield the saved frames among the consecutive `frame_numbers`, in order, except those discarded for good.
+    def iter_frames(self, frame_numbers: Iterable[int], timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
+        """Yield each saved frame among `frame_numbers` once, in ascending order, except those discarded for good.
 
         Frames that are lost for good raise `UnavailableError` only after all the others.
         """
-        validate_type("frame_numbers", frame_numbers, range)
-        return self._iter_frames(frame_numbers, timeout, skips_discarded=True)
+        return self._iter_frames(_select_frames(frame_numbers), timeout, skips_discarded=True)
 
-    def _iter_frames(self, frame_numbers: range, timeout: float, skips_discarded: bool) -> Iterator[Frame]:
-        validate_range("frame number", frame_numbers.start, 0, limits.MAX_FRAME_COUNT)
-        validate_range("the step of frame_numbers", frame_numbers.step, 1, 1)
-
+    def _iter_frames(self, numbers: BitMap, timeout: float, skips_discarded: bool) -> Iterator[Frame]:
         def check_missing(rows: list[Row]) -> None:
             request = control.GetFrameTable(self.info.run_id, rows[0][0], 1, awaits_reports=False)
             if self._call(request, control.FrameTable, timeout).archived:
                 raise _OutdatedTableError
 
-        first_frame, awaits_reports = frame_numbers.start, True
+        first_frame, awaits_reports = 0, True
         lost_frames, unreadable_frames, archive_error = BitMap(), BitMap(), None
-        while first_frame < frame_numbers.stop:
-            stop = min(frame_numbers.stop, first_frame + (DAMAGED_PAGE_SIZE if archive_error else PAGE_SIZE))
+        while numbers and first_frame <= numbers.max():
+            first_frame = numbers.next_set_bit(first_frame)
+            stop = min(numbers.max() + 1, first_frame + (DAMAGED_PAGE_SIZE if archive_error else PAGE_SIZE))
             request = control.GetFrameTable(self.info.run_id, first_frame, stop - first_frame, awaits_reports)
             page = self._call(request, control.FrameTable, timeout)
             awaits_reports &= not page.has_all_reports
             omitted_frames = decode_bitmap(page.lost_frames) if page.lost_frames else BitMap()
-            lost_frames |= omitted_frames
-            omitted_frames |= unreadable_frames
+            lost_frames |= omitted_frames & numbers
+            omitted_frames |= unreadable_frames | (BitMap(range(first_frame, stop)) - numbers)
             if skips_discarded and page.archived:
                 omitted_frames |= decode_bitmap(page.archived.discarded_frames)
             if omitted_frames:
@@ -332,21 +339,19 @@ class RunReader:
                 unreadable_frames.update(error.frame_numbers)
             except UnavailableError as error:
                 remaining_frames = BitMap(row[0] for row in unpack_rows(page.table) if row[0] >= first_frame)
-                if len(remaining_frames) <= 1 and stop == frame_numbers.stop and not (lost_frames or archive_error):
+                if len(remaining_frames) <= 1 and stop > numbers.max() and not (lost_frames or archive_error):
                     raise
                 found_frames = get_gap_frames(self._get_status_after(error, timeout).lost_frames)
                 if not remaining_frames or remaining_frames.min() not in found_frames:
                     raise
                 unreadable_frames |= found_frames
-                lost_frames |= found_frames & BitMap(
-                    range(first_frame, min(frame_numbers.stop, limits.MAX_FRAME_COUNT))
-                )
+                lost_frames |= (found_frames & numbers) - BitMap(range(first_frame))
         if archive_error:
             raise archive_error
         if lost_frames:
-            numbers = format_numbers(lost_frames)
+            listing = format_numbers(lost_frames)
             raise UnavailableError(
-                f"no receiver has a valid copy of frame {numbers} of run {self.name}; "
+                f"no receiver has a valid copy of frame {listing} of run {self.name}; "
                 "start those that are down, or send it again"
             )
 
