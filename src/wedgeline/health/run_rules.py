@@ -223,7 +223,7 @@ def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     error_count = run.failing_wedge_count - sum(not wedge.is_processor_error for wedge in run.failing_wedges)
     if run.is_paused or storage.is_registry_full or run.leased_wedge_count or not run.backlog_wedge_count:
         return
-    if run.backlog_wedge_count <= error_count and run.worker_count:
+    if run.backlog_wedge_count <= error_count + run.unreachable_wedge_count and run.worker_count:
         return
     has_errors = any(wedge.is_processor_error for wedge in run.failing_wedges)
     if has_errors and run.idle_seconds < FAILURE_BACKOFF_SECONDS:

@@ -185,6 +185,9 @@ class RunStatus(msgspec.Struct, kw_only=True):
     unverified_result_count: int = 0  # Results that are not known to account for every frame of their wedge.
     unmarked_wedge_count: int = 0  # Results that mark no frames or may be incomplete. They permit no discard.
     unreadable_wedge_count: int = 0  # Released wedges without a result, while no worker can read the archive.
+    unreachable_wedge_count: int = (
+        0  # Wedges that are not granted, because no copy of one of their frames is reachable.
+    )
     group_by: str | None = None
     groups: dict[str, GroupStatus] = {}  # By name, over the accepted results. See groups.py.
     parent: str | None = None  # The name of the run of which this is a stage, while that run exists.

@@ -281,3 +281,25 @@ def test_grant_carries_the_run_only_on_request(admin):
     admin.save_frames(run, range(20))
     assert admin.claim_wedge().run_info is None
     assert admin.call(control.ClaimWedge("key", "worker", "processor", "v1", 10, 0, True)).run_info == run
+
+
+def test_wedge_with_an_unreachable_frame_is_granted_only_after_its_receiver_returns(harness, admin, run):
+    admin.save_frames(run, range(9), holders=(1, 2))
+    admin.save_frames(run, [9], holders=(0, 1))
+    admin.save_frames(run, range(10, 20), holders=(1, 2))
+    harness.receivers[2].accepts_repair = False
+    for receiver in harness.receivers[:2]:
+        receiver.stop()
+    harness.wait_until(lambda: admin.get_status(run).lost_frame_count == 1)
+    grant = admin.claim_wedge()
+    assert grant.wedge_index == 1
+    admin.commit_result(grant)
+    assert "unreachable frames" in admin.claim_wedge().reason
+    claim = admin.send(admin.format_claim(wait_seconds=60))
+    harness.advance_time(20)
+    status = admin.get_status(run)
+    assert status.unreachable_wedge_count == 1
+    assert "Not served" not in [finding.title for finding in status.findings]
+    harness.receivers[0].start()
+    harness.advance_time(2)
+    assert claim.get_reply().wedge_index == 0

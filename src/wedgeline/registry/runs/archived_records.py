@@ -69,3 +69,17 @@ def find_archived_wedges(state: State, run: Run) -> BitMap:
         return wedge_indexes
     frames = bitmaps.expand_blocks(wedge_indexes, run.info.wedge_size) - run.excluded
     return bitmaps.find_overlapping_blocks(_select_absent_frames(state, run.frame_set, frames), run.info.wedge_size)
+
+
+def find_unreachable_wedges(state: State, run: Run) -> BitMap:
+    """Return the unprocessed wedges with a frame which neither a reachable receiver nor the archive has.
+
+    No attempt at them can succeed, and each would occupy a worker's slot until its read times out.
+    """
+    locations, copies = state.locations, state.copies.get_frame_copies(run.info.frame_set_id)
+    if not locations.lost:
+        return BitMap()
+    frames = locations.find_lost_frames(run.info.frame_set_id) - run.excluded
+    if frames:
+        frames -= copies.find_archived_frames()
+    return (bitmaps.find_overlapping_blocks(frames, run.info.wedge_size) & run.full) - run.completed

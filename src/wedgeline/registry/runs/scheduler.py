@@ -9,6 +9,7 @@ Rules:
   took. Wedges that hang therefore take at most half of a lone worker's time while other work waits.
 - A worker is *suspect* while its last attempt is a failure. It waits out the full backoff of a failing wedge, and its
   failures do not lengthen the backoff for other workers.
+- A wedge is not granted while one of its frames is known to be unreachable.
 - A worker that cannot read the archive files of a run gets none of its released wedges, and so delays none of them.
 - A worker that has the archive passes over a wedge that an archiver is fetching, for a limited time.
 - After a recovery, a wedge is not granted while an archive file may replace one of its frames.
@@ -36,6 +37,7 @@ from wedgeline.registry.runs.archived_records import (
     create_archive_offer,
     find_archived_wedges,
     find_released_attachments,
+    find_unreachable_wedges,
     locate_archived_frames,
     locate_archived_objects,
 )
@@ -123,10 +125,9 @@ class Scheduler:
         for run in self._state.list_undrained_runs(request.processor):
             has_work = (run.ready or run.waiting) and not run.record.is_paused
             if has_work and matches_pin(request.fingerprint, run.record.fingerprint):
-                omitted_wedges = self._find_unreadable_wedges(request, run)
+                omitted_wedges = find_unreachable_wedges(self._state, run) | self._find_unreadable_wedges(request, run)
                 if request.writes_drafts and run.archiving:
-                    archiving_wedges = BitMap(index for index, deadline in run.archiving.items() if deadline > now)
-                    omitted_wedges = archiving_wedges | (omitted_wedges or BitMap())
+                    omitted_wedges |= BitMap(index for index, deadline in run.archiving.items() if deadline > now)
                 withheld_frames = self._state.find_withheld_frames(run.frame_set)
                 if self._state.awaits_adoption(run.frame_set):  # Its end excludes those that are no forgotten repeats.
                     copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
@@ -147,8 +148,8 @@ class Scheduler:
                 continue  # Other runs may still be readable.
         return None
 
-    def _find_unreadable_wedges(self, request: control.ClaimWedge, run: Run) -> BitMap | None:
-        return find_archived_wedges(self._state, run) if run.run_id in request.unreadable_run_ids else None
+    def _find_unreadable_wedges(self, request: control.ClaimWedge, run: Run) -> BitMap:
+        return find_archived_wedges(self._state, run) if run.run_id in request.unreadable_run_ids else BitMap()
 
     def _select_run(self, processor: str, runs: list[Run]) -> Run:
         if len(runs) == 1:
@@ -207,10 +208,14 @@ class Scheduler:
                 if run.backlog_wedge_count:
                     reason = f"run {run.info.name} is paused; `wedgeline run resume {run.info.name}` resumes it"
             elif has_same_fingerprint:
-                unreadable_count = len(self._find_unreadable_wedges(request, run) or ())
+                unreadable_count = len(self._find_unreadable_wedges(request, run))
                 wedge_count += run.backlog_wedge_count - unreadable_count
                 if unreadable_count:
                     reason = f"run {run.info.name} has wedges that are only in the archive; mount it on this host"
+                elif find_unreachable_wedges(self._state, run):
+                    reason = (
+                        f"run {run.info.name} has wedges with unreachable frames; `wedgeline status` has the remedy"
+                    )
                 open_run_count += not run.frame_set.is_closed or run.expects_parent_result
             elif run.backlog_wedge_count:
                 reason = f"run {run.info.name} {describe_mismatch(request.fingerprint, run.record.fingerprint or '')}"

@@ -15,6 +15,7 @@ from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import GapClass, list_gaps
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.model.run import Run
+from wedgeline.registry.runs.archived_records import find_unreachable_wedges
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.schema import SessionState, WedgeRecord
 from wedgeline.registry.state import State
@@ -140,6 +141,7 @@ class RunReporter:
             hit_frame_count=run.hit_frame_count,
             unmarked_wedge_count=len(run.completed) - run.marked_wedge_count,
             unverified_result_count=len(run.completed) - run.complete_result_count,
+            unreachable_wedge_count=len(find_unreachable_wedges(self._state, run) - run.awaiting_parent),
             unreadable_wedge_count=self._scheduler.count_unreadable_wedges(run),
             lost_frames=list_gaps(self.classify_lost_frames(run), 0, gap_limit),
             under_replicated_object_count=count_records(locations.under_replicated, False),
