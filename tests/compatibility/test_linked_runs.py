@@ -1,6 +1,5 @@
 """The archive that version 0.2.0 wrote for reprocessed runs is whole, and takes further runs."""
 
-import json
 import shutil
 
 import h5py
@@ -74,27 +73,3 @@ def test_reprocessed_runs_become_independent_if_the_first_archiver_has_another_d
             shutil.rmtree(archive / name)
         for name, first_value in first_values.items():
             check_images(client, second, name, first_value)
-
-
-def test_frames_in_an_archive_without_an_id_return_after_a_restore(restored_cluster):
-    archive, second = restored_cluster.directory / archived_run.ARCHIVE_NAME, restored_cluster.directory / "second"
-    with wedgeline.connect(restored_cluster.config_path) as client:
-        for name in FIRST_VALUES.keys() - {"original"}:  # Their wedge jobs would copy the frames.
-            client.get_run(name).delete(force=True)
-        with archived_run.run_archiver(restored_cluster, "all", second.name):
-            wait_until((second / "original/original_results.bin").exists)
-            assert (second / "original/original_earlier.json").exists()
-            unmounted = archive.rename(archive.with_name("unmounted"))
-            shutil.copytree(unmounted / "original", archive / "original")
-            (archive / "original/original_run.json").write_text(
-                json.dumps(json.loads((unmounted / "original/original_run.json").read_text()) | {"run_id": 1})
-            )
-            run_cli("registry", "restore", "--without-dump", "--force", cluster=restored_cluster)
-            wait_until(lambda: (status := client.get_status().archive) and "only in" in (status.error or ""), 180)
-            shutil.rmtree(archive)
-            unmounted.rename(archive)
-            wait_until(lambda: not client.get_run("original").get_status().awaits_adoption, 180)
-            wait_until(lambda: client.get_run("original").get_status().saved_frame_count == FRAME_COUNT)
-        frames = client.get_run("original").iter_frames(range(FRAME_COUNT))
-        expected = [archived_run.create_image(FIRST_VALUES["original"] + number) for number in range(FRAME_COUNT)]
-        np.testing.assert_array_equal([frame.to_array() for frame in frames], expected)

@@ -2,7 +2,6 @@
 
 import msgspec
 
-from wedgeline.protocol.control import KnownDisks
 from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.storage.directory import Metadata
 
@@ -14,9 +13,3 @@ WITH_MEMBERS = b"""{"disk_id":"d","registry_id":"r","archive":null,"retired_name
 def test_metadata_decodes_without_and_with_members():
     for text, members in ((WITHOUT_MEMBERS, []), (WITH_MEMBERS, [ReceiverInfo("receiver-0", "daq1", 7400, "rack")])):
         assert msgspec.json.decode(text, type=Metadata) == Metadata("d", "r", retired_names=["old"], members=members)
-
-
-def test_metadata_opens_with_known_disks_and_superseded_runs():
-    text = b'{"disk_id":"d","known_disks":{"recovery_epoch":1,"mount_points":{"d":"/"}},"superseded_run_ids":[7]}'
-    expected = Metadata("d", known_disks=KnownDisks(1, {"d": "/"}), superseded_run_ids=[7])
-    assert msgspec.json.decode(text, type=Metadata) == expected

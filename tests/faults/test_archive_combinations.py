@@ -12,7 +12,6 @@ from tests.faults.test_archive import create_frame, create_run, send_frames, try
 from tests.faults.test_archive_files import (
     commit_wedges,
     create_image_run,
-    is_on_receiver,
     read_values,
     release_run,
     stop_archiver,
@@ -20,7 +19,6 @@ from tests.faults.test_archive_files import (
 )
 from tests.support import run_cli, wait_until
 from wedgeline.formats.export_layout import MARKER_NAME
-from wedgeline.formats.wedge_file import iter_intact_frames
 from wedgeline.protocol import control
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
@@ -135,33 +133,6 @@ def test_original_is_not_deleted_while_only_its_directory_has_shared_frames(clus
         second.reprocess("run")
 
 
-def test_released_results_survive_an_export_and_the_restore_of_a_wrong_dump(
-    cluster, client, archive, start_archiver, tmp_path
-):
-    start_archiver("--release")
-    run, payloads = client.create_run("run", "processor", 1), [create_frame(number) * 3 for number in range(5)]
-    send_frames(run, range(5))
-    run.finish()
-    run_cli("registry", "dump", tmp_path / "old", cluster=cluster)
-    for _ in payloads:
-        lease = client.claim_wedge("processor", timeout=60, lease_duration=600)
-        lease.commit(payloads[lease.wedge_index])
-    with client.create_run("filler", None, 100).open_sender() as sender:
-        for number in range(60):
-            sender.send_frame(number, create_frame(number))
-        wait_until(lambda: list_released_objects(client, run))
-    wait_until_archived(run)
-    arguments = "export", "results", "filler", archive / "run" / "run_results.bin", "--allow-incomplete"
-    assert "belongs to the archive" in run_cli(*arguments, cluster=cluster, expected_status=1).stderr
-
-    run_cli("registry", "dump", tmp_path / "new", cluster=cluster)
-    run_cli("registry", "restore", tmp_path / "old", "--force", cluster=cluster)
-    wait_until(lambda: list(archive.glob("run/*superseded*")))
-    run_cli("registry", "restore", tmp_path / "new", "--force", cluster=cluster)
-    wait_until_archived(run)
-    assert [result.payload for result in run.iter_results()] == payloads
-
-
 def test_hung_workers_stop_no_acquisition_and_can_still_read_their_wedges(client, start_archiver):
     start_archiver("--release")
     run, leases = client.create_run("run", "processor", 10), []
@@ -185,66 +156,6 @@ def test_run_whose_directory_is_unusable_stops_no_other_run(client, archive, sta
     run.finish()
     wait_until_archived(run)
     assert "blocked_run.json" in client.get_status().archive.error
-
-
-def test_forgotten_run_keeps_its_files_when_a_restored_run_has_its_name(
-    cluster, client, archive, start_archiver, tmp_path
-):
-    archiver, first_run = start_archiver("--release"), commit_wedges(client, create_image_run(client, "run"))
-    wait_until_archived(first_run)
-    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-    first_run.delete()
-    run = commit_wedges(client, create_image_run(client, "run", first_value=100))
-    release_run(client, run)
-    wait_until(lambda: not any(is_on_receiver(client, run, number) for number in range(12)))
-    stop_archiver(client, archiver)
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-
-    start_archiver("--release")
-    wait_until(lambda: "run+" in [each.name for each in client.list_runs()])
-    (run := client.get_run("run+")).finish(timeout=120)
-    assert [frame.to_array()[0, 0] for frame in run.iter_frames(range(12))] == list(range(100, 112))
-    wait_until_archived(commit_wedges(client, run))
-    (directory,) = archive.glob("run@*")
-    assert read_values(directory / "run_master.h5") == list(range(100, 112))
-    run.delete()
-
-
-def test_lease_has_the_name_that_a_restore_gave_its_run(cluster, client, start_archiver, tmp_path):
-    start_archiver()
-    wait_until_archived(first_run := commit_wedges(client, create_image_run(client, "run")))
-    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-    first_run.delete()
-    wait_until_archived(commit_wedges(client, create_image_run(client, "run")))
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-    wait_until(lambda: "run+" in [each.name for each in client.list_runs()])
-    (run := client.get_run("run+")).finish(timeout=120)
-    assert client.claim_wedge(run.processor, timeout=60).run_name == "run+"
-
-
-def test_receivers_name_the_archive_and_a_frame_that_is_sent_again_keeps_both_versions(
-    cluster, client, archive, start_archiver, tmp_path
-):
-    run = client.create_run("run", None, 5)
-    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-    archiver = start_archiver("--release")
-    send_frames(run, range(5))
-    run.finish()
-    release_run(client, run)
-    wait_until(lambda: not any(is_on_receiver(client, run, number) for number in range(5)))
-    stop_archiver(client, archiver)
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-    wait_until(lambda: run.get_status().awaits_adoption)
-    assert client.get_status().archive.directory == str(archive)
-
-    with run.open_sender() as sender:
-        sender.send_frame(3, b"other bytes")
-    start_archiver()
-    run.finish(timeout=120)
-    wait_until(lambda: "frames 3 have two versions" in str(client.get_status().problems))
-    assert (run.get_status().frame_count, run.read_frame(3)) == (5, b"other bytes")
-    assert create_frame(3) in [dict(iter_intact_frames(path)).get(3) for path in archive.glob("run/*.damaged-*")]
-    assert list(run.iter_conflicting_frames()) == []
 
 
 def test_earlier_archive_is_scrubbed(client, archive, start_archiver, tmp_path):
@@ -274,23 +185,6 @@ def test_archiver_without_the_marker_reports_a_conflict_before_any_job(client, a
     wait_until(lambda: "Nothing is released until that archiver sees the marker" in client.get_status().summary)
     marker_path.rename(archive / MARKER_NAME)
     wait_until(lambda: client.get_status().health == "ok")
-
-
-def test_forgotten_run_of_version_0_2_0_is_reported(cluster, client, archive, start_archiver, tmp_path):
-    archiver = start_archiver("--release")
-    wait_until_archived(create_run(client, "known", 1))
-    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-    run = commit_wedges(client, create_image_run(client, "run"))
-    wait_until_archived(run)
-    stop_archiver(client, archiver)
-    for path in archive.glob("*/*_run.json"):
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"registry_id": None, "info": None}))
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-    start_archiver()
-    wait_until(lambda: "runs that version 0.2.0 archived (run)" in str(client.get_status().problems))
-    (archive / "run").rename(tmp_path / "run")
-    start_archiver()
-    wait_until(lambda: not client.get_status().archive.unadopted_runs)
 
 
 def test_scrub_replaces_damaged_pixels_of_an_unreleased_file(client, archive, start_archiver):

@@ -1,7 +1,6 @@
 """The files of `wedgeline archive` on a real cluster: identity, independence, losses, generations and adoption."""
 
 import contextlib
-import json
 import os
 import secrets
 import shutil
@@ -16,7 +15,6 @@ from tests.faults import test_archive
 from tests.faults.test_archive import WEDGE_SIZE, create_run, find_warning, restore_frames, send_frames
 from tests.support import WEDGELINE_COMMAND, find_paths, run_cli, wait_until
 from wedgeline.formats.export_layout import MARKER_NAME
-from wedgeline.formats.wedge_file import read_contents
 from wedgeline.protocol import control
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
@@ -212,34 +210,3 @@ def test_replaced_or_removed_derived_files_are_written_again(client, archive, st
     master_path.with_name("old").replace(master_path)
     wait_until(lambda: results_path.read_bytes() == b"0;1;2;")
     wait_until(lambda: read_values(master_path, "/entry/frames/excluded") == [(3, 3, b"a bad shot")])
-
-
-def test_restored_registry_adopts_forgotten_runs_frames_and_discards(
-    cluster, client, archive, start_archiver, tmp_path
-):
-    run = client.create_run("run", "processor", WEDGE_SIZE, image_format=create_image_format())
-    send_images(run, range(5))
-    commit_wedges(client, run, [1])
-    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-    start_archiver("--release", "--keep", "hits")
-    send_images(run, range(5, 12))
-    run.finish()
-    commit_wedges(client, run, [7, 11])
-    later_run = commit_wedges(client, create_image_run(client, "later", first_value=100))
-    release_run(client, later_run)
-    wait_until_archived(run)
-    wait_until(lambda: not any(is_on_receiver(client, each, n) for each in (run, later_run) for n in range(12)))
-    origin = read_contents(archive / "later" / "later_data_000000.h5").origin
-    assert origin == (client.registry.registry_id, later_run.info.frame_set_id)
-
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-    wait_until(lambda: "later" in [each.name for each in client.list_runs()])
-    for each, values in ((run, [1, 7, 11]), (client.get_run("later"), list(range(100, 112)))):
-        wait_until(lambda each=each: (status := each.get_status()).saved_frame_count == 12 and not status.lost_frames)
-        assert [frame.to_array()[0, 0] for frame in each.iter_frames(range(12))] == values
-        each.finish()
-    commit_wedges(client, run, [7, 11])
-    wait_until_archived(run)
-    assert (archive / "run" / "run_results.bin").read_bytes() == b"0;1;2;"
-    (index_path,) = archive.glob("run/run_results.bin.superseded-*.index.json")
-    assert len(json.loads(index_path.read_text())["results"]) == 3

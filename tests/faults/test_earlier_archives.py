@@ -5,9 +5,9 @@ import os
 import pytest
 
 from tests.faults import test_archive
-from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run, send_frames, wait_for_release
-from tests.faults.test_archive_files import is_on_receiver, stop_archiver, wait_until_archived
-from tests.support import run_cli, wait_until
+from tests.faults.test_archive import WEDGE_SIZE, create_run, send_frames, wait_for_release
+from tests.faults.test_archive_files import is_on_receiver, stop_archiver
+from tests.support import wait_until
 from wedgeline.formats.export_layout import MARKER_NAME
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
@@ -27,49 +27,6 @@ def release_run(client, start_archiver):
         return archiver
 
     return release
-
-
-def test_restored_registry_adopts_the_frames_of_an_earlier_archive(
-    cluster, client, archive, start_archiver, release_run, tmp_path
-):
-    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-    run = create_run(client, "run", 10)
-    archiver = release_run(run)
-    wait_until_archived(run)
-    stop_archiver(client, archiver)
-    start_archiver("--release", directory=tmp_path / "second")
-    wait_until((tmp_path / "second/run/run_results.bin").exists)
-    wait_until_archived(run)
-    unmounted = archive.rename(tmp_path / "unmounted")
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-    wait_until(
-        lambda: (status := client.get_status().archive) and f"only in {archive}/run" in (status.error or ""), 180
-    )
-    assert client.get_run("run").get_status().awaits_adoption
-    unmounted.rename(archive)
-    wait_until(lambda: not client.get_run("run").get_status().awaits_adoption, 180)
-    assert [frame.payload for frame in client.get_run("run").iter_frames(range(10))] == [*map(create_frame, range(10))]
-
-
-@pytest.mark.timeout(400)
-def test_restored_registry_learns_the_move_of_an_earlier_archive(
-    cluster, client, archive, start_archiver, release_run, tmp_path
-):
-    archiver = release_run(run := create_run(client, "run", 10))
-    wait_until_archived(run)
-    stop_archiver(client, archiver)
-    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-    archiver = start_archiver("--release", directory=archive.rename(tmp_path / "moved"))
-    wait_until(lambda: client.get_status().archive.directory == str(tmp_path / "moved"))
-    wait_until_archived(run)
-    stop_archiver(client, archiver)
-    start_archiver("--release", directory=tmp_path / "second")
-    wait_until((tmp_path / "second/run/run_results.bin").exists)
-    wait_until_archived(run)
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-    wait_until(lambda: client.get_status().archive.directory == str(tmp_path / "second"), 180)
-    wait_until(lambda: not run.get_status().awaits_adoption, 180)
-    assert [frame.payload for frame in run.iter_frames(range(10))] == [*map(create_frame, range(10))]
 
 
 def test_hung_earlier_archive_does_not_occupy_the_slots(client, archive, start_archiver, release_run, tmp_path):

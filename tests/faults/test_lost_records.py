@@ -7,8 +7,7 @@ import signal
 import pytest
 
 import wedgeline
-from tests.support import find_paths, run_cli, wait_until
-from wedgeline.archive.results import ResultExporter
+from tests.support import run_cli, wait_until
 from wedgeline.protocol.records import compute_checksum, pack_rows
 from wedgeline.registry.schema import FORMAT_VERSION
 
@@ -74,37 +73,6 @@ def test_lost_table_frame_and_result_block_nothing_else(create_cluster, tmp_path
         with run.open_sender() as sender:
             sender.send_frames(0, map(create_payload, range(6)))
         assert run.read_frame(1) == create_payload(1)
-
-
-def test_archive_keeps_the_results_of_a_deleted_run_that_a_restore_brings_back(create_cluster, tmp_path):
-    """The dump names packed tables that the deletion has removed, so the registry cannot list the results."""
-    cluster = create_cluster(receiver_count=2, cluster_settings={"pack_delay": "200ms"})
-    with wedgeline.connect(cluster.config_path) as client:
-        run = client.create_run("run", "processor", wedge_size=2)
-        with run.open_sender() as sender:
-            sender.send_frames(0, map(create_payload, range(4)))
-        run.finish()
-        for _ in range(2):
-            lease = client.claim_wedge("processor", timeout=60, lease_duration=600)
-            lease.commit(b"<result %d>" % lease.wedge_index)
-        wait_until(lambda: run.get_status().is_packed)
-
-        def update_archive(name, generation):
-            return ResultExporter(client, run, tmp_path / name).update_archive(generation, lambda: None)
-
-        update_archive("results", 1)
-        run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-        run.delete(force=True)
-        wait_until(lambda: not find_paths(cluster.directory, "**/*.segment"))
-        run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-        wait_until(lambda: run.get_status().lost_result_wedges == [0, 1])
-        output = run_cli("merge", "run", "--space-group", "P1", "--follow", cluster=cluster, expected_status=3).stdout
-        assert "the results of wedges 0-1 of run run are lost" in output
-        for name in ("results", "absent"):
-            index = update_archive(name, 2)
-            assert (index.results, index.missing_wedges, index.lost_wedges) == ([], [], [(0, 1)])
-        assert (tmp_path / "results").read_bytes() == b"<result 0><result 1>"
-        assert not find_paths(tmp_path, "*.superseded-*")
 
 
 @contextlib.contextmanager

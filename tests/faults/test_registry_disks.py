@@ -14,15 +14,14 @@ from aetcd.rpc import rpc_pb2
 import wedgeline
 from tests.support import run_cli, wait_until
 from tests.support.etcd import EtcdMembers
-from wedgeline.cluster import backup, layout, probes
+from wedgeline.cluster import layout, probes
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import EtcdMember, get_etcd_directory, get_peer_url
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.cluster.recovery import collect_seen_epoch
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol.records import EPOCH_MARGIN
-from wedgeline.registry import dump, schema
-from wedgeline.registry.election import RESTORE_HALT_REASON
+from wedgeline.registry import schema
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.verification import find_corruption
 
@@ -287,58 +286,3 @@ def test_replaced_host_exits_and_evicts_nobody(members, tmp_path):
     members.kill(2)
     start_old_host()
     shutil.rmtree(cluster.directory / "etcd-2")
-
-
-def test_restore_that_is_interrupted_on_empty_disks_creates_no_registry(create_cluster, tmp_path, monkeypatch):
-    cluster, path = create_cluster(receiver_count=2), tmp_path / "registry.dump"
-    members = EtcdMembers(cluster)
-    with wedgeline.connect(cluster.config_path) as client:
-        client.create_run("run", None)
-        backup.dump_registry(cluster.config, path, force=False)
-        members.kill(0, 1, 2)
-        for index in range(3):
-            members.wipe(index)
-        members.start(0, 1, 2)
-        with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
-            patch.setattr(backup, "restore_dump", lambda *_: 1 / 0)
-            backup.restore_registry(cluster.config, path, force=False)
-        members.wait_for_voters()
-        value = members.call(0, "Range", rpc_pb2.RangeRequest(key=schema.HEAD_KEY)).kvs[0].value
-        assert schema.decode_stored(value, schema.Head).halt_reason == RESTORE_HALT_REASON
-        backup.restore_registry(cluster.config, path, force=False)
-        assert [run.name for run in client.list_runs(timeout=120)] == ["run"]
-
-
-def test_frames_return_after_every_registry_disk_is_lost_without_a_dump(create_cluster):
-    cluster = create_cluster(receiver_count=2)
-    members = EtcdMembers(cluster)
-    with wedgeline.connect(cluster.config_path) as client:
-        with client.create_run("run", None, attachments={"geometry": b"clen"}).open_sender() as sender:
-            sender.send_frames(0, [b"first", b"second"])
-        members.kill(0, 1, 2)
-        for index in range(3):
-            members.wipe(index)
-        members.start(0, 1, 2)
-        assert "either FILE or" in run_cli("registry", "restore", cluster=cluster, expected_status=2).stderr
-        run_cli("registry", "restore", "--without-dump", cluster=cluster)
-        (run,) = wait_until(lambda: client.list_runs(timeout=120))
-        run.finish(timeout=120)
-        assert [frame.payload for frame in run.iter_frames(range(2))] == [b"first", b"second"]
-        assert dict(run.attachments) == {"attachment-1": b"clen"}
-        result = run_cli("registry", "restore", "--without-dump", cluster=cluster, expected_status=1)
-        assert "--force" in result.stderr
-
-
-def test_restore_refuses_a_foreign_dump_and_one_that_lacks_a_record(cluster, shared_cluster, tmp_path):
-    path = tmp_path / "registry.dump"
-    with wedgeline.connect(cluster.config_path) as client:
-        run = client.create_run("run", None)
-        backup.dump_registry(shared_cluster.config, path, force=False)
-        with pytest.raises(PreconditionError, match="restore a dump of this cluster"):
-            backup.restore_registry(cluster.config, path, force=True)
-        records = asyncio.run(dump.read_dump(cluster.config))
-        del records[schema.RunRecord.format_key(run.info.run_id)]
-        path.write_bytes(dump.encode_dump(records))
-        with pytest.raises(PreconditionError, match="changed, renamed or missing"):
-            backup.restore_registry(cluster.config, path, force=True)
-        assert [run.name for run in client.list_runs()] == ["run"]

@@ -12,16 +12,13 @@ from tests.faults.test_archive import WEDGE_SIZE, create_frame, create_run, send
 from tests.faults.test_archive_files import (
     commit_wedges,
     create_image_run,
-    send_images,
     stop_archiver,
     wait_until_archived,
 )
 from tests.faults.test_whole_directories import release_run
 from tests.support import run_cli, wait_until
 from wedgeline.archive import earlier_archives
-from wedgeline.archive.export import export_frames
 from wedgeline.client.verification import verify_run
-from wedgeline.errors import IncompleteRunError, UnavailableError
 from wedgeline.formats.export_layout import get_copy_directory, list_copy_paths
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.wedge_file import iter_intact_frames, write_wedge_file
@@ -105,46 +102,6 @@ def test_earlier_archive_with_more_frames_than_the_sample_is_readable(client, st
     assert earlier_archives._verify_sample(run, location, BitMap([1]))
 
 
-@pytest.fixture
-def forgotten_repeat(cluster, client, archive, start_archiver, tmp_path):
-    """Return a restored run, and the payload of its frame `WEDGE_SIZE`, which only an unmounted archive holds."""
-    options, second = ("--release", "--keep", "hits"), tmp_path / "second"
-    archiver = start_archiver(*options)
-    release_run(client, run := commit_wedges(client, create_image_run(client, "run"), hit_frames=[1]))
-    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-    stop_archiver(client, archiver)
-    archiver = start_archiver(*options, directory=second)
-    wait_until((second / "run/run_results.bin").exists)
-    send_images(run, [WEDGE_SIZE], 0)
-    payload = run.read_frame(WEDGE_SIZE)
-    release_run(client, run)
-    stop_archiver(client, archiver)
-    start_archiver(*options)
-    wait_until((archive / "run/run_earlier.json").exists)
-    wait_until_archived(run)
-    second.rename(tmp_path / "unmounted")
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-    wait_until(lambda: f"only in {second}/run" in (client.get_status().archive.error or ""), 180)
-    return run, payload
-
-
-@pytest.mark.timeout(600)
-def test_read_of_a_forgotten_repeat_raises_while_its_archive_is_unmounted(forgotten_repeat, client, tmp_path):
-    with pytest.raises(UnavailableError):
-        list(forgotten_repeat[0].iter_frames(range(WEDGE_SIZE, WEDGE_SIZE + 1)))
-    assert forgotten_repeat[0].get_status().awaits_adoption
-    with pytest.raises(IncompleteRunError, match="discarded frames were sent again"):
-        export_frames(client, "run", tmp_path / "export", job_count=1)
-
-
-@pytest.mark.timeout(600)
-def test_restore_keeps_repeats_that_only_an_earlier_archive_holds(forgotten_repeat, tmp_path):
-    run, payload = forgotten_repeat
-    (tmp_path / "unmounted").rename(tmp_path / "second")
-    wait_until(lambda: list(run.iter_frames(range(WEDGE_SIZE, WEDGE_SIZE + 1))), 180)
-    assert run.read_frame(WEDGE_SIZE) == payload
-
-
 @pytest.mark.timeout(400)
 def test_master_file_takes_no_checksum_from_a_foreign_wedge_file_of_0_2(client, archive, start_archiver, tmp_path):
     start_archiver("--release")
@@ -212,20 +169,6 @@ def rewrite_lost_file(client, run, path):
     assert not verify_run(client, run).is_valid
     send_frames(run, range(5, 10))
     release_run(client, run)
-
-
-@pytest.mark.timeout(400)
-def test_adoption_awaits_the_copy_of_a_rewritten_file(cluster, client, start_archiver, released_gap, tmp_path):
-    run, archiver, path, backup = released_gap
-    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-    rewrite_lost_file(client, run, path)
-    stop_archiver(client, archiver)
-    path.write_bytes(backup)
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-    start_archiver("--release")
-    wait_until(lambda: not run.get_status().awaits_adoption, 180)
-    assert run.get_status().saved_frame_count == 10
-    assert run.read_frame(7) == create_frame(7)
 
 
 @pytest.mark.timeout(400)
@@ -391,52 +334,6 @@ def test_outdated_backup_erases_no_frame_after_an_export_hides_the_loss(cluster,
     run_cli("export", "frames", "run", path.parent, "--jobs", "1", cluster=cluster)
     start_archiver("--release")
     release_run(client, run)
-    path.write_bytes(backup)
-    assert find_frame_paths(path, 7)
-
-
-@xfail_without_copy
-@pytest.mark.timeout(400)
-def test_outdated_backup_erases_no_frame_of_a_file_that_grew_after_a_restore(
-    cluster, client, archive, start_archiver, tmp_path
-):
-    run = client.create_run("run", "processor", WEDGE_SIZE)
-    send_frames(run, range(7))
-    run.finish(10)
-    run.exclude_gaps("not delivered yet")
-    commit_wedges(client, run)
-    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-    archiver = start_archiver("--release")
-    wait_until_archived(run)
-    backup = (path := archive / "run/run_data_000001.h5").read_bytes()
-    stop_archiver(client, archiver)
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-    send_frames(run, range(7, 10))
-    start_archiver("--release")
-    release_run(client, run)
-    path.write_bytes(backup)
-    assert find_frame_paths(path, 7)
-
-
-@xfail_without_copy
-@pytest.mark.timeout(400)
-def test_outdated_backup_erases_no_frame_after_a_restore_hides_the_loss(
-    cluster, client, archive, start_archiver, tmp_path
-):
-    run = client.create_run("run", None, WEDGE_SIZE)
-    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-    send_frames(run, range(7))
-    run.finish(10)
-    archiver = start_archiver("--release")
-    test_archive_files.release_run(client, run)
-    backup = (path := archive / "run/run_data_000001.h5").read_bytes()
-    stop_archiver(client, archiver)
-    path.unlink()
-    run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-    start_archiver("--release")
-    send_frames(run, range(5, 10))
-    wait_until(lambda: run.get_status().saved_frame_count == 10)
-    test_archive_files.release_run(client, run)
     path.write_bytes(backup)
     assert find_frame_paths(path, 7)
 

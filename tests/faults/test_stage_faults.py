@@ -6,7 +6,7 @@ import wedgeline
 from tests.faults import test_archive
 from tests.faults.test_archive import WEDGE_SIZE, create_frame, process_run, restore_frames, send_frames, try_deletion
 from tests.faults.test_archive_files import release_run, wait_until_archived
-from tests.support import get_leader_name, run_cli, wait_until
+from tests.support import get_leader_name, wait_until
 from tests.support.workers import WorkerPool, list_event_kinds
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
@@ -65,18 +65,3 @@ def test_hits_of_a_stage_survive_a_killed_worker_and_a_takeover(cluster, client,
     for run in (stage, parent):
         wait_until(lambda run=run: try_deletion(run))
         assert restore_frames(archive / run.name) == KEPT_FRAMES
-
-
-def test_stage_follows_its_parent_again_after_a_restore(cluster, client, start_archiver, tmp_path):
-    start_archiver("--release", "--keep", "hits")
-    with WorkerPool(cluster, tmp_path) as pool:
-        parent, stage = create_runs(client, pool.processor)
-        lease = client.claim_wedge("find-hits", timeout=60, lease_duration=600)
-        lease.commit(b"first", hit_frames=find_hits(lease.frame_numbers))
-        run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
-        process_run(client, parent, lambda numbers: [numbers[-1]])  # The restore forgets these results.
-        run_cli("registry", "restore", tmp_path / "dump", "--force", cluster=cluster)
-        assert stage.get_status().backlog_wedge_count == 1
-        process_run(client, parent, find_hits)
-        pool.start_worker()
-        assert_stage_has_processed_the_hits(stage)

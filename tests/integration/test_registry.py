@@ -19,7 +19,6 @@ from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import ObjectPointer, pack_rows
 from wedgeline.registry.etcd import EtcdStore
-from wedgeline.registry.recovery import raise_epoch
 from wedgeline.registry.schema import HEAD_KEY
 from wedgeline.registry.store import ReadPage, Transaction
 from wedgeline.rpc.registry_client import RegistryClient
@@ -188,34 +187,6 @@ def test_history_is_compacted_and_a_successor_still_loads(cluster, registry):
     assert registry.call_any(control.GetRunStatus(run_id, 0), TIMEOUT).status.saved_frame_count == 10
     with pytest.raises(RunNotFoundError):
         registry.call_any(control.GetRun("deleted"))
-
-
-def test_rollback_halts_every_coordinator_until_the_epoch_is_raised(cluster, registry):
-    create_run(registry, 10)
-    old_records = call_store(cluster, lambda store: store.read_prefix(b"wedgeline/"))
-    old_head = old_records.pop(HEAD_KEY)
-    forgotten_id = registry.call_any(control.ReserveRun("forgotten", 0)).run_id
-    registry.call_any(control.CreateRun(forgotten_id, "forgotten", "processor", 10, b"{}", {}))
-    names = [node.name for node in cluster.get_nodes() if node.role == "coordinator"]
-    for name in names:
-        cluster.signal_node(name, signal.SIGKILL)
-
-    async def roll_back(store):
-        head_value = None
-        while head_value != old_head:
-            keys = (await store.read_prefix(b"wedgeline/")).keys() - {HEAD_KEY}
-            transaction = Transaction(head_value, old_head, dict.fromkeys(keys) | old_records)
-            head_value = (await store.commit_transaction(transaction)).value
-
-    call_store(cluster, roll_back)
-    for name in names[:2]:
-        cluster.start_node(name)
-    registry.start_call(control.GetRun("run"))
-    wait_until(lambda: not any(node.pid for node in cluster.get_nodes() if node.role == "coordinator"), TIMEOUT)
-    assert "lost confirmed writes" in (cluster.directory / "logs" / f"{names[0]}.log").read_text()
-    assert asyncio.run(raise_epoch(cluster.config, 100)) == 100
-    cluster.start_node(names[2])
-    assert registry.call_any(format_claim(), TIMEOUT).token >> 32 > 100
 
 
 def test_invalid_bytes_and_a_reader_that_never_reads_affect_nobody_else(cluster, registry):

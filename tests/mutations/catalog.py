@@ -267,11 +267,6 @@ MUTATIONS = {
         "RETIRED",
         [Replacement("registry/replicas/draining.py", "series not in locations.reported_series", "False")],
     ),
-    "delete-guessed-run-id": Mutation(
-        "tests/unit/registry/test_restored_runs.py::test_deletion_of_a_recovered_run_keeps_the_run_whose_id_it_guessed",
-        r"assert \[\] == \[0, 1\]",
-        [Replacement("registry/retention/deletion.py", "not has_guessed_id(run.info)", "True")],
-    ),
     "cancel-release-with-one-copy": Mutation(
         "tests/unit/registry/test_retention.py::test_late_copy_cancels_a_release_only_with_a_second_copy",
         "a release was cancelled with one copy",

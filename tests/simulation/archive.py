@@ -34,7 +34,7 @@ class Archive(Process):
         self.may_release = draw_chance(0.9)
         # The receivers have no space for more frames until they are empty, and no worker starts before that.
         self.are_workers_absent = self.is_used and self.may_release and draw_chance(0.2)
-        self._may_lose_files = self.is_used and not world.has_restore and draw_chance(0.3)
+        self._may_lose_files = self.is_used and draw_chance(0.3)
         self.used_share, self.used_shares = 0.0, [0, 0.6, FULL_SHARE, FULL_SHARE]
         self.files = FileSystem()
         self._mount_points = defaultdict(lambda: FileSystem(self.random.choice(["", "stale"])))  # By host.
@@ -345,14 +345,8 @@ class Archive(Process):
         """A frame that is stored again after its release, and that no file holds, needs its two copies again."""
         frame_set = self.history.frame_sets[run.frame_set_id]
         is_later = frame_set.released.get(row[0], session_time) < session_time
-        is_known = row[0] in self._stored_releases.get(run.frame_set_id, ())  # After a restore, it can be a first save.
+        is_known = row[0] in self._stored_releases.get(run.frame_set_id, ())
         if is_later and is_known and row not in self.files.collect_rows(run.frame_set_id):
             self.record_event("sender: released frame repeated", row)
             del frame_set.released[row[0]]
             frame_set.repeat_session_ids[row[0]] = session_id
-
-    def forget_decisions(self, stored_releases):
-        self._stored_releases = stored_releases
-
-    def copy_decisions(self):
-        return dict(self._stored_releases)

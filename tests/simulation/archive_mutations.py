@@ -4,10 +4,8 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.registry.archive import generations, jobs, planning
-from wedgeline.registry.archive.adoption import Adopter
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
-from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.replica_policy import ReplicaPolicy
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import LastCopyGuard
@@ -30,14 +28,6 @@ def accept_commits_with_any_marker(monkeypatch):
 
 
 # The files are the truth.
-
-
-def skip_adoption_from_files(monkeypatch):
-    monkeypatch.setattr(Adopter, "adopt_frames", lambda *_: None)
-
-
-def finish_before_adoption_from_files(monkeypatch):
-    monkeypatch.setattr(Sessions, "awaits_adoption", Sessions.awaits_forgotten_frames)
 
 
 def ignore_absent_frames(monkeypatch):

@@ -64,7 +64,7 @@ class Archiver(Process):
                 try:
                     file_system = self._mounted
                     self._validate_mount(file_system)
-                    yield from runners.get(type(job), self._run_scan_job)(job, file_system)
+                    yield from runners[type(job)](job, file_system)
                 except (StorageError, UnavailableError) as error:
                     yield from self._call(control.FailArchiveJob(job.token, str(error)))
                     yield RETRY_DELAY
@@ -141,7 +141,7 @@ class Archiver(Process):
 
     def _fetch_table(self, run, job):
         frame_count = job.stop_frame - job.first_frame
-        return self._call(control.GetFrameTable(run.run_id, job.first_frame, frame_count, False, is_for_archive=True))
+        return self._call(control.GetFrameTable(run.run_id, job.first_frame, frame_count, False))
 
     @staticmethod
     def _link_absent_files(file_system, directory, sources, file_key=None):
@@ -151,7 +151,7 @@ class Archiver(Process):
                 if source.run.run_id == location.run_id and key[0] == location.data_name and file_key in (None, key):
                     directory.wedge_files.setdefault(key, file)
 
-    def _export_wedge(self, job, file_system, directory, key, frames, non_hits, reports_conflicts=True, others=()):
+    def _export_wedge(self, job, file_system, directory, key, frames, non_hits, others=()):
         run = directory.run
         verification_key = run.frame_set_id, job.first_frame
         while True:
@@ -161,12 +161,6 @@ class Archiver(Process):
             old_file = directory.wedge_files.get(key, WedgeFile())
             saved_rows = set(restore_lost_rows(unpack_rows(table.table), old_file.rows | old_file.stub_rows))
             other_frames = BitMap(range(job.first_frame, job.stop_frame)) - collect_row_numbers(saved_rows)
-            conflicts = sorted(row for row in old_file.rows - saved_rows if row[0] not in other_frames)
-            if conflicts and reports_conflicts:
-                self.record_event("archiver: conflict reported", conflicts)
-                yield from self._call(control.ReportFileConflicts(job.token, pack_rows(conflicts)))
-                reports_conflicts = False
-                continue
             rows, stub_rows = (
                 {row for row in old_rows if row in saved_rows or row[0] in other_frames}
                 for old_rows in (old_file.rows, old_file.stub_rows)
@@ -239,7 +233,7 @@ class Archiver(Process):
                 continue
             self.record_event("archiver: link refused", (other.name, key))
             other_rows, other_stub_rows, *_ = yield from self._export_wedge(
-                job, file_system, other, key, frames, stub_frames, reports_conflicts=False
+                job, file_system, other, key, frames, stub_frames
             )
             if (frames | (stub_frames - collect_row_numbers(other_stub_rows))) - collect_row_numbers(other_rows):
                 raise StorageError(f"could not add the frames of {key} in {directory.name} to {other.name}")
@@ -318,10 +312,3 @@ class Archiver(Process):
             ],
             is_complete=objects >= pointers | set(run.attachments.values()),
         )
-
-    def _run_scan_job(self, job, file_system):
-        runs = [directory.run for directory in file_system.directories.values()]
-        for run in sorted(runs, key=lambda run: run.run_id):
-            yield from self._call(control.AdoptRun(job.token, run, 0.0))
-        self.record_event("archiver: archive scanned")
-        yield from self._commit_job(job, file_system, [])

@@ -50,7 +50,7 @@ class Auditor(Reader):
         """The operator follows the advice of status, for a corrupt frame that may or may not have been acknowledged."""
         while True:
             for run in self.history.list_live_runs() if self.history.healing_time is not None else ():
-                with self.tolerate_replacement(run), contextlib.suppress(InvalidRequestError):
+                with self.tolerate_deletion(run), contextlib.suppress(InvalidRequestError):
                     status = yield from self.read_status(run)
                     if status.unadopted_frame_count:
                         self._check_blocking_frames(run, status)
@@ -58,7 +58,7 @@ class Auditor(Reader):
                         frame_count = status.frame_count or self.world.planned_frame_counts.get(run.frame_set_id)
                         if run.on_gap == "exclude":  # As for any finish.
                             self.history.record_excludable_gaps(run, range(frame_count or self.world.frame_count_limit))
-                        request = control.FinishRun(run.run_id, frame_count, force=True, frame_set_id=run.frame_set_id)
+                        request = control.FinishRun(run.run_id, frame_count, force=True)
                         yield from self.registry.call_until_answered(request)
             yield 5.0
 
@@ -86,8 +86,6 @@ class Auditor(Reader):
     def _find_activity(self):
         if self.history.healing_time is None:
             return "the faults have not ended"
-        if absent_ids := [key for user in self.world.users for key in user.absent_frame_set_ids]:
-            return f"promise 1: the frame sets {absent_ids} have no run after the restore"
         names = [user.name for user in self.world.users if not user.is_done]
         names += [sender.name for sender in self.world.senders if sender.is_alive]
         return names and f"{names} have not finished"
@@ -97,11 +95,11 @@ class Auditor(Reader):
         while True:
             status = yield from self.read_status(run, wait_seconds=2)
             self._obstacle = f"promise 3: {run.name} is not drained: {status}"
-            if status.is_finish_pending:  # After a restore, it waits for senders that may be alive.
+            if status.is_finish_pending:
                 continue
             unsaved = collect_numbers(status.gaps).union(range(status.frame_count, MAX_FRAME_COUNT))
-            if forgotten := sorted(unsaved & self.history.frame_sets[run.frame_set_id].rows.keys()):
-                self._obstacle = f"promise 1: the frames {forgotten} of {run.name} have not returned after the restore"
+            if absent_frames := sorted(unsaved & self.history.frame_sets[run.frame_set_id].rows.keys()):
+                self._obstacle = f"promise 1: the frames {absent_frames} of {run.name} are not saved"
                 yield POLL_INTERVAL
             elif status.is_drained:
                 request = control.GetFrameTable(run.run_id, 0, MAX_FRAME_COUNT)
@@ -123,12 +121,6 @@ class Auditor(Reader):
             blocked = set(expected) - self.history.stages.get_parent(run).selected_frames.keys()
             expected = [index for index in expected if index not in blocked]
             self.record_event("check: stage blocked by its parent" if blocked else "check: stage audited")
-        elif self.world.store.has_parent(run):  # The parent has returned from the archive after its stage.
-            claimable = self.world.store.collect_granted_wedges(run.run_id)
-            claimable |= self.history.stages.get_parent(run).selected_frames.keys()
-            if set(expected) - claimable:
-                self.record_event("check: stage blocked by its restored parent")
-            expected = [index for index in expected if index in claimable]
         if any(result.excluded_frames for result in results):
             self.record_event("check: result with excluded frames")
         if status.skipped_wedge_count:
@@ -141,8 +133,7 @@ class Auditor(Reader):
         pointers = [result.pointer for result in results] + list(run.attachments.values())
         if self.world.archive.is_used:
             yield from self._audit_archive(run, pointers)
-        if run.processor:  # The attachments of a recovered run are a guess.
-            yield from self._audit_copies(run, pointers)
+        yield from self._audit_copies(run, pointers)
         if not self.world.archive.is_used and rows:
             if any(size == 0 for _, size, _ in rows):  # The table predates the return of that frame's only copy.
                 numbers = {row[0] for row in rows}
@@ -190,7 +181,7 @@ class Auditor(Reader):
             ]
             assert not unrequired, f"promise 1: the objects {unrequired} are not required"
             status = yield from self.read_status(run)
-            if not (obstacle := self._find_missed_target(run, required, get_gap_frames(status.conflicting_frames))):
+            if not (obstacle := self._find_missed_target(run, required)):
                 counts = status.lost_frame_count, status.lost_object_count
                 contents = self.history.copies.list_lost_contents(run.run_id)
                 expected_counts = (
@@ -214,7 +205,7 @@ class Auditor(Reader):
             and not self.world.store.has_resolved_repeats(series.origin)
         )
 
-    def _find_missed_target(self, run, required, conflicting_frames):
+    def _find_missed_target(self, run, required):
         hosts = [host for name, host in self.world.hosts.items() if name not in self.world.store.retired_names]
         metadata_copy_count = min(len({host.info.failure_domain for host in hosts}), 5)
         frame_set = self.history.frame_sets[run.frame_set_id]
@@ -223,9 +214,7 @@ class Auditor(Reader):
         for host in hosts:
             for address, (row, _) in host.disk.records.items():
                 # After a release, only copies that are equal to the frame are told apart from a repeat, and dropped.
-                # After a restore, a conflicting copy may be the acknowledged one. It stays only if status lists it.
-                is_reported = row[0] in conflicting_frames and self.world.store.predates_restore(address[0].origin)
-                is_kept = row[0] in frame_set.released or is_reported
+                is_kept = row[0] in frame_set.released
                 is_conflict = address[0].holds_frames and is_kept and row != frame_set.rows.get(row[0])
                 is_counted = address[0].collection_id in (run.run_id, run.frame_set_id) and not is_conflict
                 if is_counted and not self._may_be_unreadable_repeat(host, address, frame_set):
@@ -239,8 +228,6 @@ class Auditor(Reader):
                 target = metadata_copy_count if is_metadata else 2
             elif series.holds_frames and number not in frame_set.saved:
                 continue  # A frame that arrived too late to be saved is kept until its run is deleted.
-            elif not series.holds_frames and self.world.store.predates_restore(series.origin << 32):
-                continue  # The registry may have forgotten what refers to it.
             else:
                 target = 0
             if not len(holders) == len(set(holders) - {None}) == target:
@@ -248,16 +235,14 @@ class Auditor(Reader):
         return None
 
     def _find_unfinished_maintenance(self):
-        deleted_ids = self.world.store.collect_tombstones() if self.history.is_restored else self.history.deleted_ids
         for name, host in self.world.hosts.items():
             if name in self.world.store.retired_names:
                 continue
             if host.is_leaving and not host.is_drain_cancelled:
                 return f"the drain of {name} has not ended"
-            if any(series.collection_id in deleted_ids for series, _ in host.disk.records):
+            if any(series.collection_id in self.history.deleted_ids for series, _ in host.disk.records):
                 return f"{name} holds records of a deleted run"
-            reserved_ids = () if self.history.is_restored else self.history.reserved_ids
-            if any(series.collection_id in reserved_ids for series, _ in host.disk.records):
+            if any(series.collection_id in self.history.reserved_ids for series, _ in host.disk.records):
                 return f"target: {name} holds an attachment of a run that was never created"
         is_checked = any(self.scheduler.processes[name].check_reload() for name in self.world.coordinator_names)
         return None if is_checked else "no coordinator is idle"

@@ -14,7 +14,6 @@ from tests.simulation.coordinator import Coordinator
 from tests.simulation.history import collect_numbers
 from tests.simulation.receiver import Disk, Receiver, ReceiverHost
 from tests.simulation.registry_client import RegistryClient
-from tests.simulation.restore import restore_registry
 from tests.simulation.scheduler import Process
 from tests.simulation.sender import Sender, create_row
 from tests.simulation.store import STORE_NAME
@@ -53,7 +52,7 @@ class FaultInjector(Process):
         self._registry = None
         self._active_fault_count = 0
         self._damaged_addresses, self._snapshots = set(), {}
-        self._allows_double_loss = self.scheduler.draw_chance(0.6) and not world.has_restore
+        self._allows_double_loss = self.scheduler.draw_chance(0.6)
         self._remaining_count = self.random.choice([2, 4, 6, 9, 12])
         faults = [
             *[self._crash_sender, self._pause_sender, self._crash_coordinator, self._pause_coordinator] * 2,
@@ -68,8 +67,6 @@ class FaultInjector(Process):
         self._faults = self.random.sample(faults, self.random.choice([3, 5, 8, len(faults)]))
         self._triggers = {event: p for event, p in TRIGGER_PROBABILITIES.items() if self.scheduler.draw_chance(0.4)}
         self.start_task(self._inject_faults())
-        if world.has_restore:
-            self.start_task(self._run_fault(lambda: restore_registry(self)))
 
     def _inject_faults(self):
         yield 0.2
@@ -184,10 +181,8 @@ class FaultInjector(Process):
     def _replace_sender(self, sender):
         """The successor repeats some frames, possibly with other bytes and in a wider partition."""
         yield self._draw_duration()
-        if sender.predates_restore and self.history.is_restored:
-            return
         rows = sender.rows[max(sender.sent_count - self.random.randint(0, 5), 0) :]
-        if self.scheduler.draw_chance(0.5) and not self.history.is_restored:
+        if self.scheduler.draw_chance(0.5):
             rows = [create_row(row[0], len(self.world.senders) + 1) for row in rows]
         Sender(self.world, sender.run, self.random.choice([sender.partition] * 3 + [Partition()]), rows)
 
@@ -320,7 +315,7 @@ class FaultInjector(Process):
         collection_id, origin, _ = content
         if origin is not None and any(run.frame_set_id == collection_id for run in self.history.list_live_runs()):
             # A packed frame table is rebuilt from the frames, so they must all be on the receivers.
-            return not (self._allows_double_loss or self.world.archive.is_used or self.world.has_restore)
+            return not (self._allows_double_loss or self.world.archive.is_used)
         return self._allows_double_loss and self.history.is_registered(content)
 
     def _resend_lost_frames(self):
@@ -420,8 +415,7 @@ class FaultInjector(Process):
     def _is_removable(self, host):
         others = [other for other in self.world.hosts.values() if other is not host and not other.is_leaving]
         has_two_domains = len({other.info.failure_domain for other in others}) >= 2
-        is_fixed = self.world.has_restore  # A restored registry would wait for a receiver that has left since the dump.
-        return has_two_domains and not is_fixed and not host.is_leaving and host.disk.registry_id is not None
+        return has_two_domains and not host.is_leaving and host.disk.registry_id is not None
 
     def _request_drain(self, name, is_dead):
         self._registry = self._registry or RegistryClient(self)

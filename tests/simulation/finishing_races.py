@@ -19,7 +19,7 @@ class FinishRaceInjector(RaceInjector):
                 self._remaining_count, self.scheduler.is_faulty = 0, False
         elif scenario == "read errors":
             self._races = [("sender: frame acknowledged", 0.5, self._quarantine_unreported_frame)]
-        elif not world.has_restore:
+        else:
             self._allows_double_loss = True
             self.start_task(self._run_fault(self._lose_record_of_complete_run))
 

@@ -11,7 +11,6 @@ Frames that a user excludes leave their wedge: each frame is in one accepted res
 Nothing here reads the state of a coordinator. A read is compared with what was known before it was sent.
 """
 
-import copy
 from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -88,8 +87,6 @@ class History:
         self.finishing = FinishLedger(scheduler, self)
         self.reserved_ids = set()  # Of runs that are reserved, and not known to be created.
         self.released_objects = set()  # (series, number)
-        self.forgotten_ids = set()  # Of the runs that a restore may have removed, until they are seen again.
-        self.is_restored = False
         self.highest_token = 0
         self.healing_time = None
         self._synced = {}  # (row, failure domains), by address.
@@ -102,51 +99,18 @@ class History:
     def record_run(self, run):
         if run.on_gap == "exclude":
             self.frame_sets[run.frame_set_id].excludes_gaps = True
-        if self.is_restored:
-            self._record_restored_run(run)
-        elif run.run_id not in self.runs:
+        if run.run_id not in self.runs:
             assert run.run_id not in self.deleted_ids, f"promise 1: {run.name} is created after its reservation expired"
             self.runs[run.run_id] = RunHistory(run)
             self.reserved_ids.discard(run.run_id)
             for pointer in run.attachments.values():
                 self.copies.check_acknowledgment(pointer.series, pointer.row)
 
-    def _record_restored_run(self, run):
-        """A run without a processor is a guess, which the run's description in the archive may replace."""
-        history = self.runs.setdefault(run.run_id, RunHistory(run))
-        if history.info.name != run.name and (run.run_id in self.forgotten_ids or run.processor):
-            history.info, history.excluded, history.watermark = run, set(), 0
-        self.forgotten_ids.discard(run.run_id)
-
     def list_live_runs(self):
-        absent_ids = self.deleted_ids | self.forgotten_ids
-        return [run.info for run_id, run in self.runs.items() if run_id not in absent_ids]
+        return [run.info for run_id, run in self.runs.items() if run_id not in self.deleted_ids]
 
     def has_live_run(self, run):
         return run.frame_set_id not in self.deleted_ids
-
-    def copy_knowledge(self):
-        """Return what clients have been told, all of which a dump of this moment holds."""
-        return copy.deepcopy((self.runs, dict(self.frame_sets)))
-
-    def restore_knowledge(self, knowledge):
-        """Forget what clients were told after `copy_knowledge`, except the bytes of frames, which must all return."""
-        runs, frame_sets = knowledge
-        self.is_restored = True
-        self.finishing = FinishLedger(self._scheduler, self)
-        self.forgotten_ids = self.runs.keys() - runs.keys()
-        for run_id, run in self.runs.items():
-            old = runs.get(run_id, RunHistory(run.info))
-            run.watermark, run.results, run.commit_order = old.watermark, old.results, old.commit_order
-            run.excluded, run.selected_frames, run.non_hits = old.excluded, old.selected_frames, old.non_hits
-        for frame_set_id, frame_set in self.frame_sets.items():
-            old = frame_sets.get(frame_set_id, FrameSetHistory())
-            frame_set.acknowledged, frame_set.saved, frame_set.failed = (
-                old.acknowledged & old.saved,
-                old.saved,
-                old.failed,
-            )
-            frame_set.frame_count, frame_set.stubs = old.frame_count, old.stubs
 
     def record_deletion_request(self, run):
         self.deleted_ids.add(run.run_id)
@@ -154,16 +118,7 @@ class History:
         if all(other.frame_set_id != run.frame_set_id for other in self.list_live_runs()):
             self.deleted_ids.add(run.frame_set_id)
 
-    def check_run_not_found(self, run):
-        """A reply about a placeholder can arrive after another client has seen the run that took its id."""
-        if run.processor or self.runs.get(run.run_id, RunHistory(run)).info == run:
-            self.check_deletion(run.run_id)
-
     def check_deletion(self, collection_id):
-        if collection_id in self.runs and self.runs[collection_id].info.processor is None:
-            self.forgotten_ids.add(collection_id)  # The description in the archive has replaced this guess.
-        if collection_id in self.forgotten_ids:
-            return
         if collection_id in self.reserved_ids:
             self.deleted_ids.add(collection_id)
         assert collection_id in self.deleted_ids, f"promise 1: collection {collection_id} is deleted without a request"
@@ -214,7 +169,7 @@ class History:
         run = self.runs.get(collection_id)
         if run is None or (Series(collection_id, origin), row[0]) in self.released_objects:
             return False
-        pointers = [*run.results.values(), *(() if collection_id in self.forgotten_ids else run.attachments)]
+        pointers = [*run.results.values(), *run.attachments]
         return any((pointer.series.origin, pointer.row) == (origin, row) for pointer in pointers)
 
     def predates_repeat(self, series, number):
@@ -368,7 +323,7 @@ class History:
             number for number in known.excluded - excluded if not status.is_finished or number < status.frame_count
         ]
         assert not unlisted, f"promise 5: the excluded frames {unlisted} are not listed"
-        if run.on_gap == "exclude" and not status.awaits_adoption:
+        if run.on_gap == "exclude":
             blocking = sorted(known.failed & collect_numbers(status.gaps) - excluded)
             assert not blocking, f"promise 3: the reported gaps {blocking} are not excluded, although on_gap says so"
         is_covered = all(

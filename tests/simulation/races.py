@@ -71,8 +71,7 @@ class RaceInjector(FaultInjector):
 
     def _repeat_frames(self, sender):
         def start_sender():
-            if not (sender.predates_restore and self.history.is_restored):
-                Sender(self.world, sender.run, sender.partition, sender.rows[:2])
+            Sender(self.world, sender.run, sender.partition, sender.rows[:2])
             yield 1.0
 
         return [start_sender]

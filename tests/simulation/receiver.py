@@ -31,14 +31,13 @@ class Disk:
         self.corrupt_addresses = set()
         self.unreadable_addresses = set()  # Their reads fail for a while.
         self.quarantined_addresses = set()  # Out of the inventory, because their last read failed.
-        self.registry_id, self.seen_position, self.archive = None, Position(), None
+        self.registry_id, self.seen_position = None, Position()
 
     def create_snapshot(self):
         snapshot = Disk(self.disk_id)
         snapshot.records, snapshot.corrupt_addresses = dict(self.records), set(self.corrupt_addresses)
         snapshot.quarantined_addresses = self.quarantined_addresses & self.corrupt_addresses
         snapshot.registry_id, snapshot.seen_position = self.registry_id, self.seen_position
-        snapshot.archive = self.archive
         return snapshot
 
     def has_valid_copy(self, address):
@@ -265,7 +264,6 @@ class Receiver(Process):
                     *changes,
                     *fields,
                     heard_session_ids=session_ids,
-                    archive=self._disk.archive,
                 )
             )
             was_serving = self._admission.is_serving
@@ -301,7 +299,6 @@ class Receiver(Process):
     def _apply_directive(self, directive):
         self._disk.registry_id = self._registry.registry_id
         self._disk.seen_position = self._applied_position = self._registry.seen_position
-        self._disk.archive = directive.archive or self._disk.archive
         self._admission.apply_directive(directive)
         self.has_disk_refusal = directive.disk_refusal is not None
         self.update_credits()

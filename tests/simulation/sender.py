@@ -45,7 +45,6 @@ class Sender(Process):
         self.run, self.partition, self.rows = run, partition, rows
         self.sent_count = 0
         self.acknowledged_rows = []
-        self.predates_restore = not self.history.is_restored
         self._start_time = self.scheduler.now
         self._registry = RegistryClient(self)
         self._intake = Intake(BUFFER_FRAME_COUNT * FRAME_SIZE, False, run.wedge_size, self._schedule_drain)
@@ -57,7 +56,7 @@ class Sender(Process):
     def _run_sender(self):
         membership = yield from self._registry.get_membership()
         key = f"key-{next(self.scheduler.identifiers)}"
-        request = control.OpenSession(key, self.run.run_id, self.partition, frame_set_id=self.run.frame_set_id)
+        request = control.OpenSession(key, self.run.run_id, self.partition)
         opened = yield from self._call_registry(request)
         if isinstance(opened, Failure):
             self.crash()
@@ -213,13 +212,9 @@ class Sender(Process):
             self.record_event("sender: partition held")
             return Failure.create(error)
         except errors.RunNotFoundError as error:
-            self.history.check_run_not_found(self.run)
+            self.history.check_deletion(self.run.run_id)
             return Failure.create(error)
         except errors.SessionSealedError as error:
-            return Failure.create(error)
-        except errors.PreconditionError as error:
-            if self.run.processor or "since a registry restore, run_id" not in str(error):
-                raise
             return Failure.create(error)
         if isinstance(reply, control.SessionOpened):
             self.history.check_opened_session(expected_frames, decode_bitmap(reply.saved_frames))

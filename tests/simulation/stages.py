@@ -42,9 +42,8 @@ class StageLedger:
         return run.parent_run_id is not None and not is_gone
 
     def is_protected(self, parent, number):
-        """A forced deletion gives up the hits of a run. After a restore, the operator forces each deletion again."""
-        run_id, history = parent.info.run_id, self._history
-        is_forced = run_id in self.force_deleted_ids or (history.is_restored and run_id in history.deleted_ids)
+        """A forced deletion gives up the hits of a run."""
+        is_forced = parent.info.run_id in self.force_deleted_ids
         return not is_forced and any(number in frames for frames in parent.selected_frames.values())
 
     def get_excludable_frames(self, stage):

@@ -1,13 +1,10 @@
 """A compare-and-swap store with revisions. A head read may be stale, and a transaction applied after its timeout."""
 
-import msgspec
-
 from tests.simulation.scheduler import Process
 from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.protocol.placement import ReceiverState
-from wedgeline.protocol.records import EPOCH_MARGIN, ID_COUNTER_BITS, Series, decode_bitmap
+from wedgeline.protocol.records import Series, decode_bitmap
 from wedgeline.registry import schema
-from wedgeline.registry.election import create_first_head, decode_head
 from wedgeline.registry.model.copies import DISCARDED_BITMAP_ID, RELEASED_BITMAP_ID
 from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage
 
@@ -42,7 +39,6 @@ class Store(Process):
         super().__init__(world, STORE_NAME)
         self.data = Revisions()
         self.retired_names = set()
-        self.recovery_epoch = 0
         self._fault_probability = self.random.choice([0, 0.005, 0.03])
         self._session_states, self._receiver_states, self._packed_ids = {}, {}, set()
         self._lease_tokens = {}  # Of the latest stored lease, by run id and wedge index.
@@ -56,15 +52,6 @@ class Store(Process):
     def has_archive_record(self):
         return bool(self._list_records(schema.ArchiveRecord))
 
-    @property
-    def is_archive_scanned(self):
-        epochs = [record.scanned_epoch for record in self._list_records(schema.ArchiveRecord)]
-        return not self.world.archive.is_used or self.recovery_epoch in epochs
-
-    def has_run(self, run):
-        """A recovered run can be replaced without any client's request."""
-        return any(record.info == run for record in self._list_records(schema.RunRecord))
-
     def has_resolved_repeats(self, session_id):
         """Whether the session has a final report, and the inventories confirmed or ruled out each reported repeat."""
         return any(
@@ -73,30 +60,6 @@ class Store(Process):
             and not record.has_unconfirmed_repeats
             for record in self._list_records(schema.SessionRecord)
         )
-
-    def collect_tombstones(self, revision=None):
-        return {record.collection_id for record in self._list_records(schema.TombstoneRecord, revision)}
-
-    def has_partly_deleted_frame_set(self, dump):
-        """Whether a run has been deleted since `dump`, and another run still has its frames."""
-        deleted_ids = self.history.deleted_ids | self.world.archive.verified_deletion_ids
-        deleted_ids -= self.collect_tombstones(dump)
-        runs = [run.info for run_id, run in self.history.runs.items() if run_id in deleted_ids]
-        return any(run.frame_set_id not in self.history.deleted_ids for run in runs)
-
-    def restore_dump(self, dump):
-        self.recovery_epoch = decode_head(self.data.revisions[-1][0]).position.epoch + EPOCH_MARGIN
-        head = create_first_head(decode_head(dump[0]), self.recovery_epoch, "restore", None)
-        self._lease_tokens = {
-            (wedge.run_id, wedge.wedge_index): wedge.lease.token
-            for wedge in self._list_records(schema.WedgeRecord, dump)
-            if wedge.lease
-        }
-        head = msgspec.structs.replace(head, recovery_epoch=self.recovery_epoch)
-        self.data.revisions.append((schema.encode_stored(head), dump[1]))
-
-    def predates_restore(self, identifier):
-        return identifier >> ID_COUNTER_BITS < self.recovery_epoch
 
     def receive_request(self, send_reply, request):
         if not self.scheduler.draw_fault(self._fault_probability) or isinstance(request, ReadPage):
@@ -139,11 +102,6 @@ class Store(Process):
     def has_parent(self, stage):
         runs = [record.info for record in self._list_records(schema.RunRecord)]
         return any(run.run_id == stage.parent_run_id and run.processor for run in runs)
-
-    def collect_granted_wedges(self, run_id):
-        """Return the indexes of the wedges that have a durable grant or result. Packing deletes a `WedgeRecord`."""
-        indexes = {record.wedge_index for record in self._list_records(schema.WedgeRecord) if record.run_id == run_id}
-        return indexes | self.history.runs[run_id].selected_frames.keys()
 
     def _observe_results(self, run_id, wedge_indexes):
         for wedge_index in wedge_indexes if self.world.has_stages else ():

@@ -40,8 +40,6 @@ FIRST_SEEDS = {stage_mutations.__name__: FIRST_STAGE_SEED, finishing_mutations._
         (mutations.exclude_without_revoking, "promise 2"),
         (mutations.advance_watermark_past_holes, "promise 4"),
         (archive_mutations.accept_commits_with_any_marker, "release: .* is in no file"),
-        (archive_mutations.skip_adoption_from_files, "liveness"),
-        (archive_mutations.finish_before_adoption_from_files, "promise 1: the frame count .* excludes"),
         (archive_mutations.ignore_absent_frames, "has not converged|is not drained"),
         (archive_mutations.omit_frames_from_version, "is_archived is true|its master file is"),
         (archive_mutations.omit_results_from_version, "is_archived is true|its results file is"),

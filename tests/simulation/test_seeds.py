@@ -4,24 +4,19 @@ import subprocess
 import sys
 from collections import Counter
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 
 from tests.simulation.finishing import FINISH_SEEDS
-from tests.simulation.restore import Operator
 from tests.simulation.scheduler import Process
 from tests.simulation.stages import FIRST_STAGE_SEED
-from tests.simulation.worker import Reader
 from tests.simulation.world import World
-from wedgeline.protocol import control
 from wedgeline.registry.frame_sets import report_barrier
 from wedgeline.registry.replicas import unreported
 from wedgeline.sender.ledger import FrameLedger
 
 SEEDS_PER_TEST = 100
 EXPECTED_EVENTS = [
-    "archiver: archive scanned",
     "archiver: commit from another file system",
     "archiver: commit refused",
     "check: archived run",
@@ -35,7 +30,6 @@ EXPECTED_EVENTS = [
     "fault: archive unmounted",
     "fault: archiver paused",
     "fault: empty disk",
-    "fault: registry restored",
     "fault: old disk",
     "fault: partition, one-way",
     "fault: power loss everywhere",
@@ -70,7 +64,6 @@ EXPECTED_STAGE_EVENTS = [
     "check: non-hit of a stage's parent discarded",
     "check: stage audited",
     "check: stage grant",
-    "fault: registry restored",
     "registry: collection deleted",
     "registry: takeover",
 ]
@@ -124,20 +117,8 @@ def test_runs_end_only_on_evidence():
     assert coverage["fault: race, quarantine unreported frame"]
 
 
-def test_stage_that_returns_from_the_archive_first_is_blocked_by_a_gap_of_its_parent():
-    def run_continuation(seed):
-        """A restore has forgotten both runs after 4.86 s. About one continuation in seven then reaches the race."""
-        return create_continuation(1001039653, 4.86, seed).run()
-
-    assert any("check: stage blocked by its restored parent" in run_continuation(seed) for seed in range(100))
-
-
 def test_stage_drains_although_a_gap_that_only_it_excludes_blocks_its_parent():
     assert "check: stage blocked by its parent" in World(FIRST_STAGE_SEED + 160).run()
-
-
-def test_restore_from_before_the_archive_applies_no_pending_finish():
-    World(7099039).run()
 
 
 def test_link_replaces_no_last_copy_of_a_released_frame():
@@ -158,10 +139,9 @@ def test_link_replaces_no_last_copy_if_the_patches_end_before_the_race(monkeypat
     ("seed", "reseed_time", "expected_events"),
     [
         (1661, 2.0, {"archiver: files merged"}),
-        (14197917, 3.0, {"user: run recovered", "user: run resumed"}),
         (2980, 2.3, {"sender: released frame repeated"}),
     ],
-    ids=["files merged", "run recovered", "released frame repeated"],
+    ids=["files merged", "released frame repeated"],
 )
 def test_continuation_reaches_a_rare_event_on_the_unchanged_product(seed, reseed_time, expected_events):
     assert any(expected_events <= create_continuation(seed, reseed_time, index).run().keys() for index in range(100))
@@ -189,15 +169,6 @@ def test_repair_whose_source_is_quarantined_drops_no_repeat():
     World(9160737).run()
 
 
-def test_reader_of_a_recovered_run_gets_no_rows_of_another_frame_set():
-    world = World(0)
-    run = control.RunInfo(1, 2, "recovered-0-2", None, 100, [], b"{}", {})
-    world.history.record_run(run)
-    reader = Reader(world, "second reader")
-    reader.registry = SimpleNamespace(call_until_answered=lambda request: iter([request]))
-    assert next(reader.read_frames(run)).frame_set_id == run.frame_set_id
-
-
 def test_pending_drop_relies_on_the_copy_that_a_drain_has_made():
     assert "fault: race, stall drop" in World(1991).run()
 
@@ -208,35 +179,8 @@ def test_operator_gives_up_the_corrupt_last_copy_of_an_unacknowledged_frame(seed
     assert "user: last unreadable copy given up" in World(seed).run()
 
 
-def test_replaced_placeholder_is_not_reported_as_deleted():
-    assert "user: recovered run has lost its id" in World(14118536).run()
-
-
-def test_operator_does_not_delete_the_run_whose_id_a_deleted_placeholder_guessed():
-    assert "user: run id names other frames" in World(14184917).run()
-
-
-def test_operator_deletes_a_placeholder_by_its_frame_set_id():
-    world = World(0)
-    world.history.record_run(control.RunInfo(1, 2, "run", "processor", 100, [], b"{}", {}))
-    world.history.deleted_ids.add(4)
-    operator = Operator(world, "operator")
-    operator.registry = SimpleNamespace(call_until_answered=lambda request: iter([request]))
-    placeholder = control.RunInfo(1, 4, "recovered-0-4", None, 100, [], b"{}", {})
-    assert [request.frame_set_id for request in operator._resume_run(placeholder)] == [4]
-    assert world.history.deleted_ids == {4}
-
-
-def test_gaps_of_a_placeholder_sender_follow_the_policy_of_the_adopted_run():
-    assert {"user: run recovered", "user: run resumed"} <= run_with_original_batches(14197917).keys()
-
-
 def test_quarantined_repeat_of_a_discarded_frame_is_kept():
     assert "sender: released frame repeated" in run_with_original_batches(2980)
-
-
-def test_pause_that_is_delayed_across_a_restore_is_not_applied():
-    assert "fault: registry restored" in World(14128407).run()
 
 
 def test_late_report_while_two_domains_are_down_cancels_no_discard():

@@ -5,7 +5,7 @@ import contextlib
 from tests.simulation import records
 from tests.simulation.registry_client import RegistryClient
 from tests.simulation.scheduler import Process
-from wedgeline.errors import PreconditionError, RunNotFoundError, StaleTokenError, UnavailableError
+from wedgeline.errors import RunNotFoundError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap, unpack_rows
 
@@ -144,7 +144,7 @@ class Reader(Process):
             yield self.random.expovariate(1.2)
             if runs := self.history.list_live_runs():
                 run = self.random.choice(runs)
-                with self.tolerate_replacement(run):
+                with self.tolerate_deletion(run):
                     yield from self.random.choice(
                         [self.read_status, self.read_status, self.read_results, self.read_frames]
                     )(run)
@@ -154,25 +154,11 @@ class Reader(Process):
         try:
             yield
         except RunNotFoundError:
-            self.history.check_run_not_found(run)
-
-    @contextlib.contextmanager
-    def tolerate_replacement(self, run):
-        """A recovered run can be removed, or lose its guessed id to a run over other frames."""
-        try:
-            with self.tolerate_deletion(run):
-                yield
-        except PreconditionError as error:
-            if run.processor or "since a registry restore, run_id" not in str(error):
-                raise
-            self.record_event("user: recovered run has lost its id", run)
+            self.history.check_deletion(run.run_id)
 
     def read_status(self, run, wait_seconds=0):
         known, start_time = self.history.get_known_state(run), self.scheduler.now
         reply = yield from self.registry.call_until_answered(control.GetRunStatus(run.run_id, GAP_LIMIT, wait_seconds))
-        if reply.status.name != run.name:  # The description in the archive has replaced a guess.
-            self.history.record_run((yield from self.registry.call_until_answered(control.GetRun(run.run_id))))
-            return (yield from self.read_status(self.history.runs[run.run_id].info))
         self.history.check_status(run, known, reply.status)
         if reply.status.is_archived:
             self.world.archive.check_archived_status(run, reply.status, start_time)
@@ -183,14 +169,14 @@ class Reader(Process):
         first_frame = self.random.choice([0, max(known.acknowledged, default=0)])
         numbers = range(first_frame, first_frame + self.random.choice([1, 20]))
         reply = yield from self.registry.call_until_answered(
-            control.GetFrameTable(run.run_id, first_frame, len(numbers), frame_set_id=run.frame_set_id)
+            control.GetFrameTable(run.run_id, first_frame, len(numbers))
         )
         self.history.check_frame_table(run, known, numbers, unpack_rows(reply.table))
 
     def read_results(self, run):
         known, results = self.history.get_known_state(run), []
         while True:
-            request = control.ListResults(run.run_id, len(results), frame_set_id=run.frame_set_id)
+            request = control.ListResults(run.run_id, len(results))
             page = yield from self.registry.call_until_answered(request)
             results += page.results
             if page.lost_count:  # Every copy of a part fails to read. The audit ends only if one returns.

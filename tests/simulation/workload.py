@@ -19,7 +19,6 @@ class User(Reader):
     def __init__(self, world, name):
         super().__init__(world, name)
         self.is_done = False
-        self.absent_frame_set_ids = []
         self._partition_count = 1
         self._gap_policy = self.random.choice(["wait", "wait", "exclude"])
         self._controlled_run_count = 0
@@ -80,9 +79,7 @@ class User(Reader):
     def _exclude_frames(self, run, numbers):
         """`numbers` None excludes the gaps."""
         self.history.record_exclusion_request(run, numbers or range(self.world.frame_count_limit))
-        request = control.ExcludeFrames(
-            run.run_id, numbers and BitMap(numbers).serialize(), self.random.choice("ab"), frame_set_id=run.frame_set_id
-        )
+        request = control.ExcludeFrames(run.run_id, numbers and BitMap(numbers).serialize(), self.random.choice("ab"))
         try:
             reply = yield from self.registry.call_until_answered(request)
         except InvalidRequestError as error:
@@ -180,7 +177,7 @@ class User(Reader):
         archive, call = self.world.archive, self.registry.call_until_answered
         archive.verified_deletion_ids |= (collection_ids := {run.run_id, run.frame_set_id})
         try:
-            contents = yield from call(control.PlanDeletion(run.run_id, frame_set_id=run.frame_set_id))
+            contents = yield from call(control.PlanDeletion(run.run_id))
             locations = (yield from call(control.GetExports(run.run_id))).frame_locations
             table = (yield from call(control.GetFrameTable(run.run_id, 0, self.world.frame_count_limit, False))).table
             results = (yield from call(control.ListResults(run.run_id, 0))).results
@@ -197,7 +194,7 @@ class User(Reader):
                 [name for name in contents.attachments if run.attachments.get(name) in objects],
             )
             yield self.random.expovariate(10)
-            yield from call(control.DeleteRun(run.run_id, False, verified, frame_set_id=run.frame_set_id))
+            yield from call(control.DeleteRun(run.run_id, False, verified))
         except PreconditionError as error:
             self.record_event("user: deletion refused", error)
             return False

@@ -55,7 +55,7 @@ class World:
         self.senders = []
         self.planned_frame_counts = {}  # By frame set id.
         self.has_archive = self.scheduler.draw_chance(0.5)
-        self.has_restore = self.scheduler.draw_chance(0.35 if self.has_archive else 0.1)
+        self.has_rollback = self.scheduler.draw_chance(0.35 if self.has_archive else 0.1)
         self.has_stages = seed >= FIRST_STAGE_SEED
         self.frame_count_limit = 18
         self.store = Store(self)

@@ -2,20 +2,18 @@
 
 import contextlib
 import dataclasses
-import glob
 import os
 import secrets
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from wedgeline.archive.directory import ExportDirectory, RunDescription, create_directory, read_description, read_origin
+from wedgeline.archive.directory import ExportDirectory, RunDescription, create_directory, read_description
 from wedgeline.client.archive_reader import get_layout
 from wedgeline.client.client import Client
 from wedgeline.client.export_audit import create_host_path
 from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import MARKER_NAME, read_marker
-from wedgeline.formats.wedge_file import FileOrigin
 from wedgeline.protocol import control
 from wedgeline.storage.disk_reader import DiskReader
 from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
@@ -125,26 +123,6 @@ class Destination:
             description = read_description(directory.description_path)
             if description and description.run_id == location.run_id:
                 yield directory
-
-    def iter_descriptions(self) -> Iterator[RunDescription]:
-        for path in self.path.glob(DESCRIPTION_PATTERN):
-            with contextlib.suppress(PermissionError):  # Another account can archive another cluster here.
-                description = read_description(path)
-                if description and description.info:  # The registry takes every value from it.
-                    description = read_description(path, verifies_checksum=True)
-                if description and (description.info or path.parent.name.partition("@")[0] == description.name):
-                    yield description
-
-    def iter_undescribed_directories(self) -> Iterator[tuple[str, FileOrigin]]:
-        """Yield the name of each run's directory that has wedge files but no intact description, with their origin."""
-        for path in self.path.glob("[!.]*/"):
-            with contextlib.suppress(PermissionError):
-                name = glob.escape(path.name.partition("@")[0])
-                if not any(any(path.glob(f"{name}_{kind}*")) for kind in ("data_", "master.", "run.", "results.")):
-                    continue  # A user's directory can have links to the files of a run, or copies.
-                is_described = any(read_description(each, verifies_checksum=True) for each in path.glob("*_run.json"))
-                if not is_described and (origin := read_origin(path.glob("*_data_*.h5"))):
-                    yield path.name, origin
 
 
 @dataclass(frozen=True)

@@ -28,7 +28,7 @@ from wedgeline.storage.files import sync_directory
 class RunDescription(msgspec.Struct, frozen=True):
     """`run_id` and `creation_time` tell a run from a deleted one of the same name, and from one of another cluster.
 
-    With the last two fields, which version 0.2.0 did not write, a restored registry can adopt the run.
+    Version 0.2.0 did not write the last two fields.
     """
 
     name: str

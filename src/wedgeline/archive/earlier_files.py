@@ -2,30 +2,27 @@
 
 Rules:
 - A job reads another mount only after a probe of it has returned, because an earlier archive may hang.
-- A run's directory lists the released frames that only earlier archives hold, because a restore of the registry can
-  forget them, and those archives too. Listed frames that the registry does not know as released are *forgotten*. Run
-  jobs report them like frames of the directory, so the run awaits adoption until wedge jobs have copied them there.
-- A discarded frame can be sent again and released into another archive, while the directory keeps its stub. Such
-  *repeated* frames have their own list. One is also forgotten if the registry takes it for discarded.
+- A run's directory lists the released frames that only earlier archives hold, so that `run import` can name them.
+  A discarded frame can be sent again and released into another archive, while the directory keeps its stub. Such
+  *repeated* frames have their own list.
 """
 
-import os
 import time
 from pathlib import Path
 
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.archive.directory import ExportDirectory, read_description, write_verified_file
+from wedgeline.archive.directory import ExportDirectory, write_verified_file
 from wedgeline.client.archive_access import PROBE_INTERVAL, PROBE_TIMEOUT, MountProbe
-from wedgeline.client.archive_reader import get_layout, is_mounted
+from wedgeline.client.archive_reader import get_layout
 from wedgeline.client.run import Run
 from wedgeline.errors import StorageError
-from wedgeline.formats.export_layout import ExportLayout, list_copy_paths
+from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
 from wedgeline.protocol import control
-from wedgeline.protocol.records import decode_bitmap, format_numbers
+from wedgeline.protocol.records import decode_bitmap
 from wedgeline.storage.fenced_file import update_file
 
 _probes: dict[Path, MountProbe] = {}  # By archive or export. One that hangs is kept, so it costs one thread.
@@ -60,25 +57,10 @@ def require_responsive_objects(run: Run, directory: ExportLayout, needs_results:
             raise StorageError(f"{get_layout(location).path} does not answer, and has records of run {run.name}")
 
 
-def _has_run_files(location: control.FrameLocation, wedge_index: int) -> bool:
-    """An archive of 0.2.0 has no id, and its symbolic links can lead to a later run of the same name."""
-    if location.marker_id or not is_mounted(location):
-        return is_mounted(location)
-    layout = get_layout(location)
-    description = read_description(layout.description_path)
-    return bool(description and description.run_id == location.run_id) and not (
-        layout.get_wedge_path(wedge_index).is_symlink()
-    )
-
-
 class _FrameList(msgspec.Struct, frozen=True):
     locations: list[control.FrameLocation] = []
     frames: bytes = control.EMPTY_BITMAP
     repeated_frames: bytes = control.EMPTY_BITMAP
-
-    def find_forgotten_repeats(self, exports: control.ExportList) -> BitMap:
-        known_frames = decode_bitmap(exports.released_frames) - decode_bitmap(exports.discarded_frames)
-        return decode_bitmap(self.repeated_frames) - known_frames
 
 
 class EarlierFrames:
@@ -87,8 +69,8 @@ class EarlierFrames:
         self._directory = directory
         self._path = directory.earlier_frames_path
 
-    def update_list(self, whole_frames: BitMap, stub_frames: BitMap) -> BitMap:
-        """Return the forgotten frames. The wedge files of the directory have `whole_frames` and `stub_frames`."""
+    def update_list(self, whole_frames: BitMap, stub_frames: BitMap) -> None:
+        """The wedge files of the directory have `whole_frames` and `stub_frames`."""
         present_frames = whole_frames | stub_frames
         exports, stored = self._fetch_exports(), self._read_list()
         locations = [
@@ -114,43 +96,6 @@ class EarlierFrames:
                 _FrameList(list(dict.fromkeys(locations + stored.locations)), frames.serialize(), repeats.serialize())
             )
             update_file(self._path, lambda staging: write_verified_file(self._path, payload, staging))
-        forgotten_repeats = stored.find_forgotten_repeats(exports) - whole_frames
-        return (stored_frames - present_frames - decode_bitmap(exports.released_frames)) | forgotten_repeats
-
-    def locate_forgotten_frames(self, wedge_index: int, frame_numbers: range) -> tuple[BitMap, BitMap, list[Path]]:
-        """Return those in `frame_numbers`, the repeated ones among them, and their wedge's readable earlier files."""
-        stored, repeats = self._read_list(), BitMap()
-        if frames := (decode_bitmap(stored.frames) | decode_bitmap(stored.repeated_frames)) & BitMap(frame_numbers):
-            exports = self._fetch_exports()
-            repeats = frames & stored.find_forgotten_repeats(exports)
-            frames = (frames - decode_bitmap(exports.released_frames)) | repeats
-        paths = [
-            get_layout(location).get_wedge_path(wedge_index)
-            for location in (stored.locations if frames else ())
-            if not is_hung(location, self._directory) and _has_run_files(location, wedge_index)
-        ]
-        return frames, repeats, [*paths, *(copy_path for path in paths for copy_path in list_copy_paths(path))]
-
-    def find_forgotten_paths(self) -> dict[str, control.HostPath]:
-        """Return, by marker id, each listed path that has an earlier archive which the registry knows elsewhere."""
-        if not (locations := self._read_list().locations):
-            return {}
-        known_locations = self._fetch_exports().frame_locations
-        marker_ids = {each.marker_id for each in known_locations if each.marker_id}
-        known_paths = {get_layout(each).path.parent for each in known_locations if each.marker_id}
-        return {
-            location.marker_id: control.HostPath(location.directory.host, os.path.dirname(location.directory.path))
-            for location in reversed(locations)
-            if location.marker_id in marker_ids and get_layout(location).path.parent not in known_paths
-            if not is_hung(location, self._directory) and is_mounted(location)
-        }
-
-    def describe_unreadable_frames(self, frames: BitMap) -> str:
-        paths = ", ".join(str(get_layout(location).path) for location in self._read_list().locations)
-        return (
-            f"frames {format_numbers(frames)} of run {self._run.name} are only in {paths}, which the registry has "
-            f"forgotten, and cannot be read there; mount it, or remove {self._path} to give them up"
-        )
 
     def _fetch_exports(self) -> control.ExportList:
         return self._run.registry.call(control.GetExports(self._run.info.run_id), control.ExportList)

@@ -60,7 +60,7 @@ def export_attachments(
     directory = ExportDirectory(output_directory.resolve(), run.name)
     create_directory(directory.path)
     lost_names = directory.prepare(client, run, RunDescription.fetch(client, run), awaits_receivers)
-    request = control.OpenExport(run.info.run_id, create_host_path(directory.path), frame_set_id=run.info.frame_set_id)
+    request = control.OpenExport(run.info.run_id, create_host_path(directory.path))
     client.registry.call(request, control.ExportOpened)
     return directory, lost_names
 
@@ -107,9 +107,7 @@ def _open_export(
 ) -> tuple[control.ExportSettings, ExportDestination]:
     """Return `settings` with the id of the directory."""
     path = export_attachments(client, run, output_directory, settings.follows)[0].path
-    request = control.OpenExport(
-        run.info.run_id, create_host_path(path), settings.partition, frame_set_id=run.info.frame_set_id
-    )
+    request = control.OpenExport(run.info.run_id, create_host_path(path), settings.partition)
     opened = client.registry.call(request, control.ExportOpened)
     ExportDirectory(path, run.name, opened.data_name).validate_data_name(RunDescription.fetch(client, run))
     settings = msgspec.structs.replace(settings, directory_id=opened.directory_id)
@@ -200,9 +198,6 @@ def _require_complete(status: RunStatus, master_gaps: list[Gap]) -> None:
         "" if status.is_finished else "it is not finished (--follow waits for that)",
         f"frames {format_gaps(gaps)} are missing" if gaps else "",
         f"frames {format_gaps(lost_frames)} have no reachable copy" if lost_frames else "",
-        "a registry restore may have forgotten that discarded frames were sent again, until an archiver has adopted it"
-        if status.awaits_adoption and status.discarded_frame_count
-        else "",
     ]
     if missing := "; ".join(filter(None, phrases)):
         raise IncompleteRunError(

@@ -193,7 +193,7 @@ def _read_attachments(layout: ExportLayout, description: RunDescription) -> dict
 
 
 def _find_description(directory: Path, name: str | None) -> tuple[str, RunDescription]:
-    """Also return the name in its files, which a run keeps if a restore renames it."""
+    """Also return the name in its files, which a run keeps if the registry renames it."""
     descriptions = [
         (path.name.removesuffix("_run.json"), description)
         for path in directory.glob("*_run.json")

@@ -16,22 +16,19 @@ from wedgeline.archive.destination import Destination
 from wedgeline.archive.directory import ExportDirectory, RunDescription
 from wedgeline.archive.drafts import remove_unneeded_drafts
 from wedgeline.archive.earlier_files import has_probed_since
-from wedgeline.archive.forgotten_files import require_forgotten_files
 from wedgeline.archive.links import replace_with_link
 from wedgeline.archive.master import MasterContents
-from wedgeline.archive.rewritten_files import RewrittenFile, find_copied_frames, record_export
+from wedgeline.archive.rewritten_files import RewrittenFile, record_export
 from wedgeline.archive.run_files import RunFiles
 from wedgeline.archive.wedges import WedgeOutcome
 from wedgeline.backoff import compute_backoff
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import RunNotFoundError, StaleTokenError, StorageError, UnavailableError, WedgelineError
-from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
-from wedgeline.formats.wedge_file import read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, MAX_TEXT_LENGTH
-from wedgeline.protocol.records import RecordSet, Row, decode_bitmap, format_numbers, pack_rows
+from wedgeline.protocol.records import RecordSet, decode_bitmap, format_numbers, pack_rows
 from wedgeline.protocol.status import RunStatus
 
 CLAIM_WAIT_SECONDS = 5.0
@@ -73,7 +70,7 @@ class Slot:
                 continue
             if isinstance(job, control.ExportEnded):
                 return
-            if isinstance(job, control.WedgeJob | control.RunJob | control.ScanJob):
+            if isinstance(job, control.WedgeJob | control.RunJob):
                 try:
                     yield from self._run_job(job)
                     failure_count, has_done_job = 0, True
@@ -92,7 +89,7 @@ class Slot:
             raise error
         logger.warning("will retry: %s", error, extra={"event": "failed"})
 
-    def _run_job(self, job: control.WedgeJob | control.RunJob | control.ScanJob) -> Iterator[WedgeOutcome | None]:
+    def _run_job(self, job: control.WedgeJob | control.RunJob) -> Iterator[WedgeOutcome | None]:
         registry, outcome = self._client.registry, None
         try:
             with self._renew_lease(job.token):
@@ -100,16 +97,14 @@ class Slot:
                 if isinstance(job, control.WedgeJob):
                     commit, outcome = self._write_wedge(job)
                     yield outcome  # Before the commit, which another coordinator may refuse although the file stays.
-                elif isinstance(job, control.RunJob):
-                    commit = self._write_run_files(job)
                 else:
-                    commit = self._adopt_runs(job)
+                    commit = self._write_run_files(job)
         except (RunNotFoundError, StaleTokenError):
             raise
         except Exception as error:
             if not isinstance(error, WedgelineError | OSError):
                 logger.exception("internal error")
-            self._get_run.cache_clear()  # After a restore, a cached run id can belong to another run.
+            self._get_run.cache_clear()
             self._get_run_files.cache_clear()
             reason = _format_reason(str(error) if isinstance(error, WedgelineError | OSError) else repr(error))
             with contextlib.suppress(WedgelineError):
@@ -162,30 +157,17 @@ class Slot:
             files.link_absent_files(self._destination.iter_directories(job.sources), [job.wedge_index])
         other_paths = [other.directory.get_wedge_path(job.wedge_index) for other in others]
         other_paths += [source_path for each in rewritten_files for source_path in each.list_merge_sources()]
-        forgotten_frames = forgotten_repeats = BitMap()
-        if isinstance(self._settings, control.ArchiveSettings):
-            forgotten_frames, forgotten_repeats, earlier_paths = files.earlier_frames.locate_forgotten_frames(
-                job.wedge_index, frame_numbers
-            )
-            other_paths += earlier_paths
-        dropped_rows: list[Row] = []  # Corrupt in the replaced file, so the new file does not list them.
 
         def record_replacement(old_frames: BitMap) -> None:
-            if old_contents := read_contents(path):
-                dropped_rows[:] = [row for row in old_contents.rows if row[0] not in old_frames]
             if isinstance(self._settings, control.ExportSettings):
                 record_export(path)
             for rewritten_file in rewritten_files:
                 rewritten_file.record_replacement(old_frames)
 
         outcome = files.exporter.export_wedge(
-            job.wedge_index, frame_numbers, frames, non_hits, job.token, other_paths, record_replacement
+            job.wedge_index, frame_numbers, frames, non_hits, other_paths, record_replacement
         )
         files.add_outcome(outcome)
-        if not outcome.written_bytes and (
-            unread_frames := forgotten_frames - outcome.verified_frames - (outcome.stub_frames - forgotten_repeats)
-        ):
-            raise StorageError(files.earlier_frames.describe_unreadable_frames(unread_frames))
         validate_lease = functools.partial(self._validate_lease, job.token)
         for other in others if outcome.verified_frames or outcome.stub_frames else ():
             other_path = other.directory.get_wedge_path(job.wedge_index)
@@ -202,15 +184,11 @@ class Slot:
             rewritten_file.update_copy(frame_numbers, outcome)
         listed_frames = outcome.summary.frames if outcome.summary else BitMap()
         corrupt_frames = listed_frames - outcome.verified_frames
-        contents = read_contents(path) if corrupt_frames else None
-        corrupt_rows = [row for row in contents.rows if row[0] in corrupt_frames] if contents else []
-        corrupt_rows += [row for row in dropped_rows if row[0] not in listed_frames | outcome.stub_frames]
         commit = replace(
             self._create_commit(job.token, run_files),
             frames=outcome.verified_frames.serialize(),
             stub_frames=outcome.stub_frames.serialize(),
             corrupt_frames=corrupt_frames.serialize(),
-            corrupt_table=pack_rows(corrupt_rows),
             unsaved_table=pack_rows(outcome.unsaved_rows),
             is_complete=not outcome.skipped_frames,
             has_written_wedge=outcome.written_bytes > 0,
@@ -221,34 +199,18 @@ class Slot:
         """A writer calls this after it has fenced the others, so an older file never replaces a newer."""
         self._client.registry.call(control.RenewArchiveJob(token, replaces_file=True), control.Done)
 
-    def _report_uncertainty(self, token: int, directory: ExportDirectory) -> None:
-        """Call before the master file is replaced. After a recovery, only it may have the count and its uncertainty."""
-        lists = read_frame_lists(directory.master_path)
-        if lists and lists.generation:
-            request = control.RenewArchiveJob(
-                token,
-                uncertain_generation=lists.generation if lists.is_frame_count_uncertain else 0,
-                master_extent=(lists.generation, lists.minimum_frame_count),
-            )
-            self._client.registry.call(request, control.Done)
-
     def _write_run_files(self, job: control.RunJob) -> control.CommitArchiveJob:
         validate_lease = functools.partial(self._validate_lease, job.token)
         files = self.open_run_files(job.run_id, job.sources)
         files.update_attachments()
         files.link_absent_files(self._destination.iter_directories(job.sources))
-        if isinstance(self._settings, control.ArchiveSettings) and job.generation == job.token:
-            self._report_uncertainty(job.token, files.directory)
-            require_forgotten_files(files)
         self.last_master = files.update_master(job.generation, validate_lease)
         objects: list[RecordSet] = []
-        is_complete, earlier_paths = True, {}
+        is_complete = True
         frames, stub_frames = files.master_writer.list_frames(), files.master_writer.list_stub_frames()
         if isinstance(self._settings, control.ArchiveSettings):
             remove_unneeded_drafts(files.directory)
-            frames |= files.earlier_frames.update_list(frames, stub_frames)
-            earlier_paths = files.earlier_frames.find_forgotten_paths()
-            frames |= find_copied_frames(files.run, files.directory)
+            files.earlier_frames.update_list(frames, stub_frames)
             objects, is_complete = files.update_results(job.generation, validate_lease)
         return replace(
             self._create_commit(job.token, [files]),
@@ -258,22 +220,7 @@ class Slot:
             corrupt_frames=files.master_writer.corrupt_frames.serialize(),
             objects=objects,
             is_complete=is_complete,
-            earlier_paths=earlier_paths,
         )
-
-    def _adopt_runs(self, job: control.ScanJob) -> control.CommitArchiveJob:
-        registry, names = self._client.registry, {}
-        for description in sorted(self._destination.iter_descriptions(), key=lambda entry: entry.run_id):
-            if description.info and description.registry_id == registry.registry_id:
-                registry.call(control.AdoptRun(job.token, description.info, description.creation_time), control.Done)
-            elif description.info is None:
-                names[description.run_id] = description.name
-        undescribed = {
-            _format_reason(name): origin.frame_set_id
-            for name, origin in self._destination.iter_undescribed_directories()
-            if origin.registry_id == registry.registry_id
-        }
-        return replace(self._create_commit(job.token, []), directory_names=names, undescribed_directories=undescribed)
 
     def _exit_stalled_slot(self, token: int) -> NoReturn:
         """The archiver replaces the process. Nothing else ends a blocked read, which also holds the lock of h5py."""

@@ -161,9 +161,6 @@ class MasterWriter:
                 has_start_message=int(self._start is not None),
                 is_frame_count_uncertain=int(status.is_frame_count_uncertain),
             )
-            # A restore can reopen a finished run. Only this file then has its frame count for a further restore.
-            if status.frame_count is None and (previous := read_frame_lists(self._directory.master_path)):
-                file[FRAMES_PATH].attrs["minimum_frame_count"] = previous.minimum_frame_count
         append_checksum(temporary_path)
         staging.publish_file(self._directory.master_path)
         return contents

@@ -239,7 +239,7 @@ class ResultExporter:
     def _finish_file(self, status: RunStatus) -> None:
         """Give the file exactly the accepted results, in wedge order. Raise if a receiver can return with one."""
         is_loss_final = LostRecords(self._client, self._run.info.run_id).is_final
-        self._entries, self._awaits_receivers = [], True  # A restore of the registry can have replaced results.
+        self._entries, self._awaits_receivers = [], True
         if status.completed_wedge_count:
             update_file(self._path, self._append_results)
             self._record_location()
@@ -362,7 +362,7 @@ class ResultExporter:
 
     def _withdraw_export(self, run: control.RunInfo, kept_path: Path) -> None:
         try:
-            request = control.WithdrawResultExport(run.run_id, frame_set_id=run.frame_set_id)
+            request = control.WithdrawResultExport(run.run_id)
             self._client.registry.call(request, control.Done, DEFAULT_TIMEOUT)
         except (RunNotFoundError, PreconditionError):
             logger.warning("run %s was deleted meanwhile, so its results are kept as %s", run.name, kept_path)
@@ -389,7 +389,7 @@ class ResultExporter:
     def _create_archive_reader(
         self, old_file: ResultFile, creation_time: float
     ) -> Callable[[AcceptedResult], bytes | None]:
-        """After the restore of an older dump and then of a newer one, a superseded file has the released results."""
+        """Return a function that reads a result from `old_file`, or else from a file that it has superseded."""
         matches = self._path.parent.glob(f"{glob.escape(self._path.name)}{SUPERSEDED_INFIX}*")
         paths = sorted({path.with_name(path.name.removesuffix(INDEX_SUFFIX)) for path in matches})
         files = [old_file, *(ResultFile(path, creation_time) for path in paths)]

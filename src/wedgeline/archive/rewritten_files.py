@@ -19,10 +19,9 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
-from wedgeline.archive.directory import ExportDirectory, write_verified_file
+from wedgeline.archive.directory import write_verified_file
 from wedgeline.archive.wedges import WedgeOutcome, preserve_replaced_file
 from wedgeline.client.export_audit import read_intact_rows
-from wedgeline.client.run import Run
 from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import COPY_SUFFIX, MARKER_NAME, get_copy_directory, list_copy_paths
 from wedgeline.formats.wedge_file import read_contents, read_stub_rows
@@ -30,21 +29,6 @@ from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap, format_numbers
 from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
 from wedgeline.storage.files import sync_directory
-
-
-def find_copied_frames(run: Run, directory: ExportDirectory) -> BitMap:
-    """Return the intact frames of the copies in `directory` whose release a recovery may have forgotten."""
-    pattern = Path(f"{directory.data_name or directory.run_name}_data_*.h5")
-    paths = [
-        *directory.path.glob(f"{pattern}{COPY_SUFFIX}"),
-        *directory.path.glob(f"{get_copy_directory(pattern)}/*{COPY_SUFFIX}"),
-    ]
-    if not paths or not run.get_status(0).awaits_adoption:
-        return BitMap()
-    exports = run.registry.call(control.GetExports(run.info.run_id), control.ExportList)
-    known_frames = decode_bitmap(exports.released_frames) - decode_bitmap(exports.discarded_frames)
-    with name_path_in_errors("read", directory.path):
-        return BitMap(row[0] for path in paths for row in read_intact_rows(path)) - known_frames
 
 
 def record_export(path: Path) -> None:

@@ -7,9 +7,8 @@ Rules:
   or has the time origin of another image.
 - A file gets its final name only after that check, so a killed export leaves whole files only.
 - A replacement keeps every intact frame and stub of the old file, which can be the last copy. That includes frames
-  which the registry has forgotten. If the old file may hold anything else, it is kept under another name.
+  which the registry has not recorded. If the old file may hold anything else, it is kept under another name.
 - The file also gets each intact frame and stub of the files that are to become hard links to it.
-- A frame whose bytes differ from the saved ones is reported before its file is replaced, because it was saved once.
 """
 
 import dataclasses
@@ -148,13 +147,12 @@ class WedgeExporter:
         frame_numbers: range,
         frames: BitMap | None = None,
         non_hits: AbstractBitMap = NO_FRAMES,
-        token: int | None = None,
         other_paths: Sequence[Path] = (),
         record_replacement: Callable[[BitMap], None] = lambda _: None,
     ) -> WedgeOutcome:
         """Add the saved `frames` (default: `frame_numbers`) and the stubs of `non_hits`, except what is lost.
 
-        Conflicting frames are reported under the job's `token`. The frames and stubs of `other_paths` are merged.
+        The frames and stubs of `other_paths` are merged.
         Before a new file is published, `record_replacement` gets the intact frames and stubs of the old one.
         """
         path = self._directory.get_wedge_path(wedge_index)
@@ -164,7 +162,6 @@ class WedgeExporter:
             frame_numbers,
             BitMap(frame_numbers) if frames is None else frames,
             non_hits,
-            token,
         )
 
         def compare_files() -> _Comparison:
@@ -189,17 +186,12 @@ class WedgeExporter:
         saved_rows = restore_lost_rows(unpack_rows(self._fetch_table(frame_numbers).table), contents.rows)
         return saved_rows if _find_conflicting_rows(set(contents.rows), saved_rows) else contents.rows
 
-    def fetch_saved_frames(self, frame_numbers: range) -> BitMap:
-        return _get_numbers(unpack_rows(self._fetch_table(frame_numbers).table))
-
     def _fetch_table(self, frame_numbers: range) -> control.FrameTable:
         request = control.GetFrameTable(
             self._run_info.run_id,
             frame_numbers.start,
             len(frame_numbers),
             awaits_reports=False,
-            is_for_archive=self._is_archive,
-            frame_set_id=self._run_info.frame_set_id,
         )
         table = self._client.registry.call(request, control.FrameTable, DEFAULT_TIMEOUT)
         if self._is_archive and (archived := table.archived):
@@ -212,7 +204,6 @@ class WedgeExporter:
         frame_numbers: range,
         frames: AbstractBitMap,
         non_hits: AbstractBitMap,
-        token: int | None,
     ) -> _Comparison:
         path = self._directory.get_wedge_path(wedge_index)
         rows, stubs, summary, is_damaged = (
@@ -224,7 +215,6 @@ class WedgeExporter:
         table = self._fetch_table(frame_numbers)
         saved_rows = restore_lost_rows(unpack_rows(table.table), rows)
         saved_frames, origin = _get_numbers(saved_rows), summary and summary.origin
-        # After a registry restore, a frame that the registry had forgotten can be saved again with other bytes.
         outdated_rows = _find_conflicting_rows(rows, saved_rows)
         if summary is None:  # The metadata is damaged, and that can include the number of a frame.
             lists = read_frame_lists(self._directory.master_path) if self._is_archive and rows else None
@@ -234,10 +224,6 @@ class WedgeExporter:
         is_misplaced = summary is not None and summary.frame_numbers.start != frame_numbers.start
         if is_misplaced or (origin != self.origin and (origin or outdated_rows)):
             raise StorageError(f"{path} holds frames that are not those of run {self._run_info.name}; move it away")
-        if outdated_rows and token is not None:
-            request = control.ReportFileConflicts(token, pack_rows(sorted(outdated_rows)))
-            self._client.registry.call(request, control.Done, DEFAULT_TIMEOUT)
-            return self._compare_file(wedge_index, frame_numbers, frames, non_hits, None)
         rows -= outdated_rows
         saved_row_set = set(restore_lost_rows(saved_rows, (stub.row for stub in stubs)))
         stubs = [stub for stub in stubs if stub.row in saved_row_set or stub.number not in saved_frames]

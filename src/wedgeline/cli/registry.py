@@ -7,7 +7,6 @@ from cyclopts import App
 from wedgeline.cli.common import ClusterFile
 from wedgeline.cluster.registry_node import Component, serve_registry_node
 from wedgeline.config import load_config, resolve_config_path
-from wedgeline.errors import InvalidRequestError
 
 app = App(name="registry", help="Run a registry node, and back up or recover the registry.")
 
@@ -55,33 +54,3 @@ def write_dump(file: Path, /, *, cluster: ClusterFile = None, force: bool = Fals
     from wedgeline.cluster.backup import dump_registry
 
     print(dump_registry(load_config(cluster), file, force))
-
-
-@app.command(name="restore")
-def restore_from_dump(
-    file: Path | None = None,
-    /,
-    *,
-    cluster: ClusterFile = None,
-    force: bool = False,
-    omit_damaged: bool = False,
-    without_dump: bool = False,
-) -> None:
-    """Replace the registry with the dump in FILE. No id or token is issued twice.
-
-    First start the receivers and every registry node, whose disks may be empty. Run it on a registry host.
-
-    Parameters
-    ----------
-    force
-        Replace a registry that has runs. It forgets everything since the dump.
-    omit_damaged
-        Forget the runs that have a record which cannot be decoded. Their frames stay, and return in `recovered-*` runs.
-    without_dump
-        Instead of FILE, if every registry disk is lost. All frames return, in `recovered-*` runs or from the archive.
-    """
-    from wedgeline.cluster.backup import restore_registry
-
-    if (file is None) != without_dump:
-        raise InvalidRequestError("pass either FILE or --without-dump")
-    print(restore_registry(load_config(cluster), file, force, omit_damaged))

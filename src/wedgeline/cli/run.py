@@ -22,7 +22,6 @@ from wedgeline.errors import InvalidRequestError, RunNotFoundError
 from wedgeline.health.run_rules import has_unreadable_data
 from wedgeline.protocol.gaps import format_gaps
 from wedgeline.protocol.status import RunStatus
-from wedgeline.registry.frame_sets.forgotten import is_placeholder
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
 from wedgeline.units import format_count, format_size
 
@@ -321,29 +320,6 @@ def delete_run(
         finally:
             executor.shutdown(cancel_futures=True)
         print(f"run {run} is deleted")
-        for other_run in client.list_runs(timeout) if force else ():
-            if other_run.info.frame_set_id == named_run.info.frame_set_id and is_placeholder(other_run.info):
-                print_diagnostic(
-                    f"its frames remain in run {other_run.info.name}, because a run that a registry restore has "
-                    "forgotten may need them; delete that run too to free their space"
-                )
-
-
-@app.command(name="resolve")
-def resolve_conflicts(run: RunName, name: str, /, *, cluster: ClusterFile = None) -> None:
-    """Move the unsaved versions of a run's conflicting frames to a new run, and end the warning.
-
-    A version that is in a file *.damaged-* in the archive stays there.
-
-    Parameters
-    ----------
-    name
-        The name of the new run.
-    """
-    with Client(load_config(cluster)) as client:
-        copy_run = client.get_run(run).resolve_conflicts(name)
-        frames = format_count(copy_run.get_status(0).saved_frame_count, "frame")
-    print(f"run {name} has the other version of {frames} of run {run}")
 
 
 @app.command(name="import")

@@ -64,7 +64,7 @@ class Client:
         self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
         self._archive_access = ArchiveAccess(archive_directory)
         self._cancellations = weakref.WeakValueDictionary[str, threading.Event]()  # Of the waiting claims, by key.
-        # Both hold for the grants of one registry epoch, because a restore can rename a run.
+        # Both hold for the grants of one registry epoch, because a takeover can rename a run whose record was damaged.
         self._first_run_info: tuple[int, control.RunInfo] | None = None  # From the first grant, with its epoch.
         self._get_run_info = functools.lru_cache(256)(lambda run_id, _epoch: self._fetch_run_info(run_id))
 

@@ -127,7 +127,7 @@ class ExportAudit:
 
     def verify_contents(self) -> control.RunContents:
         """Return the part of what a deletion would remove that has a whole copy at a recorded location."""
-        request = control.PlanDeletion(self._run.run_id, frame_set_id=self._run.frame_set_id)
+        request = control.PlanDeletion(self._run.run_id)
         contents = self._registry.call(request, control.RunContents, self._timeout)
         exports = self._registry.call(control.GetExports(self._run.run_id), control.ExportList, self._timeout)
         frames = self._verify_directories(decode_bitmap(contents.frames), exports.frame_locations)
@@ -360,7 +360,6 @@ class ExportAudit:
             first_frame,
             location.wedge_size,
             awaits_reports=False,
-            frame_set_id=self._run.frame_set_id,
         )
         table = self._registry.call(request, control.FrameTable, self._timeout).table
         saved_rows = select_trusted_rows(location, unpack_rows(table))

@@ -156,7 +156,6 @@ class Lease:
                 first_frame,
                 last_frame + 1 - first_frame,
                 awaits_reports=False,
-                frame_set_id=run.frame_set_id,
             )
             with contextlib.suppress(WedgelineError):  # A read needs no registry while the receivers have the frames.
                 archived = self._registry.call(request, control.FrameTable, LOCATION_TIMEOUT).archived

@@ -169,27 +169,9 @@ class Run(RunReader):
         request = build_run_request(
             name, processor or self.processor, wedge_size, metadata, self.info.expected_frame_count
         )
-        request = msgspec.structs.replace(
-            request, source_run_id=self.info.run_id, frame_set_id=self.info.frame_set_id, non_hit_frames=non_hits
-        )
+        request = msgspec.structs.replace(request, source_run_id=self.info.run_id, non_hit_frames=non_hits)
         info = register_run(self.registry, self._records, request, attachments, timeout)
         return Run(self.registry, self._records, info)
-
-    def resolve_conflicts(self, name: str, timeout: float = DEFAULT_TIMEOUT) -> "Run":
-        """Move the versions that `iter_conflicting_frames` yields to a new run, and end the warning about them.
-
-        The new run is finished and has no processor. Its frames keep their numbers, and the gaps are excluded.
-        """
-        request = build_run_request(name, None, self.wedge_size, self.metadata, None)
-        info = register_run(self.registry, self._records, request, dict(self.attachments), timeout)
-        copy_run = Run(self.registry, self._records, info)
-        with copy_run.open_sender(timeout=timeout) as sender:
-            for frame in self.iter_conflicting_frames(timeout):
-                sender.send_frame(frame.number, frame.payload)
-        copy_run.finish(timeout=timeout)
-        self._call(control.ResolveConflicts(self.info.run_id, info.run_id), control.Done, timeout)
-        copy_run.exclude_gaps(f"it has no conflict in run {self.name}", timeout)
-        return copy_run
 
     def set_priority(self, priority: int, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Set the weight of this run in the share of grants, from 1 to 1000."""

@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import time
-from collections import deque
 from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -24,7 +23,6 @@ from wedgeline.protocol.frame_numbers import convert_frame_numbers
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames
 from wedgeline.protocol.limits import convert_timeout, convert_to_integer, validate_range
 from wedgeline.protocol.records import (
-    ID_COUNTER_BITS,
     Row,
     decode_bitmap,
     format_numbers,
@@ -42,10 +40,7 @@ PAGE_SIZE = 50_000
 DAMAGED_PAGE_SIZE = 1000  # After a lost archive file, because each further one costs another page.
 LOSS_POLL_INTERVAL = 0.5
 LOSS_QUERY_TIMEOUT = 10.0
-MAX_CURSOR_TOKEN_COUNT = 1000
-# Programs save cursors, so these two values are fixed.
-CURSOR_STRIDE = 1 << 32  # Above the number of results of any run.
-CURSOR_EPOCH_COUNT = 1000  # At most `EPOCH_MARGIN`, the number of epochs that a recovery or restore skips.
+CURSOR_MODULUS = 1 << 32  # A cursor that a program has saved from version 0.3.3 or earlier can have higher bits.
 
 _Reply = TypeVar("_Reply")
 
@@ -67,17 +62,12 @@ class Result(msgspec.Struct, frozen=True):
     token: int
     worker_id: str
     payload: bytes
-    cursor: int  # Commit order within the run, from 1. It jumps at a recovery or restore of the registry.
+    cursor: int  # Commit order within the run, from 1.
     counters: dict[str, int]
     hit_frames: list[int] | None = None  # Sorted. None if the processor marked no frames.
     excluded_frames: list[int] = []  # Sorted. The frames of the wedge that the processor did not get.
     is_complete: bool = False  # It accounts for every other frame. If not, no frame counts as a non-hit.
     groups: dict[str, list[int]] = {}  # Sorted frame numbers, by group name. Empty without `group_by`.
-
-
-def _get_cursor_position(cursor: int) -> int:
-    """Return `cursor` without its offset."""
-    return (cursor - 1) % CURSOR_STRIDE + 1 if cursor > 0 else cursor
 
 
 class RunReader:
@@ -88,8 +78,6 @@ class RunReader:
         self.name = info.name
         self.processor = info.processor
         self.wedge_size = info.wedge_size
-        # The cursor and token of the latest results that were read. With the token, the registry detects a restore.
-        self._cursor_tokens: deque[tuple[int, int]] = deque(maxlen=MAX_CURSOR_TOKEN_COUNT)
         request = control.GetArchivedObjects(info.run_id)
         locate_objects = functools.partial(registry.call, request, control.ArchivedObjects)
         self.objects = ObjectReader(records, info, locate_objects, lambda: report_losses(registry, info.run_id))
@@ -99,8 +87,6 @@ class RunReader:
         return f"Run(name={self.name!r})"
 
     def _call(self, request: control.Request, reply_type: type[_Reply], timeout: float | None) -> _Reply:
-        assert isinstance(request, control.RunRequest)
-        request = msgspec.structs.replace(request, frame_set_id=self.info.frame_set_id)
         return self.registry.call(request, reply_type, timeout)
 
     @functools.cached_property
@@ -202,8 +188,7 @@ class RunReader:
         """
         lost_count, archive_error = 0, None
         after = convert_to_integer("after", 0 if after is None else after)
-        previous_token = dict(self._cursor_tokens.copy()).get(after) or self._fetch_cursor_token(after, timeout)
-        for page in self._iter_result_pages(after, follow, timeout, previous_token):
+        for page in self._iter_result_pages(after, follow, timeout):
             readable_entries = [entry for entry in page.results if not entry.is_lost]
             lost_count += page.lost_count + len(page.results) - len(readable_entries)
             while readable_entries:
@@ -226,24 +211,6 @@ class RunReader:
         if lost_count:
             raise UnavailableError(self._describe_lost_results(self.get_status(100, timeout).lost_result_wedges))
 
-    def compute_cursor(self, entry: control.AcceptedResult) -> int:
-        """Return the cursor of `entry`: its position in the commit order, plus an offset from the epoch of its token.
-
-        A restored registry gives the position of a forgotten result to a new one. It has revoked every lease and
-        skipped `CURSOR_EPOCH_COUNT` epochs, so the new result has a larger offset, and no cursor names two results.
-        """
-        epoch_count = (entry.pointer.object_id >> ID_COUNTER_BITS) - (self.info.run_id >> ID_COUNTER_BITS)
-        return entry.cursor + max(epoch_count, 0) // CURSOR_EPOCH_COUNT * CURSOR_STRIDE
-
-    def _fetch_cursor_token(self, cursor: int, timeout: float) -> int | None:
-        """Without a result at `cursor`, return the run's id: it matches no token, so a restored registry refuses it."""
-        if cursor <= 0:
-            return None
-        page = next(self._iter_result_pages(_get_cursor_position(cursor) - 1, False, timeout), None)
-        if page and page.results and self.compute_cursor(page.results[0]) == cursor:
-            return page.results[0].pointer.object_id
-        return self.info.run_id
-
     def _is_result_lost(self, wedge_index: int, timeout: float) -> bool:
         """The read that has just failed may have been the first to find the loss."""
         with contextlib.suppress(UnavailableError):
@@ -257,23 +224,17 @@ class RunReader:
             f"run {self.name}; `wedgeline run reprocess` computes them again"
         )
 
-    def list_accepted_results(
-        self, timeout: float = DEFAULT_TIMEOUT, after: int = 0, previous_token: int | None = None
-    ) -> list[control.AcceptedResult]:
-        """Return the results after the cursor `after` in commit order. `read_results` fetches their payloads.
-
-        `previous_token` is that of the result at `after`. If a restore has forgotten it, raise `PreconditionError`.
-        """
-        pages = self._iter_result_pages(after, False, timeout, previous_token)
+    def list_accepted_results(self, timeout: float = DEFAULT_TIMEOUT, after: int = 0) -> list[control.AcceptedResult]:
+        """Return the results after the cursor `after` in commit order. `read_results` fetches their payloads."""
+        pages = self._iter_result_pages(after, False, timeout)
         return [entry for page in pages for entry in page.results]
 
     def read_results(self, entries: list[control.AcceptedResult], timeout: float = DEFAULT_TIMEOUT) -> Iterator[Result]:
         payloads = self.objects.iter_results(entries, timeout)
         for entry, payload in zip(entries, payloads, strict=True):
-            token, cursor = entry.pointer.object_id, self.compute_cursor(entry)
+            token, cursor = entry.pointer.object_id, entry.cursor
             hit_frames = None if entry.hit_frames is None else list(decode_bitmap(entry.hit_frames))
             excluded_frames = decode_frame_numbers(entry.excluded_frames)
-            self._cursor_tokens.append((cursor, token))
             yield Result(
                 entry.wedge_index,
                 token,
@@ -362,16 +323,6 @@ class RunReader:
         except UnavailableError:
             raise read_error from None
 
-    def iter_conflicting_frames(self, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
-        """Yield the unsaved version of each frame of which the receivers hold two since a registry restore."""
-        first_frame = 0
-        while True:
-            page = self._call(control.GetConflictingFrames(self.info.run_id, first_frame), control.FrameTable, timeout)
-            if not page.table:
-                return
-            yield from iter_table_frames(self._records, self.info, page, BULK_READ_PRIORITY, timeout)
-            first_frame = unpack_rows(page.table)[-1][0] + 1
-
     def get_discarded_frames(self, timeout: float = DEFAULT_TIMEOUT) -> list[int]:
         """Return the sorted numbers of the frames that `wedgeline archive --keep hits` has left out."""
         exports = self._call(control.GetExports(self.info.run_id), control.ExportList, timeout)
@@ -385,16 +336,14 @@ class RunReader:
         """Return one `WedgeState` byte for each wedge."""
         return self._call(control.GetWedgeMap(self.info.run_id), control.WedgeMap, timeout).states
 
-    def _iter_result_pages(
-        self, after: int, follow: bool, timeout: float, previous_token: int | None = None
-    ) -> Iterator[control.ResultList]:
-        after = _get_cursor_position(convert_to_integer("after", after))
+    def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[control.ResultList]:
+        after = convert_to_integer("after", after)
+        after = after % CURSOR_MODULUS if after > 0 else after
         while True:
-            request = control.ListResults(self.info.run_id, after, MAX_WAIT_SECONDS if follow else 0, previous_token)
+            request = control.ListResults(self.info.run_id, after, MAX_WAIT_SECONDS if follow else 0)
             page = self._call(request, control.ResultList, timeout)
             if page.results or page.lost_count:
                 yield page
                 after += len(page.results) + page.lost_count
-                previous_token = page.results[-1].pointer.object_id if page.results else None
             elif page.is_drained or not follow:
                 return

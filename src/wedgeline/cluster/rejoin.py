@@ -49,7 +49,7 @@ async def compare_log(log: LogSummary | None, peer: EtcdMember) -> LogRelation:
     head = decode_head(await _read_value(peer, schema.HEAD_KEY))
     if head is None or head.registry_id != log.head.registry_id:
         return LogRelation.FOREIGN
-    if epoch < head.recovery_epoch:
+    if epoch < head.first_intact_epoch:
         return LogRelation.WRITTEN_OFF
     if epoch == head.position.epoch:
         is_contained = head.first_batch == log.head.first_batch and batch <= head.position.batch

@@ -82,9 +82,7 @@ class _RunPreview:
     def _render_last_frame(self, numbers: range, previous: PreviewImage) -> PreviewImage | None:
         """Return None if none of `numbers` is saved."""
         info = self.run.info
-        request = control.GetFrameTable(
-            info.run_id, numbers.start, len(numbers), awaits_reports=False, frame_set_id=info.frame_set_id
-        )
+        request = control.GetFrameTable(info.run_id, numbers.start, len(numbers), awaits_reports=False)
         page = self._client.registry.call(request, control.FrameTable, self._timeout)
         rows = unpack_rows(page.table)[-1:]
         if not rows:

@@ -32,7 +32,6 @@ class FrameLists:
     is_frame_count_uncertain: bool = False  # Frames past `frame_count` may be lost.
     wedge_size: int = 0
     wedge_checksums: dict[int, int] = field(default_factory=dict)  # By wedge index. Empty up to version 0.3.1.
-    minimum_frame_count: int = 0  # For an open run, the highest `frame_count` of this file and those that it replaced.
 
     def has_wedge_rows(self, wedge_index: int, rows: set[Row]) -> bool:
         """Return whether `rows` are exactly those that the wedge's file had when the master file was written."""
@@ -60,7 +59,6 @@ def _read_group(group: h5py.Group) -> FrameLists:
             lists.unexported_frames.add_range(first_frame, last_frame + 1)
     lists.is_finished = bool(group["is_finished"][()])
     lists.is_frame_count_uncertain = bool(group.attrs.get("is_frame_count_uncertain"))
-    lists.minimum_frame_count = max(frame_count, int(group.attrs.get("minimum_frame_count", 0)))
     if "expected_frame_count" in group:
         lists.expected_frame_count = int(group["expected_frame_count"][()])
     if "wedge_checksums" in group:

@@ -204,7 +204,7 @@ class SeriesRuns:
         client, metadata = self._client, run.metadata | _describe_start(start)
         processor = None if is_store_only(metadata) else run.processor or self._settings.processor
         request = build_run_request(name, processor, run.wedge_size, metadata, run.info.expected_frame_count)
-        request = msgspec.structs.replace(request, source_run_id=run.info.run_id, frame_set_id=run.info.frame_set_id)
+        request = msgspec.structs.replace(request, source_run_id=run.info.run_id)
         attachments = {**run.attachments, START_ATTACHMENT: payload}
         info = register_run(client.registry, client.records, request, attachments, NO_TIMEOUT)
         return Run(client.registry, client.records, info)

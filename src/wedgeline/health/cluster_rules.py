@@ -24,14 +24,6 @@ def check_space(_: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
 
 def check_archive(_: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
     yield from iter_archive_findings(storage)
-    if storage.archive and (names := storage.archive.unadopted_runs):
-        detail = (
-            "the restored registry cannot adopt forgotten runs whose RUN_run.json is absent or damaged, or runs that "
-            f"version 0.2.0 archived ({format_list(names)}); their directories in {storage.archive.directory} may hold "
-            "the only copies. Restore that file, or move them elsewhere and run `wedgeline run import` on each; "
-            "then restart an archiver"
-        )
-        yield Finding(Health.WARNING, "Runs not restored", detail, needs_action=True)
 
 
 def check_registry(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:
@@ -44,7 +36,7 @@ def check_registry(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding
     for name, corruption in cluster.corrupt_registry_nodes.items():
         detail = (
             f"the etcd database of {name} is corrupt: {corruption}; it is replaced once every registry node runs, "
-            "and if this lasts, run `wedgeline registry dump` and restore that dump"
+            "unless every database is corrupt, which needs `wedgeline registry reset`"
         )
         yield Finding(Health.WARNING, "Registry database corrupt", detail, needs_action=True)
     for name, is_up in cluster.registry_nodes.items():

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from functools import partial
 
-from wedgeline.health.archive_rules import check_adoption, check_archived_objects
+from wedgeline.health.archive_rules import check_archived_objects
 from wedgeline.health.demand import is_read_bound
 from wedgeline.health.findings import (
     StorageStatus,
@@ -243,10 +243,6 @@ def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
         if run.busy_worker_count:
             detail = f"{backlog}; the workers serve other runs, so {remedy}, or use `wedgeline run priority`"
             yield _create_blocker(Health.WARNING, "Not served", detail)
-        elif run.awaits_adoption:
-            detail = f"{backlog}; since the registry's restore, unreported frames wait for `wedgeline archive`"
-            detail += f"; otherwise the workers have another fingerprint, so {remedy}" if run.fingerprint else ""
-            yield _create_blocker(health, "Not served", detail)
         else:
             yield _create_blocker(health, "Not served", f"{backlog}; the workers have another fingerprint, so {remedy}")
 
@@ -360,9 +356,8 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             f"frames after the {run.frame_count:,} of this run may exist: the gateway lost a connection to the "
             "detector, a sender died while it waited for the registry or "
             "while two failure domains restarted or lost records, a sender vanished without "
-            "closing its connection and may be paused or cut off, a sender has returned with such frames, which were "
-            "refused, a registry restore forgot how a sender ended, or the archive's files hold "
-            "such frames after a registry restore; "
+            "closing its connection and may be paused or cut off, or a sender has returned with such frames, which "
+            "were refused; "
             "if the detector took no more, confirm that with "
             f"`wedgeline run finish {run.name} --frame-count {run.frame_count}`"
         )
@@ -371,16 +366,6 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         frames = _format_frames(run.overdue_frame_count, run.overdue_frames)
         detail = f"the sender has saved later frames but not {frames}; a wedge cannot be processed while it lacks one"
         yield _create_blocker(Health.WARNING, "Frames missing", detail)
-
-
-def check_conflicts(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
-    if gaps := run.conflicting_frames:
-        detail = (
-            f"frames {format_list([format_frame_range(gap) for gap in gaps])} have two versions since the registry "
-            "was restored, and a result can be from either; reads use the saved one, and "
-            f"{' or '.join(sorted({gap.reason for gap in gaps}))}; `wedgeline run resolve {run.name} NEW` keeps both"
-        )
-        yield Finding(Health.WARNING, "Conflicting frames", detail, needs_action=True)
 
 
 def check_backlog(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
@@ -414,12 +399,10 @@ def check_archive(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
 RULES = (
     check_storage,
     check_sealing,
-    check_adoption,
     check_lost_data,
     check_archived_objects,
     check_sender,
     check_gaps,
-    check_conflicts,
     check_failures,
     check_integration,
     check_stall,

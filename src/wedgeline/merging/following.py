@@ -14,8 +14,6 @@ from wedgeline.client.run import Run
 from wedgeline.client.run_reader import Result
 from wedgeline.errors import (
     InvalidRequestError,
-    PreconditionError,
-    RegistryMismatchError,
     RunNotFoundError,
     StorageError,
     UnavailableError,
@@ -68,9 +66,7 @@ class _DuplicateDetector:
 def _fetch_checksums(run: Run, first_frame: int, frame_count: int) -> dict[int, tuple[int, int]]:
     """Return the size and checksum of each saved frame by number, except where the registry has lost them."""
     info = run.info
-    request = GetFrameTable(  # `is_for_archive` includes the rows that await adoption. No payload is read.
-        info.run_id, first_frame, frame_count, awaits_reports=False, is_for_archive=True, frame_set_id=info.frame_set_id
-    )
+    request = GetFrameTable(info.run_id, first_frame, frame_count, awaits_reports=False)
     rows = unpack_rows(run.registry.call(request, FrameTable, DEFAULT_TIMEOUT).table)
     return {number: (size, checksum) for number, size, checksum in rows if size}
 
@@ -90,7 +86,7 @@ class _RunCursor:
         self._detector = detector
         self._awaits_receivers = awaits_receivers
         self._client = client
-        self._last_entry: AcceptedResult | None = None
+        self._cursor = 0  # Of the last result that was listed.
         self._pending_entries: dict[int, AcceptedResult] = {}  # By wedge index.
         self._read_wedges = BitMap()
         self._is_drained = False
@@ -105,7 +101,8 @@ class _RunCursor:
         try:
             status = self.run.get_status(0)  # Before the listing, which is therefore complete if the run is drained.
             self._is_drained &= status.is_drained and status.completed_wedge_count == self._completed_wedge_count
-            self._list_new_entries()  # Even if the status is unchanged: a restore can have replaced the results.
+            if not self._is_drained:
+                self._list_new_entries()
         except RunNotFoundError:
             if self._is_drained:  # A drained run can be deleted during the merge.
                 return
@@ -151,17 +148,9 @@ class _RunCursor:
             raise StorageError(f"cannot merge run {self.run.name} on this host: {error}") from None
 
     def _list_new_entries(self) -> None:
-        """Raise if a restore has forgotten the last listed result, because no result can be removed from a merge."""
-        last_entry = self._last_entry
-        cursor, token = (last_entry.cursor, last_entry.pointer.object_id) if last_entry else (0, None)
-        try:
-            entries = self.run.list_accepted_results(after=cursor, previous_token=token)
-        except PreconditionError:
-            raise RegistryMismatchError(
-                f"a restore of the registry has forgotten merged results of run {self.run.name}; start the merge again"
-            ) from None
+        entries = self.run.list_accepted_results(after=self._cursor)
         self._pending_entries.update((entry.wedge_index, entry) for entry in entries)
-        self._last_entry = entries[-1] if entries else last_entry
+        self._cursor = entries[-1].cursor if entries else self._cursor
 
 
 def follow_runs(

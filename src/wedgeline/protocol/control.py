@@ -25,7 +25,6 @@ from wedgeline.protocol.records import Count, Identifier, ObjectPointer, RecordS
 from wedgeline.protocol.status import ClusterStatus, FailingWedge, Gap, ReceiverHealth, RunStatus, WedgeEvent
 
 EMPTY_BITMAP = BitMap().serialize()
-MAX_SUPERSEDED_RUN_COUNT = 64
 
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
 Key = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
@@ -46,7 +45,7 @@ class Hello(Message, frozen=True):
     """Reply: `Pong`. Closes the client's connection with a lower `route_number`, and is refused after a higher one.
 
     `epoch` is that of the `Pong` with which the client chose the route. In any other epoch the reply is `NotActive`, so
-    a call that was delayed across a takeover or a restore takes effect only if its client is alive to repeat it.
+    a call that was delayed across a takeover takes effect only if its client is alive to repeat it.
     """
 
     client_id: Key
@@ -71,6 +70,8 @@ class Pong(Message, frozen=True):
     detail: str = ""  # Why this coordinator is not active.
     active_name: str = ""  # This node if it is active, or else the node to which it would relay, if any.
     padding: bytes = b""
+    registry_id: str | None = None  # This and the next are those of the last head that it has read.
+    generation: int = 0
 
 
 class NotActive(Message, frozen=True):
@@ -104,7 +105,7 @@ class RunInfo(Message, frozen=True):
     expected_frame_count: int | None = None
     original_run: tuple[str, int] | None = None  # Name and wedge size of the run that stored the frames, if another.
     on_gap: GapPolicy = "wait"
-    first_name: str | None = None  # Set if the run lost its name to another one in a restore of the registry.
+    first_name: str | None = None  # Set if the run lost its name to another one while its record was damaged.
     group_by: str | None = None  # A key of each image's metadata. See groups.py.
     parent_run_id: int | None = None  # Set for a stage, also after the deletion of its parent.
     stage_names: list[str] = []  # The stages that were created with this run, without the prefix `PARENT.`.
@@ -124,16 +125,6 @@ class RunInfo(Message, frozen=True):
     def file_wedge_size(self) -> int:
         """The number of frames in each archive file of the frame set."""
         return self.original_run[1] if self.original_run else self.wedge_size
-
-
-class RunRequest(Message, frozen=True, kw_only=True):
-    """A request about an existing run. It is a `PreconditionError` if `frame_set_id` is not that run's.
-
-    A restored registry guesses the id of a forgotten run, so the id can pass to another run. A frame set id is never
-    guessed, so the pair names one run for good.
-    """
-
-    frame_set_id: Identifier | None = None
 
 
 class ReserveRun(Message, frozen=True):
@@ -169,7 +160,7 @@ class NewStage(msgspec.Struct, frozen=True):
     attachments: dict[str, ObjectPointer]
 
 
-class CreateRun(RunRequest, frozen=True):
+class CreateRun(Message, frozen=True):
     """Reply: `RunInfo`. The attachments are already stored on two receivers, in the collection `run_id`.
 
     With `source_run_id`, the run shares that run's frame set, primaries, frame count, `on_gap` and `group_by`.
@@ -220,7 +211,7 @@ class RunList(Message, frozen=True):
     runs: list[RunInfo]
 
 
-class FinishRun(RunRequest, frozen=True):
+class FinishRun(Message, frozen=True):
     """Reply: `Done`, after every session has ended or been sealed and the frame count is fixed.
 
     If senders of partitions have yet to close, the reply comes at once, and the count is fixed after the last of them.
@@ -238,7 +229,7 @@ class FinishRun(RunRequest, frozen=True):
     force: bool = False  # Stop waiting for frames that are unreachable, and for senders that are silent.
 
 
-class ExcludeFrames(RunRequest, frozen=True):
+class ExcludeFrames(Message, frozen=True):
     """Reply: `ExcludedFrames`, or `PreconditionError` if a frame is in a wedge that has a result."""
 
     run_id: Identifier
@@ -250,14 +241,14 @@ class ExcludedFrames(Message, frozen=True):
     frames: bytes  # Roaring bitmap of the frames that the request named.
 
 
-class SetPaused(RunRequest, frozen=True):
+class SetPaused(Message, frozen=True):
     """Reply: `Done`. A paused run grants nothing. Its open leases stay valid."""
 
     run_id: Identifier
     is_paused: bool
 
 
-class SetPriority(RunRequest, frozen=True):
+class SetPriority(Message, frozen=True):
     """Reply: `Done`. `priority` is the run's weight in the share of grants, 1 to 1000."""
 
     run_id: Identifier
@@ -305,7 +296,7 @@ class ReportScrub(Message, frozen=True):
     is_readable: bool
 
 
-class OpenExport(RunRequest, frozen=True):
+class OpenExport(Message, frozen=True):
     """Reply: `ExportOpened`. Records `directory`, and makes the wedges in `partition` due there."""
 
     run_id: Identifier
@@ -340,13 +331,13 @@ class RecordResultExport(Message, frozen=True):
     file: HostPath
 
 
-class WithdrawResultExport(RunRequest, frozen=True):
+class WithdrawResultExport(Message, frozen=True):
     """Reply: `Done`. A file with results of the run was replaced, so a deletion must read its exports again."""
 
     run_id: Identifier
 
 
-class GetExports(RunRequest, frozen=True):
+class GetExports(Message, frozen=True):
     """Reply: `ExportList`."""
 
     run_id: Identifier
@@ -378,7 +369,7 @@ class LostRecordList(Message, frozen=True):
     is_final: bool  # False while a receiver can return with a copy.
 
 
-class PlanDeletion(RunRequest, frozen=True):
+class PlanDeletion(Message, frozen=True):
     """Reply: the `RunContents` that `DeleteRun` would remove now, or `PreconditionError` while a sender is open."""
 
     run_id: Identifier
@@ -393,7 +384,7 @@ class RunContents(Message, frozen=True):
     verification_id: int = 0  # Of the `PlanDeletion` that preceded the reads of the results.
 
 
-class DeleteRun(RunRequest, frozen=True):
+class DeleteRun(Message, frozen=True):
     """Reply: `Done`, also when repeated.
 
     `verified` is what the caller has just read from exports. Without `force`, the deletion is refused while a sender
@@ -419,13 +410,6 @@ class OpenArchive(Message, frozen=True):
     mount_point: HostPath | None = None  # Of the file system that has `directory`.
 
 
-class ArchiveRegistration(msgspec.Struct, frozen=True):
-    """The latest `OpenArchive`. Receivers store it, so that a restored registry learns where released frames are."""
-
-    position: Position
-    options: OpenArchive
-
-
 class MarkerRequest(Message, frozen=True):
     """The registry has no id for the directory. Give it a marker, and repeat the request."""
 
@@ -434,7 +418,6 @@ class MarkerRequest(Message, frozen=True):
 
 class ArchiveSettings(Message, frozen=True):
     options: OpenArchive  # With the id that the registry has accepted, and the mount point where it was last seen.
-    epoch: int
     has_earlier_archives: bool = False
 
 
@@ -497,37 +480,11 @@ class RunJob(Message, frozen=True):
     sources: list[FrameLocation]
 
 
-class ScanJob(Message, frozen=True):
-    """Send `AdoptRun` for each run of this cluster in the archive. The commit names the runs of version 0.2.0."""
-
-    token: int
-
-
-class AdoptRun(Message, frozen=True):
-    """Reply: `Done`, also if the run is known or deleted, or `StaleTokenError`."""
-
-    token: Identifier
-    info: RunInfo
-    creation_time: float
-
-
-class ReportFileConflicts(Message, frozen=True):
-    """Reply: `Done`, or `StaleTokenError`. Precedes the replacement of a wedge file with conflicting frames.
-
-    `table` has the verified rows of the file that differ from the saved rows. The registry may save them instead.
-    """
-
-    token: Identifier
-    table: bytes
-
-
 class RenewArchiveJob(Message, frozen=True):
     """Reply to this and the next two: `Done`, or `StaleTokenError`, which the repeat of an ending gets too."""
 
     token: Identifier
     replaces_file: bool = False  # The job is about to replace a file. Those of a run job are outdated until its commit.
-    uncertain_generation: int = 0  # Of the master file that a run job replaces, if it has `is_frame_count_uncertain`.
-    master_extent: tuple[int, int] | None = None  # The generation and the frame count of the one that it replaces.
 
 
 class FailArchiveJob(Message, frozen=True):
@@ -549,9 +506,6 @@ class CommitArchiveJob(Message, frozen=True):
     has_written_wedge: bool = False
     outdated_frames: bytes = EMPTY_BITMAP  # Those of a run job whose files are readable, but need a wedge job.
     corrupt_frames: bytes = EMPTY_BITMAP  # Listed in a wedge file, but unverified, or masked by the master file.
-    undescribed_directories: dict[Text, int] = {}  # Of a scan: the frame set id of each without an intact description.
-    corrupt_table: bytes = b""  # The rows that the file of a wedge job lists for `corrupt_frames`.
-    earlier_paths: dict[Text, HostPath] = {}  # Of a run job, by marker id: where it has found a moved earlier archive.
 
 
 class ArchivedFrames(msgspec.Struct, frozen=True):
@@ -580,7 +534,7 @@ class ArchivedObjects(Message, frozen=True):
 # Sender sessions
 
 
-class OpenSession(RunRequest, frozen=True):
+class OpenSession(Message, frozen=True):
     """Reply: `SessionOpened`, or `PartitionHeldError`. Parks while an overlapping session is being sealed or is
     within its reconnect grace period.
 
@@ -601,6 +555,7 @@ class OpenSession(RunRequest, frozen=True):
     unreported_table: bytes = b""
     frame_extent: Count = 0  # As in `ReportFrames`.
     is_idle: bool = False
+    frame_set_id: Identifier | None = None  # Lets an open sender continue after the deletion of its run.
 
 
 class SessionOpened(Message, frozen=True):
@@ -663,11 +618,10 @@ class ReportReceipt(Message, frozen=True):
     failed_frames: bytes | None = None  # Roaring bitmap: recent gaps of all partitions, if there are several.
 
 
-class GetFrameTable(RunRequest, frozen=True):
+class GetFrameTable(Message, frozen=True):
     """Reply: `FrameTable`, with the saved frames among `frame_count` (at most 100,000) from `first_frame`.
 
     With `awaits_reports`, it parks until it can include each frame that was acknowledged before the request.
-    After a recovery, a reader's request also parks while an archive file may replace one of its frames.
     """
 
     run_id: Identifier
@@ -675,21 +629,7 @@ class GetFrameTable(RunRequest, frozen=True):
     frame_count: Count
     awaits_reports: bool = True
     is_for_repeats: bool = False  # A sender takes a row of size 0 to allow any bytes, so the loss must be final.
-    is_for_archive: bool = False  # An archiver compares the rows with its file, so it gets those that are withheld.
-
-
-class GetConflictingFrames(RunRequest, frozen=True):
-    """Reply: `FrameTable`, with at most 65,536 unsaved versions from `first_frame` on, one for each frame."""
-
-    run_id: Identifier
-    first_frame: Count
-
-
-class ResolveConflicts(RunRequest, frozen=True):
-    """Reply: `Done`. Gives up each unsaved version that run `copy_run_id` has saved, and ends its warning."""
-
-    run_id: Identifier
-    copy_run_id: Identifier
+    frame_set_id: Identifier | None = None  # Of an open sender, as in `OpenSession`.
 
 
 class FrameTable(Message, frozen=True):
@@ -803,7 +743,7 @@ class CommitResult(Message, frozen=True):
     run_files_digest: bytes | None = None  # Of the program's files for this run alone. The first one pins the run.
 
 
-class GetRunStatus(RunRequest, frozen=True):
+class GetRunStatus(Message, frozen=True):
     """Reply: `RunStatusReply`. With `wait_seconds`, parks until the run is drained. `gap_limit` is at most 100,000."""
 
     run_id: Identifier
@@ -815,7 +755,7 @@ class RunStatusReply(Message, frozen=True):
     status: RunStatus
 
 
-class GetGaps(RunRequest, frozen=True):
+class GetGaps(Message, frozen=True):
     """Reply: `GapList`, with at most `limit` (100,000) gaps from `first_frame` on; lost frames if `is_lost`."""
 
     run_id: Identifier
@@ -856,20 +796,19 @@ class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
     groups: dict[str, bytes] | None = None  # Roaring bitmaps of frames, by group name. None without `group_by`.
 
 
-class GetResult(RunRequest, frozen=True):
+class GetResult(Message, frozen=True):
     """Reply: `ResultList` with one entry or none."""
 
     run_id: Identifier
     wedge_index: Count
 
 
-class ListResults(RunRequest, frozen=True):
+class ListResults(Message, frozen=True):
     """Reply: `ResultList`, one page in commit order. Parks until a result follows `after` or the run is drained."""
 
     run_id: Identifier
     after: Count
     wait_seconds: WaitSeconds = 0
-    previous_token: Identifier | None = None  # Of the result at `after`. If a restore forgot it: `PreconditionError`.
 
 
 class ResultList(Message, frozen=True):
@@ -878,7 +817,7 @@ class ResultList(Message, frozen=True):
     lost_count: int = 0  # Results after the requested cursor whose records are lost for good. `results` is then empty.
 
 
-class GetWedgeHistory(RunRequest, frozen=True):
+class GetWedgeHistory(Message, frozen=True):
     """Reply: `WedgeHistory`."""
 
     run_id: Identifier
@@ -890,7 +829,7 @@ class WedgeHistory(Message, frozen=True):
     omitted_event_count: int = 0  # Only the first and the latest events of a long history are kept.
 
 
-class GetWedgeMap(RunRequest, frozen=True):
+class GetWedgeMap(Message, frozen=True):
     """Reply: `WedgeMap`."""
 
     run_id: Identifier
@@ -951,9 +890,8 @@ class HungRecords(msgspec.Struct, frozen=True):
 
 
 class KnownDisks(msgspec.Struct, frozen=True):
-    """The known disks of one receiver. It stores them, so that a restored registry awaits them."""
+    """The known disks of one receiver."""
 
-    recovery_epoch: int = 0  # Of the registry that listed them.
     mount_points: dict[str, str] = {}  # By disk id.
     abandoned_disk_ids: list[str] = []
 
@@ -986,16 +924,14 @@ class SyncReceiver(Message, frozen=True):
     mount_points: dict[str, str] = {}  # By disk id.
     boot_id: str = ""  # Of its kernel. Cloned hosts share /etc/machine-id, and containers have names of their own.
     has_configured_domain: bool = False
-    archive: ArchiveRegistration | None = None  # The last one in a directive.
-    retired_names: list[str] = []  # Of all its directives. A restored registry retires them again.
+    retired_names: list[str] = []  # Of all its directives.
     has_hung_disk: bool = False
     hung_records: HungRecords | None = None  # While a read of that disk hangs. A frozen file system blocks only writes.
     # By id of a recently written frame set: the frames from senders, and their bytes on disk beyond the payloads.
     entry_overheads: dict[int, tuple[Count, Count]] = {}
-    members: list[ReceiverInfo] = []  # With `sequence` 0: those that are not retired. A restored registry awaits them.
+    members: list[ReceiverInfo] = []  # With `sequence` 0: those that are not retired.
     unreadable_collection_ids: list[int] = []  # Each has a segment whose records are unknown, because of read errors.
     known_disks: KnownDisks = KnownDisks()  # Of the last directive.
-    superseded_run_ids: list[int] = []  # With `sequence` 0: those of all its directives.
     lists_failed_disk: bool = False  # Its inventory may have records of a disk that is not in `health.disk_ids`.
 
 
@@ -1036,15 +972,7 @@ class ReceiverDirective(Message, frozen=True):
     describe: list[RecordSet] = []  # At most 65,536 records in all.
     tasks: list[ReplicaTask] = []  # New tasks. One that the next message does not list has ended.
     disk_refusal: str | None = None  # Why the receiver must take no writes.
-    archive: ArchiveRegistration | None = None  # To be stored before `tasks` start.
-    recovery_epoch: int = 0  # When it changes, earlier tombstones may have been undone.
     known_disks: KnownDisks = KnownDisks()  # To be stored before a write is accepted.
-    superseded_run_ids: list[int] = []  # Deleted runs that left their frames to a later run. To be stored.
-
-
-def merge_superseded_run_ids(first_ids: list[int], second_ids: list[int]) -> list[int]:
-    """Return the highest ids in ascending order. A full list may have dropped any id below its first."""
-    return sorted({*first_ids, *second_ids})[-MAX_SUPERSEDED_RUN_COUNT:]
 
 
 WorkerRequest = (
@@ -1056,7 +984,6 @@ WorkerRequest = (
     | ListRuns
     | SearchRuns
     | GetFrameTable
-    | GetConflictingFrames
     | ClaimWedge
     | CancelClaim
     | RenewLease
@@ -1089,16 +1016,13 @@ AdminRequest = (
     | OpenExport
     | PlanDeletion
     | DeleteRun
-    | ResolveConflicts
     | OpenArchive
     | ForgetArchive
     | ClaimArchiveJob
-    | ReportFileConflicts
     | RenewArchiveJob
     | FailArchiveJob
     | ReportScrub
     | CommitArchiveJob
-    | AdoptRun
     | OpenSession
     | ReportFrames
     | CloseSender
@@ -1138,7 +1062,6 @@ Reply = (
     | ArchiveSettings
     | WedgeJob
     | RunJob
-    | ScanJob
     | MarkerRequest
     | ExportOpened
     | ExportEnded
@@ -1172,6 +1095,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     membership_version: int = 0
     position_proof: bytes = b""
     client_count: int = 0  # Connected to this coordinator.
+    generation: int = 0  # Of `registry_id`. It is 0 unless `registry reset` has started that registry.
 
 
 call_decoder = msgspec.msgpack.Decoder(Call)

@@ -174,8 +174,6 @@ class RunStatus(msgspec.Struct, kw_only=True):
     lost_result_wedges: list[int] = []  # The first `gap_limit` wedges whose accepted result has no reachable copy.
     is_archived: bool = False  # It and its stages are drained, and their archive files are current, results included.
     unreadable_directory: str | None = None  # Of an earlier archive. It holds the only copy of released frames.
-    awaits_adoption: bool = False  # Since a registry restore, no archiver has compared its files with the registry.
-    conflicting_frames: list[Gap] = []  # Since a restore they have a second version. The first 100 ranges.
     lacks_archived_objects: bool = False  # The archive has lost the only copy of a result or attachment.
     archived_frame_count: int = 0  # In a verified file of `wedgeline archive`.
     released_frame_count: int = 0  # No longer on the receivers. Each is archived or discarded.
@@ -237,7 +235,6 @@ class ArchiveStatus(msgspec.Struct, kw_only=True):
     deleted_run_job_count: int = 0  # Jobs that are still leased, and can create files, although their run is deleted.
     stalled_seconds: float  # Since a job last succeeded, or an archiver found no work.
     error: str | None  # The latest of a job that still fails.
-    unadopted_runs: list[str] = []  # Runs of version 0.2.0 in the archive that a restored registry has forgotten.
     is_release_due: bool  # A receiver is so full that an archiver with `--release` removes frames.
     is_freeing_space: bool = False  # Releases keep up with ingest, so the receivers do not fill.
     release_obstacle: str | None = None  # Why there is nothing to release, although the receivers are filling.

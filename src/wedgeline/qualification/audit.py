@@ -63,7 +63,7 @@ def audit_run(context: Context, run: Run) -> history.Audited:
     def read_results() -> list[history.ResultRecord]:
         """After a double loss, `iter_results` yields the readable results and then raises."""
         entries = run.list_accepted_results() if context.scenario.has_double_losses else []
-        results = [_describe_lost_result(entry, run.compute_cursor(entry)) for entry in entries if entry.is_lost]
+        results = [_describe_lost_result(entry, entry.cursor) for entry in entries if entry.is_lost]
         unreadable_wedges[:] = sorted(result.wedge_index for result in results)
         try:
             for result in run.iter_results():

@@ -21,7 +21,6 @@ class Admission:
         self._sessions: tuple[frozenset[int], int] = frozenset(), 0
         self._deleted_collection_ids: set[int] = set()
         self._deleting_ids: frozenset[int] = frozenset()
-        self._recovery_epoch = 0
 
     @property
     def is_serving(self) -> bool:
@@ -30,11 +29,6 @@ class Admission:
     def apply_directive(self, directive: ReceiverDirective, deleting_ids: Collection[int] = ()) -> None:
         """`deleting_ids` are collections whose files are still being deleted, as a new record would be."""
         self._deleting_ids = frozenset(deleting_ids)
-        if directive.recovery_epoch != self._recovery_epoch:  # A restore can bring a deleted run back.
-            self._recovery_epoch, self._deleted_collection_ids = (
-                directive.recovery_epoch,
-                set(directive.deleted_collection_ids),
-            )
         self._sessions = frozenset(directive.open_session_ids), directive.next_id
         self._deleted_collection_ids.update(directive.deleted_collection_ids)
         self._receivers = {receiver.name: receiver for receiver in directive.membership.receivers}

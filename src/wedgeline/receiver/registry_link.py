@@ -9,8 +9,6 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import PreconditionError, StorageError, WedgelineError
 from wedgeline.observability import LoggingExecutor
@@ -112,7 +110,6 @@ class RegistryLink:
                 mount_points=context.store.mount_points,
                 boot_id=self._boot_id,
                 has_configured_domain=context.config.failure_domain is not None,
-                archive=context.store.archive,
                 retired_names=context.store.retired_names,
                 has_hung_disk=context.store.has_hung_disk,
                 hung_records=scanner.take_report(),
@@ -120,7 +117,6 @@ class RegistryLink:
                 members=context.store.members if sequence == 0 else [],
                 unreadable_collection_ids=unreadable_collection_ids,
                 known_disks=context.store.known_disks,
-                superseded_run_ids=context.store.superseded_run_ids if sequence == 0 else [],
                 lists_failed_disk=context.store.lists_failed_disk,
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
@@ -153,21 +149,13 @@ class RegistryLink:
         # A coordinator that needs a new stream has not received the stored members, and may have forgotten some.
         if members != context.store.members and not directive.needs_full_inventory:
             context.store.members, self._save_time = members, 0.0
-        superseded_run_ids = control.merge_superseded_run_ids(
-            context.store.superseded_run_ids, directive.superseded_run_ids
-        )
-        if superseded_run_ids != context.store.superseded_run_ids:
-            context.store.superseded_run_ids, self._save_time = superseded_run_ids, 0.0
-        stored_disks = replace(context.store.known_disks, recovery_epoch=directive.known_disks.recovery_epoch)
-        has_changed_disks = directive.known_disks != stored_disks
+        has_changed_disks = directive.known_disks != context.store.known_disks
         context.store.known_disks = directive.known_disks
-        is_new_archive = directive.archive not in (None, context.store.archive)
-        context.store.archive = directive.archive or context.store.archive
         if context.store.registry_id is None:  # Before the first write, so that no other registry can delete it.
             context.store.save_registry_state(registry_id, position)
-        elif is_new_archive or has_new_retirement or has_changed_disks:
-            # Before any `Drop` of a frame that is released to that archive, and before any write to a new disk.
-            with contextlib.suppress(StorageError):  # A full disk needs that `Drop`. The periodic save is the retry.
+        elif has_new_retirement or has_changed_disks:
+            # Before any write to a new disk.
+            with contextlib.suppress(StorageError):  # The periodic save is the retry.
                 context.store.save_registry_state(registry_id, position)
         elif position.epoch > self._applied_position.epoch or time.monotonic() > self._save_time:
             self._save_time = time.monotonic() + POSITION_SAVE_INTERVAL

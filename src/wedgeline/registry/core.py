@@ -33,11 +33,12 @@ from wedgeline.errors import (
     UnavailableError,
     WedgelineError,
 )
+from wedgeline.migration import registry_state
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, decode_message, encode_message, encode_value
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.records import ID_COUNTER_BITS
-from wedgeline.registry import election, migration, schema
+from wedgeline.registry import election, schema
 from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, Batch, BatchQueue
 from wedgeline.registry.clock import Clock
 from wedgeline.registry.damaged_records import REMEDY, DamagedRecords, LoadError
@@ -212,8 +213,6 @@ class CoordinatorCore:
     # Connections
 
     def receive_call(self, connection_id: int, role: Role, call: control.Call) -> None:
-        if self.machine and self.is_active and connection_id in self._client_ids:
-            self.machine.sessions.calling_client_ids.add(self._client_ids[connection_id])
         try:
             request = _decode_request(call)
             if type(request) not in WORKER_REQUEST_TYPES and role != Role.ADMIN:
@@ -323,9 +322,11 @@ class CoordinatorCore:
         self._outputs.append(SendAnswer(connection_id, encode_message(answer)))
 
     def _describe_self(self) -> control.Pong:
-        epoch = self.head.position.epoch if self.head else 0
+        pong = control.Pong(False, 0)
+        if head := self.head:
+            pong = control.Pong(False, head.position.epoch, registry_id=head.registry_id, generation=head.generation)
         if self.is_active:
-            return control.Pong(True, epoch, active_name=self._node_name)
+            return msgspec.structs.replace(pong, is_active=True, active_name=self._node_name)
         if self.phase == Phase.HALTED and self.halt_reason:
             detail = self.halt_reason
         elif self.is_quota_exceeded:
@@ -335,7 +336,7 @@ class CoordinatorCore:
         else:
             detail = self.halt_reason or (self.head.halt_reason if self.head else None) or self.phase.value
             detail += f"; {self._load_error}" if self._load_error else ""
-        return control.Pong(False, epoch, detail, self._find_relay_target())
+        return msgspec.structs.replace(pong, detail=detail, active_name=self._find_relay_target())
 
     # The store
 
@@ -392,9 +393,8 @@ class CoordinatorCore:
         if previous:
             self._seen_position = max(self._seen_position, previous.position)
         if previous and previous.halt_reason:
-            if previous.halt_reason != election.RESTORE_HALT_REASON:
-                self.phase = Phase.HALTED
-                self.halt_reason = previous.halt_reason
+            self.phase = Phase.HALTED
+            self.halt_reason = previous.halt_reason
         elif self._detector.observe_head(previous, self.clock.monotonic):
             self._takeover_count += 1
             epoch = previous.position.epoch + 1 if previous else 1
@@ -485,7 +485,7 @@ class CoordinatorCore:
         if len(member_indexes) == 1 or self._damaged_digest_matched:
             state.damaged_records = copy.deepcopy(self._damaged_records)
         self.machine = StateMachine(state, self.store_status)
-        self._load, self._digest = Load(revision, member_indexes, list(migration.LOAD_ORDER)), RecordDigest()
+        self._load, self._digest = Load(revision, member_indexes, list(registry_state.LOAD_ORDER)), RecordDigest()
         self._read_first_page()
 
     def _load_from_next_member(self) -> None:

@@ -19,8 +19,6 @@ CHURN_WINDOW = 20.0
 TOLERATED_TAKEOVER_COUNT = 2  # Each further takeover within CHURN_WINDOW doubles UNCHANGED_READ_COUNT.
 MAX_DOUBLING_COUNT = 3
 FIRST_BATCH_LIMIT = 1 << 40
-# With this halt in the head, the records are incomplete, and coordinators wait as standbys.
-RESTORE_HALT_REASON = "`wedgeline registry restore` has not finished; repeat it if it was interrupted"
 
 
 def decode_head(value: bytes | None) -> Head | None:
@@ -36,8 +34,9 @@ def create_first_head(previous: Head | None, epoch: int, writer_id: str, node_na
         first_batch,
         writer_id,
         node_name,
-        previous.recovery_epoch if previous else 0,
+        previous.first_intact_epoch if previous else 1,
         digest=previous.digest if previous else 0,
+        generation=previous.generation if previous else 0,
     )
 
 

@@ -16,17 +16,17 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
+from wedgeline.migration import registry_state
+from wedgeline.migration.registry import CONVERSIONS
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_message
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.messages import Failure, Position, format_call_key
-from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, Series, decode_bitmap
-from wedgeline.registry import migration, schema
+from wedgeline.protocol.records import ObjectPointer, Series, decode_bitmap
+from wedgeline.registry import schema
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
 from wedgeline.registry.clock import MAX_RESTART_COUNT
-from wedgeline.registry.frame_sets.conflicts import resolve_conflicts
-from wedgeline.registry.frame_sets.forgotten import redirect_sender_request, validate_run_id
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.replica_policy import group_objects
@@ -75,7 +75,6 @@ QueryRequest = (
     | control.GetResult
     | control.ListResults
     | control.GetFrameTable
-    | control.GetConflictingFrames
 )
 
 
@@ -106,7 +105,8 @@ class StateMachine:
         self.excluder = Excluder(state, scheduler, sessions)
         self._finisher = Finisher(state, sessions, self._sealer, self.excluder)
         self._epochs: dict[int, schema.EpochRecord] = {}
-        self._old_records: list[schema.Record] = []
+        self._old_records: list[schema.Record] = []  # Of the types that only earlier formats have.
+        self._converted_records: list[schema.Record] = []  # Stored in an earlier format, with other fields.
         self._client_ids: dict[int, str] = {}  # By connection id.
         self._grace_periods: dict[str, GracePeriod] = {}  # Of disconnected clients.
         self._proof_cache = (Position(), b"")
@@ -159,15 +159,12 @@ class StateMachine:
             control.OpenArchive: archive.open_archive,
             control.ForgetArchive: archive.forget_archive,
             control.ClaimArchiveJob: archive.claim_job,
-            control.ReportFileConflicts: archive.report_conflicts,
             control.RenewArchiveJob: archive.renew_job,
             control.FailArchiveJob: archive.fail_job,
             control.CommitArchiveJob: archive.commit_job,
-            control.AdoptRun: archive.adopt_run,
             control.PlanDeletion: deleter.plan_deletion,
             control.WithdrawResultExport: deleter.withdraw_result_export,
             control.DeleteRun: deleter.delete_run,
-            control.ResolveConflicts: lambda _call, request: resolve_conflicts(state, request),
             control.FinishRun: self._finisher.finish_run,
             control.OpenSession: sessions.open_session,
             control.ReportFrames: self._report_frames,
@@ -179,7 +176,6 @@ class StateMachine:
             control.PermitResult: scheduler.permit_result,
             control.CommitResult: scheduler.commit_result,
             control.GetFrameTable: queries.get_frame_table,
-            control.GetConflictingFrames: queries.get_conflicting_frames,
             control.GetRunStatus: queries.get_run_status,
             control.GetGaps: queries.get_gaps,
             control.ListFaults: queries.list_faults,
@@ -193,13 +189,13 @@ class StateMachine:
             control.GetClusterStatus: overview.get_cluster_status,
             control.DrainReceiver: self._receivers.drain_receiver,
             control.AcceptDisks: self._receivers.accept_disks,
-            control.SyncReceiver: self._sync_receiver,
+            control.SyncReceiver: self._receivers.sync_receiver,
         }
 
     # Loading
 
     def restore_page(self, record_type: type[schema.Record], values: dict[bytes, bytes], is_retry: bool) -> None:
-        """Pages arrive in `migration.LOAD_ORDER`, and in key order within a type. `finish_restore` follows them.
+        """Pages arrive in `registry_state.LOAD_ORDER`, and in key order within a type. `finish_restore` follows them.
 
         With `is_retry`, each record is completed by itself. That is slower, but shows which one an exception is due to.
         """
@@ -208,7 +204,9 @@ class StateMachine:
             if damaged_records.errors and damaged_records.is_skipped(key, record_type):
                 continue
             try:
-                self._restore_record(schema.decode_stored(value, record_type))
+                self._restore_record(record := schema.decode_stored(value, record_type))
+                if value[0] < schema.FORMAT_VERSION and record.KIND in CONVERSIONS:
+                    self._converted_records.append(record)
                 if is_retry:
                     self._packer.finish_page()
             except Exception as error:
@@ -223,7 +221,7 @@ class StateMachine:
             case schema.RunSummaryRecord():
                 self._packer.restore_run(record)
             case schema.FrameSummaryRecord():
-                self._packer.restore_frame_set(record, migration.decode_summary_frames(record))
+                self._packer.restore_frame_set(record, registry_state.decode_summary_frames(record))
             case schema.EpochRecord():
                 self._epochs[record.epoch] = record
             case schema.MembershipRecord():
@@ -239,7 +237,7 @@ class StateMachine:
                 self._finisher.restore_frame_set(state.add_frame_set(record))
             case _ if isinstance(record, schema.COPY_RECORD_TYPES):
                 state.copies.restore_record(record)
-            case _ if isinstance(record, migration.OLD_RECORD_TYPES):
+            case _ if isinstance(record, registry_state.OLD_RECORD_TYPES):
                 self._old_records.append(record)
             case schema.LostPartRecord():
                 self._packer.forget_part(record)
@@ -257,13 +255,13 @@ class StateMachine:
     def finish_restore(self) -> None:
         state, damaged_records = self.state, self.state.damaged_records
         damaged_records.validate_load(state.frame_sets)
-        migration.migrate_records(state, self._old_records)
+        registry_state.migrate_records(state, self._converted_records, self._old_records)
         for frame_set in state.frame_sets.values():
             state.restore_releases(frame_set)
         for run in state.runs.values():
             with damaged_records.record_errors(run.record):
                 self._finish_run_restore(run)
-        self._receivers.finish_restore()
+        self._receivers.finish_load()
         for frame_set in state.frame_sets.values():
             with damaged_records.record_errors(frame_set.record):
                 self.excluder.attach_stages(frame_set)
@@ -272,10 +270,7 @@ class StateMachine:
         for epoch in sorted(self._epochs)[:-MAX_EPOCH_COUNT]:
             state.batches.delete_key(self._epochs.pop(epoch).key)
             state.batches.end_group()
-        self.sessions.finish_restore()
-        for token, lease in list(self.scheduler.leases.items()):
-            if token >> ID_COUNTER_BITS < state.head.recovery_epoch:  # Its revocation may be among the lost writes.
-                self.scheduler.revoke_client_leases(lease.terms.client_id)
+        self.sessions.finish_load()
         # Each holder has lost its connection, which only the previous coordinator could have seen.
         holder_ids = (lease.terms.client_id for lease in self.scheduler.leases.values())
         self._grace_periods = dict.fromkeys(holder_ids, GracePeriod(state.clock.service))
@@ -296,9 +291,9 @@ class StateMachine:
         self.scheduler.clear_pin_without_result(run)
 
     def has_position(self, position: Position) -> bool:
-        """Whether `position` is in this registry's history, or in an epoch that a recovery has written off."""
+        """Whether `position` is in this registry's history, or precedes the part of it that is recorded."""
         head = self.state.head
-        if position.epoch < max(head.recovery_epoch, 1):
+        if position.epoch < head.first_intact_epoch:
             return True
         if position.epoch == head.position.epoch:
             return head.first_batch <= position.batch < self.state.batches.position.batch
@@ -421,16 +416,6 @@ class StateMachine:
         self.sessions.seal_unused_session(call.client_id, request.request_key)
         return self.scheduler.cancel_claim(call, request)
 
-    def _sync_receiver(self, call: PendingCall, request: control.SyncReceiver) -> control.Reply:
-        if registration := request.archive:
-            self._timer_failures.run_task(
-                f"the archive registration of {request.receiver.name:.200}",
-                lambda: self._archive.restore_registration(registration),
-                self.state.clock.monotonic,
-                (WedgelineError, NotReadyError),
-            )
-        return self._receivers.sync_receiver(call, request)
-
     def _withdraw_claim(self, client_id: str, request_key: str) -> None:
         for call in list(self.state.parked.by_client.get(client_id, ())):
             if isinstance(call.request, control.ClaimWedge) and call.request.request_key == request_key:
@@ -507,9 +492,6 @@ class StateMachine:
         That is linearizable: a change that the reply misses is in the same batch, so nobody has been told of it yet.
         """
         request, handler = call.request, self._handlers[type(call.request)]
-        if isinstance(request, control.RunRequest):
-            request = redirect_sender_request(self.state, request)
-            validate_run_id(self.state, request)
         if self._quota.is_full:
             if isinstance(request, control.OpenSession | control.ReportFrames):
                 self.sessions.record_frame_extent(request)
@@ -540,6 +522,7 @@ class StateMachine:
             state.membership.version,
             self._proof_cache[1],
             len(state.connection_counts),
+            state.head.generation,
         )
         data = encode_message(answer)
         if len(data) - PREFIX_SIZE > MAX_CONTROL_MESSAGE_SIZE:

@@ -6,11 +6,9 @@ import secrets
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-import msgspec
-
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import PreconditionError, UnavailableError
-from wedgeline.registry.election import RESTORE_HALT_REASON, create_first_head, create_takeover, decode_head
+from wedgeline.errors import UnavailableError
+from wedgeline.registry.election import create_first_head, create_takeover, decode_head
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.store import Transaction
 
@@ -32,10 +30,8 @@ async def retry_until_available(function: Callable[..., Awaitable[_Result]], *ar
 def create_recovery(head_value: bytes | None, minimum_epoch: int, writer_id: str) -> tuple[Transaction, int]:
     """Return the transaction that starts an epoch without a coordinator or a halt, and that epoch."""
     previous = decode_head(head_value)
-    if previous and previous.halt_reason == RESTORE_HALT_REASON:
-        raise PreconditionError(RESTORE_HALT_REASON)
     epoch = max(minimum_epoch, previous.position.epoch + 1 if previous else 1)
-    head = msgspec.structs.replace(create_first_head(previous, epoch, writer_id, None), recovery_epoch=epoch)
+    head = create_first_head(previous, epoch, writer_id, None)
     return create_takeover(head_value, head), epoch
 
 

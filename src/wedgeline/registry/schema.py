@@ -1,6 +1,7 @@
 """What the registry stores in etcd and in packed parts. docs/registry-format.md describes it.
 
 Every value is one byte of format version, then MessagePack. Fields are positional: add new ones last, with a default.
+Any other change to a record needs a conversion in `wedgeline.migration.registry`.
 From format 3 on, a value in etcd ends with the XXH3-64 of its MessagePack. The checksum of a part is in its pointer.
 """
 
@@ -12,13 +13,14 @@ import xxhash
 from pyroaring import BitMap
 
 from wedgeline.errors import RegistryMismatchError
+from wedgeline.migration.registry import convert_value
 from wedgeline.protocol.control import FailedFrames, HostPath, RunInfo
 from wedgeline.protocol.groups import GroupStatus
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer, RecordSet, decode_bitmap
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 OLDEST_FORMAT_VERSION = 1
 CHECKSUM_FORMAT_VERSION = 3
 CHECKSUM_SIZE = 8
@@ -49,6 +51,8 @@ def decode_stored(data: bytes, value_type: type[_Value]) -> _Value:
         if is_corrupt(data):
             raise msgspec.DecodeError("the checksum of the value does not match")
         body = body[:-CHECKSUM_SIZE]
+    if data[0] < FORMAT_VERSION:
+        body = convert_value(body, getattr(value_type, "KIND", None))
     return msgspec.msgpack.decode(body, type=value_type)
 
 
@@ -56,14 +60,19 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
     """The value that every transaction compares and replaces."""
 
     HAS_CHECKSUM: ClassVar[bool] = True
+    KIND: ClassVar[str] = "head"
     registry_id: str
     position: Position
     first_batch: int  # Of this epoch. It is random, so that an epoch that is reused after a rollback is detected.
     writer_id: str
-    node_name: str | None  # None after a recovery: any coordinator may take over at once.
-    recovery_epoch: int = 0  # Earlier epochs may have lost writes, and an operator has accepted that.
+    node_name: str | None  # None after a reset: any coordinator may take over at once.
+    # Above 1 only if version 0.3.3 or earlier has restored this registry, which may have lost writes of earlier epochs.
+    first_intact_epoch: int = 1
     halt_reason: str | None = None
     digest: int | None = None  # Of all records. None until the first load of a registry of format 1 or 2.
+    # 0 unless `registry reset` has started this registry. It is then above that of every earlier registry of the
+    # cluster, and a receiver changes only to a registry with a higher generation.
+    generation: int = 0
 
 
 class Record(msgspec.Struct, array_like=True, gc=False):
@@ -101,7 +110,6 @@ class MembershipRecord(Record):
     identities: dict[str, tuple[str, dict[str, str]]] = {}  # The boot id and the known disks, by receiver name.
     deleted_id_bound: int = 0  # The highest id whose tombstone was removed, because no receiver held its records.
     abandoned_disk_ids: dict[str, list[str]] = {}  # The absent known disks for which nothing waits, by receiver name.
-    superseded_run_ids: list[int] = []  # As in `ReceiverDirective`.
 
 
 class TombstoneRecord(Record):
@@ -115,8 +123,6 @@ class PendingFinish(msgspec.Struct, frozen=True, array_like=True):
 
     frame_count: int | None = None
     stopped_early: bool = False
-    client_ids: tuple[str, ...] = ()  # Only version 0.2.0 has set it, and nothing reads it.
-    recovery_epoch: int = 0  # That of the registry at the request.
     may_lack_last_frames: bool = False
     abandons_partitions: bool = False  # A request has stated that no further partition will be sent.
 
@@ -149,13 +155,11 @@ class FrameSetRecord(Record):
     frame_count: int | None = None
     finish_reason: str | None = None
     pending_finish: PendingFinish | None = None
-    sender_extent: int = 0  # As `SessionRecord.frame_extent`, for senders whose sessions lack it or are forgotten.
+    sender_extent: int = 0  # As `SessionRecord.frame_extent`, for senders of version 0.3.3 or earlier without one.
     stripe_size: int | None = None  # None: each frame is placed by its own size.
     expects_partitions: bool = False  # The sender of one partition gave the frame count before the others had closed.
     is_frame_count_uncertain: bool = False  # Acknowledged frames past it may have been lost before their report.
-    abandoned_epoch: int = 0  # The recovery epoch whose forgotten frames a forced finish has stopped waiting for.
     lost_session_ids: list[int] = []  # Their senders' buffers were unknown when `frame_count` was fixed.
-    confirmed_epoch: int = 0  # The recovery epoch in which a caller last confirmed a fixed or pending frame count.
     expects_retries: bool = False  # As `expects_partitions`, for a partition that had failed. Only status uses it.
 
 
@@ -168,16 +172,11 @@ class ArchiveRecord(Record):
     releases_frames: bool = False
     is_present: bool = False  # Archivers write to it. True for at most one.
     is_forgotten: bool = False  # Another archive may take its path.
-    scanned_epoch: int = 0  # The recovery epoch after which its runs were last adopted.
-    deleted_id_bound: int = 0  # An unknown run with an id up to this was deleted, and not forgotten.
     mount_point: HostPath | None = None  # Of the file system on which an archiver last started with the marker.
-    unadopted_runs: list[str] = []  # Forgotten runs of version 0.2.0, whose descriptions lack their settings.
     scrubbed_run_id: int = 0  # This and the next are the scrub's cursors.
     scrubbed_wedge: tuple[int, int] = (0, 0)  # The frame set id and the wedge index.
     marker_conflict: str = ""  # Why an archiver doubts that the marker is on the right file system.
-    position: Position = Position()  # Of the last request that opened or forgot it.
     marker_inode: int = 0  # At the newest path that had the marker, or 0 if unknown. A copy has another.
-    awaits_run_jobs: bool = False  # It has replaced another archive, and the receivers still store that registration.
 
     def has_path(self, path: HostPath) -> bool:
         return any(known.path == path.path for known in self.paths)
@@ -186,7 +185,6 @@ class ArchiveRecord(Record):
 class FileVersion(msgspec.Struct, frozen=True, array_like=True):
     """The state that a master file and a results file show."""
 
-    recovery_epoch: int
     is_closed: bool
     extent: int
     saved_count: int
@@ -215,7 +213,6 @@ class DirectoryRecord(Record):
     version: FileVersion | None = None
     lacks_objects: bool = False  # A read has not found a released result or attachment.
     is_unreadable: bool = False  # The scrub of an earlier archive cannot tell its loss from a missing mount.
-    adopted_epoch: int = 0  # The recovery epoch in which a run job last found only saved frames in its files.
 
     def has_names_of(self, run: RunInfo) -> bool:
         return (self.data_name, self.wedge_size) == (run.file_run_name, run.file_wedge_size)

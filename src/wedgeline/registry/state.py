@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.errors import RunNotFoundError
-from wedgeline.protocol.control import FailedFrames, RunInfo, merge_superseded_run_ids
+from wedgeline.protocol.control import FailedFrames, RunInfo
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordTable, Series
 from wedgeline.registry import bitmaps
@@ -74,10 +74,9 @@ class State:
         self.frame_sets: dict[int, FrameSet] = {}
         self.tombstones: set[int] = set()
         self.deleted_id_bound = 0  # The highest id whose tombstone was removed.
-        self.superseded_run_ids: list[int] = []  # As in `ReceiverDirective`. A restore may have brought some back.
         self.damaged_records = DamagedRecords()
         self.membership = Membership(0, [])
-        self.locations = Locations(head.recovery_epoch)
+        self.locations = Locations()
         self.copies = FileCopies()
         self.changed_run_ids: set[int] = set()  # Since the archive last planned its work.
         self.part_cache = PartCache(clock, self.locations)
@@ -100,6 +99,11 @@ class State:
         if isinstance(key, str):
             raise RunNotFoundError(f"no run is named {key!r:.200}; `wedgeline run list` shows the names")
         raise RunNotFoundError(f"run {key} was deleted, or was never created")
+
+    def get_sender_run(self, run_id: int, frame_set_id: int | None) -> Run:
+        """Return the run of an open sender, or after its deletion, the oldest run that still has its frames."""
+        frame_set = self.frame_sets.get(frame_set_id or 0)
+        return self.get_run(min(frame_set.run_ids) if frame_set and run_id not in self.runs else run_id)
 
     def add_frame_set(self, record: FrameSetRecord) -> FrameSet:
         frame_set = self.frame_sets[record.frame_set_id] = FrameSet(record, self.part_cache, self.row_recovery)
@@ -141,31 +145,6 @@ class State:
         run.frame_set.run_ids.remove(run.run_id)
         self.changed_run_ids.discard(run.run_id)
         self.changed_run_ids.update(run.frame_set.run_ids)
-
-    def awaits_adoption(self, frame_set: FrameSet) -> bool:
-        """Whether the archive may hold frames of `frame_set` that the registry has forgotten through a recovery.
-
-        Each run from before the recovery needs an adopted directory, because any one directory may lack wedge files.
-        """
-        archive, copies = self.copies.archive, self.copies.get_frame_copies(frame_set.frame_set_id)
-        if archive is None or frame_set.frame_set_id >> ID_COUNTER_BITS >= self.head.recovery_epoch:
-            return False
-        directories = copies.list_archive_directories(archive.archive_id)
-        adopted_run_ids = {record.run_id for record in directories if record.adopted_epoch == self.head.recovery_epoch}
-        earlier_run_ids = {key for key in frame_set.run_ids if key >> ID_COUNTER_BITS < self.head.recovery_epoch}
-        return not adopted_run_ids or not earlier_run_ids <= adopted_run_ids
-
-    def find_withheld_frames(self, frame_set: FrameSet) -> BitMap:
-        """Return the saved frames that readers and workers must not get yet, because an archive file may replace them.
-
-        An archiver ends that for each frame that it verifies, and for all others when its adoption is complete,
-        except for those in `FrameCopies.uncompared`, which wait for their wedge job.
-        """
-        copies, awaits_adoption = self.copies.get_frame_copies(frame_set.frame_set_id), self.awaits_adoption(frame_set)
-        if self.copies.archive is None or not (awaits_adoption or copies.uncompared.numbers):
-            return BitMap()
-        frames = self.locations.find_unreported_frames(frame_set.frame_set_id) - copies.find_archived_frames()
-        return frames if awaits_adoption else frames & copies.uncompared.numbers
 
     def list_runs(self, frame_set: FrameSet) -> list[Run]:
         return [self.runs[run_id] for run_id in frame_set.run_ids]
@@ -304,20 +283,12 @@ class State:
 
     def save_membership(self) -> None:
         receivers = self.locations.receivers.values()
-        # A client can have cached a version that a recovery has forgotten, so none is reused.
-        version = max(self.membership.version, self.head.recovery_epoch << ID_COUNTER_BITS) + 1
-        self.membership = Membership(version, [receiver.info for receiver in receivers])
+        self.membership = Membership(self.membership.version + 1, [receiver.info for receiver in receivers])
         self._put_membership_record()
 
     def raise_deleted_id_bound(self, collection_id: int) -> None:
         self.deleted_id_bound = max(self.deleted_id_bound, collection_id)
         self._put_membership_record()
-
-    def add_superseded_runs(self, run_ids: list[int]) -> None:
-        merged_ids = merge_superseded_run_ids(self.superseded_run_ids, run_ids)
-        if merged_ids != self.superseded_run_ids:
-            self.superseded_run_ids = merged_ids
-            self._put_membership_record()
 
     def _put_membership_record(self) -> None:
         receivers = self.locations.receivers.values()
@@ -325,7 +296,5 @@ class State:
         identities = {receiver.info.name: (receiver.boot_id, receiver.known_disks) for receiver in receivers}
         disk_ids = {each.info.name: sorted(each.abandoned_disk_ids) for each in receivers if each.abandoned_disk_ids}
         self.batches.put_record(
-            MembershipRecord(
-                self.membership.version, entries, identities, self.deleted_id_bound, disk_ids, self.superseded_run_ids
-            )
+            MembershipRecord(self.membership.version, entries, identities, self.deleted_id_bound, disk_ids)
         )

@@ -4,9 +4,10 @@ from collections.abc import Mapping
 
 import msgspec
 
-from wedgeline.registry import migration, schema
+from wedgeline.migration import registry_state
+from wedgeline.registry import schema
 from wedgeline.registry.digest import DIGEST_MODULUS, compute_digest
-from wedgeline.registry.election import RESTORE_HALT_REASON, decode_head
+from wedgeline.registry.election import decode_head
 from wedgeline.registry.etcd import EtcdStore, RevisionCompactedError
 from wedgeline.registry.store import ReadPage
 
@@ -32,10 +33,8 @@ async def find_corruption(store: EtcdStore, member_index: int) -> str | None:
         head = decode_head(head_page.values.get(schema.HEAD_KEY))
     except msgspec.DecodeError:
         return "the head cannot be decoded"
-    if head and head.halt_reason == RESTORE_HALT_REASON:
-        return None
     digest, revision = 0, head_page.revision
-    for record_type in migration.LOAD_ORDER:
+    for record_type in registry_state.LOAD_ORDER:
         prefix = record_type.format_key()
         start_key: bytes | None = prefix
         while start_key is not None:

@@ -79,8 +79,8 @@ class RegistryClient:
             if self._channel.is_route_responsive(start_time, time.monotonic()):
                 raise UnavailableError(
                     f"the registry is reachable, but has not completed the request within {timeout:g} s "
-                    f"({self.describe_problems()}); it may be waiting for etcd, for receivers or, after a restore, "
-                    "for an archiver; see `wedgeline status`"
+                    f"({self.describe_problems()}); it may be waiting for etcd or for receivers; "
+                    "see `wedgeline status`"
                 ) from None
             raise UnavailableError(
                 f"the registry did not answer within {timeout:g} s ({self.describe_problems()}); "
@@ -116,7 +116,6 @@ class RegistryClient:
 
     def get_membership(self, timeout: float | None = DEFAULT_TIMEOUT) -> Membership:
         """Return the receivers. Once known, they stay available while the registry is down."""
-        # The version falls if the registry is restored from a dump.
         if self._membership is None or self._membership.version != self._channel.membership_version:
             try:
                 timeout = MEMBERSHIP_REFRESH_TIMEOUT if self._membership else timeout

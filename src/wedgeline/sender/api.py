@@ -321,7 +321,7 @@ class Sender:
         keys, target = self._registry.unanswered_request_keys, (self._run.run_id, self._partition)
         if cancelled_key := keys.pop(target, ""):  # The first cancellation may have overtaken its request.
             self._registry.start_call(control.CancelClaim(cancelled_key))
-        request = control.OpenSession(secrets.token_hex(16), *target, frame_set_id=self._run.frame_set_id)
+        request = control.OpenSession(secrets.token_hex(16), *target)
         try:
             return self._registry.call(request, control.SessionOpened, self._call_timeout)
         except (UnavailableError, KeyboardInterrupt):

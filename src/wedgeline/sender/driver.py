@@ -235,7 +235,7 @@ class SenderLoop:
         self.call_soon(partial(self._route_event, events.RepliesReceived(receiver, outcomes)))
 
     def _apply_membership(self, membership: Membership) -> None:
-        if membership.version != self._membership.version:  # It falls if the registry is restored from a dump.
+        if membership.version != self._membership.version:
             self._membership = membership
             self.streams.apply_membership(membership)
             for driver in self._drivers.values():

@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from wedgeline.errors import ConfigurationError
-from wedgeline.protocol.control import ArchiveRegistration, KnownDisks
+from wedgeline.protocol.control import KnownDisks
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.storage import files, layout
@@ -39,11 +39,9 @@ class Metadata(msgspec.Struct, frozen=True):
     disk_id: str
     registry_id: str | None = None
     seen_position: Position = Position()
-    archive: ArchiveRegistration | None = None
     retired_names: list[str] = []
     members: list[ReceiverInfo] = []  # The receivers that are not retired.
-    known_disks: KnownDisks = KnownDisks()  # This and the next are as in `ReceiverDirective`.
-    superseded_run_ids: list[int] = []
+    known_disks: KnownDisks = KnownDisks()  # As in `ReceiverDirective`.
 
 
 class DataDirectory:

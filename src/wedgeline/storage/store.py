@@ -12,8 +12,6 @@ from typing import NamedTuple
 from pyroaring import BitMap
 
 from wedgeline.errors import ConfigurationError, DiskFullError, StorageError
-from wedgeline.protocol.control import merge_superseded_run_ids
-from wedgeline.protocol.known_disks import merge_known_disks
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series
 from wedgeline.protocol.tables import IndexArray, Mask, RecordArray
@@ -99,20 +97,9 @@ class Store:
         all_metadata = [directory.metadata for directory in self._directories]
         self.registry_id: str | None = next((m.registry_id for m in all_metadata if m.registry_id is not None), None)
         self.seen_position: Position = max((metadata.seen_position for metadata in all_metadata), default=Position())
-        registrations = [metadata.archive for metadata in all_metadata if metadata.archive]
-        # `save_registry_state` persists it.
-        self.archive = max(registrations, key=lambda registration: registration.position, default=None)
         self.retired_names = sorted({name for metadata in all_metadata for name in metadata.retired_names})
         self.members = list({info.name: info for metadata in all_metadata for info in metadata.members}.values())
-        newest_metadata, *older_metadata = sorted(all_metadata, key=lambda each: each.seen_position, reverse=True)
-        self.known_disks, self.superseded_run_ids = newest_metadata.known_disks, newest_metadata.superseded_run_ids
-        # A known disk that was absent since a recovery may name disks that the registry has forgotten.
-        # The list on a replaced disk is ignored, because it would make that disk a known one again.
-        for metadata in older_metadata:
-            self.superseded_run_ids = merge_superseded_run_ids(self.superseded_run_ids, metadata.superseded_run_ids)
-            predates_recovery = metadata.known_disks.recovery_epoch < self.known_disks.recovery_epoch
-            if predates_recovery and metadata.disk_id in self.known_disks.mount_points:
-                self.known_disks = merge_known_disks(self.known_disks, metadata.known_disks)
+        self.known_disks = max(all_metadata, key=lambda metadata: metadata.seen_position).known_disks
 
     def _recover_segments(self, recovery: SegmentRecovery) -> Iterator[tuple[Segment, list[RecoveredPage]]]:
         for directory in self._directories:
@@ -198,14 +185,12 @@ class Store:
             directory.metadata.disk_id,
             registry_id,
             position,
-            self.archive,
             self.retired_names,
             self.members,
             self.known_disks,
-            self.superseded_run_ids,
         )
         error = self._write_metadata(directory, metadata)
-        # After a restore, this list may be the only record of a disk that was added because `directory` is full.
+        # After a reset, this list may be the only record of a disk that was added because `directory` is full.
         if isinstance(error, DiskFullError) and metadata.known_disks != directory.metadata.known_disks:
             return self._write_metadata(directory, metadata, uses_filler_space=True)
         return error

@@ -41,9 +41,7 @@ def _create_grant(client: Client, run: Run, wedge_index: int) -> control.Grant:
         frame_numbers = range(status.frame_count)[frame_numbers.start : frame_numbers.stop]
     if not frame_numbers:
         raise InvalidRequestError(f"run {run.name} has {status.wedge_count} wedges, so it has no wedge {wedge_index}")
-    request = control.GetFrameTable(
-        run.info.run_id, frame_numbers.start, len(frame_numbers), frame_set_id=run.info.frame_set_id
-    )
+    request = control.GetFrameTable(run.info.run_id, frame_numbers.start, len(frame_numbers))
     reply = client.registry.call(request, control.FrameTable)
     excluded_frames = get_gap_frames(status.excluded_frames) & BitMap(frame_numbers)
     rows = [row for row in unpack_rows(reply.table) if row[0] not in excluded_frames]

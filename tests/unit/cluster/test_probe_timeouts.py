@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from wedgeline.cluster import backup, probes, recovery
+from wedgeline.cluster import probes, recovery
 from wedgeline.errors import UnavailableError
 
 
@@ -27,16 +27,6 @@ def probe_timeouts(monkeypatch):
 
     monkeypatch.setattr(probes.Connection, "open", open_connection)
     return timeouts
-
-
-def test_restore_probes_with_the_command_timeout(monkeypatch, config, probe_timeouts):
-    monkeypatch.setattr(backup, "decode_dump", Mock())
-    monkeypatch.setattr(backup, "count_runs", Mock())
-    monkeypatch.setattr(backup, "list_draining_receivers", Mock(return_value=[]))
-    monkeypatch.setattr(backup, "validate_dump", Mock())
-    monkeypatch.setattr(backup, "restore_dump", AsyncMock())
-    backup.restore_registry(config, Mock(), force=False)
-    assert probe_timeouts == [5.0] * 4  # The receiver, the coordinator, the guard, and the receiver again.
 
 
 def test_recover_probes_with_the_command_timeout(monkeypatch, config, probe_timeouts):

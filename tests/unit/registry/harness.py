@@ -219,12 +219,12 @@ class ModelReceiver:
             {},
             {},
         )  # By series. A corrupt record is in `rows` until it is verified.
-        self.used_bytes, self.archive = 0, None
+        self.used_bytes = 0
         self.disk_id, self.free_bytes = f"disk-{info.name}", 1 << 40
         self.is_running, self.accepts_repair = True, True
         self.unreadable_collection_ids = []
         self.lists_failed_disk = False
-        self.known_disks, self.superseded_run_ids = control.KnownDisks(), []
+        self.known_disks = control.KnownDisks()
         self.other_disks = {}  # Mount points by disk id.
         self.mount_point, self.boot_id, self.has_configured_domain = "/nvme0", "", False
         self.directive, self.applied_position, self.corrupt_record_count = None, Position(), 0
@@ -243,7 +243,7 @@ class ModelReceiver:
         self._start_stream()
         if is_wiped:
             self.rows, self.disk_id = {}, f"disk-{next(self.harness.identifiers)}"
-            self.known_disks, self.superseded_run_ids = control.KnownDisks(), []
+            self.known_disks = control.KnownDisks()
 
     def store_rows(self, series, rows):
         self.quarantined.get(series, BitMap()).difference_update(BitMap(row[0] for row in rows))
@@ -274,10 +274,8 @@ class ModelReceiver:
                 *fields,
                 *reports,
                 *identity,
-                archive=self.archive,
                 unreadable_collection_ids=self.unreadable_collection_ids,
                 known_disks=self.known_disks,
-                superseded_run_ids=self.superseded_run_ids if self._sequence == 0 else [],
                 lists_failed_disk=self.lists_failed_disk,
             )
         ).reply
@@ -292,11 +290,7 @@ class ModelReceiver:
 
     def _apply_directive(self, directive):
         self.directive, self.applied_position = directive, self.client.seen_position
-        self.archive = directive.archive or self.archive
         self.known_disks = directive.known_disks
-        self.superseded_run_ids = control.merge_superseded_run_ids(
-            self.superseded_run_ids, directive.superseded_run_ids
-        )
         deleted_ids = directive.deleted_collection_ids
         self.rows = {series: rows for series, rows in self.rows.items() if series.collection_id not in deleted_ids}
         self._descriptions = [RecordTable(item.series, pack_rows(self.get_rows(item))) for item in directive.describe]

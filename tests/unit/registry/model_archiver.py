@@ -43,10 +43,6 @@ class ModelArchiver:
 
     def write_files(self, job, frames=None, **fields):
         """Do `job`, and return its commit. `frames` replaces those that a wedge file gets."""
-        if isinstance(job, control.ScanJob):
-            for run in list(self.files.runs.values()):
-                self.client.call(control.AdoptRun(job.token, run, 0.0))
-            return control.CommitArchiveJob(job.token, self.files.marker_id, {})
         is_wedge_job = isinstance(job, control.WedgeJob)
         runs = [self.client.call(control.GetRun(run_id)) for run_id in (job.run_ids if is_wedge_job else [job.run_id])]
         self.files.runs |= {run.run_id: run for run in runs}
@@ -65,11 +61,8 @@ class ModelArchiver:
 
     def _write_wedge(self, job, run, numbers, frames):
         rows, stub_rows = self.files.rows[run.frame_set_id], self.files.stub_rows[run.frame_set_id]
-        request = control.GetFrameTable(run.run_id, job.first_frame, len(numbers), False, is_for_archive=True)
+        request = control.GetFrameTable(run.run_id, job.first_frame, len(numbers), False)
         table = self.client.wait_for_reply(request)
-        if conflicts := [rows[row[0]] for row in unpack_rows(table.table) if rows.get(row[0], row) != row]:
-            self.client.wait_for_reply(control.ReportFileConflicts(job.token, pack_rows(conflicts)))
-            table = self.client.wait_for_reply(request)
         saved_rows = {row[0]: row for row in unpack_rows(table.table)}
         absent_frames = decode_bitmap(table.archived.frames) if table.archived else BitMap()
         absent_frames |= decode_bitmap(self.client.call(control.GetLostRecords(run.run_id)).frames)

@@ -5,19 +5,13 @@ import contextlib
 import msgspec
 import pytest
 
-from tests.unit.registry.harness import ModelReceiver
-from tests.unit.registry.model_archiver import ModelArchiver, ModelFiles
+from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archive_files import (
-    ARCHIVE_PATH,
     complete_all_jobs,
-    delete_run,
-    get_counts,
-    list_held_frames,
-    restore_registry,
 )
+from tests.unit.registry.test_retention import delete_run
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
-from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.registry.schema import MembershipRecord
 
 
@@ -74,16 +68,11 @@ def is_loss_final(admin, run):
     return admin.call(control.GetLostRecords(run.run_id)).is_final
 
 
-@pytest.mark.parametrize("has_restore", [False, True])
-def test_finish_and_deletion_wait_for_two_unmounted_disks(harness, admin, run, has_restore):
-    dump = dict(harness.store.values)
+def test_finish_and_deletion_wait_for_two_unmounted_disks(harness, admin, run):
     sender = store_unreported_frames(harness, run)
     with unmount_disks(harness):
         sender.disconnect()
-        if has_restore:
-            restore_registry(harness, dump)
-        else:
-            harness.restart_coordinator()
+        harness.restart_coordinator()
         finish = request_finish(harness, run)
         assert finish.reply is None
         details = format_findings(admin, run)
@@ -162,38 +151,6 @@ def test_replacement_of_one_disk_does_not_give_up_another(harness, admin, run):
     assert is_loss_final(admin, run)
 
 
-def test_frames_on_unmounted_disks_are_not_adopted_as_released(harness, admin, run):
-    archiver = ModelArchiver(harness, may_release=False)
-    dump = dict(harness.store.values)
-    admin.save_frames(run, range(10))
-    archiver.complete_jobs()
-    with unmount_disks(harness):
-        restore_registry(harness, dump)
-        complete_all_jobs(harness, archiver)
-    complete_all_jobs(harness, archiver)
-    assert (get_counts(admin, run), list_held_frames(harness)) == ((10, 0, 0), list(range(10)))
-
-
-def test_replaced_archive_waits_for_unmounted_disks_after_a_restore(harness, admin):
-    ModelArchiver(harness).client.disconnect()
-    dump = dict(harness.store.values)
-    admin.call(control.ForgetArchive(ARCHIVE_PATH))
-    complete_all_jobs(harness, archiver := ModelArchiver(harness, files=ModelFiles("new disk")))
-    registration = harness.receivers[0].archive
-    with unmount_disks(harness, 3):
-        for receiver in harness.receivers:
-            receiver.archive = None
-        restore_registry(harness, dump)
-        harness.advance_time(120)
-        outcome = archiver.client.send(archiver.settings.options)
-        harness.advance_time(1)
-        assert outcome.reply is None
-        for receiver in harness.receivers:
-            receiver.archive = registration
-    harness.wait_until(lambda: outcome.reply)
-    assert outcome.get_reply()
-
-
 @pytest.mark.parametrize("disk_count", [1, 2])
 def test_disks_removed_earlier_delay_no_finish_or_deletion_after_a_power_failure(harness, admin, disk_count):
     run = admin.create_run(processor=None)
@@ -208,40 +165,6 @@ def test_disks_removed_earlier_delay_no_finish_or_deletion_after_a_power_failure
     complete_all_jobs(harness, ModelArchiver(harness, may_release=False))
     delete_run(admin, run)
     assert not harness.active_node.core.machine.state.runs
-
-
-@pytest.mark.parametrize("is_removed_before_dump", [True, False])
-def test_adoption_waits_only_for_a_disk_that_left_after_the_dump(harness, admin, run, is_removed_before_dump):
-    archiver = ModelArchiver(harness, may_release=False)
-    add_and_remove_disk(harness)
-    if not is_removed_before_dump:
-        restart_with_disks(harness, {"second": "/nvme1"})
-    dump = dict(harness.store.values)
-    admin.save_frames(run, range(10))
-    archiver.complete_jobs()
-    for receiver in harness.receivers:
-        receiver.rows, receiver.other_disks = {}, {}
-    restore_registry(harness, dump)
-    complete_all_jobs(harness, archiver)
-    if not is_removed_before_dump:
-        status = admin.get_status(run)
-        assert status.saved_frame_count == 0
-        assert any("archive" in each.detail and "accept-disks receiver-0" in each.detail for each in status.findings)
-        admin.call(control.AcceptDisks("receiver-0"))
-        complete_all_jobs(harness, archiver)
-    assert admin.get_status(run).saved_frame_count == 10
-
-
-def test_forgotten_run_keeps_its_id_with_one_absent_disk(harness, admin):
-    restart_with_disks(harness, {"second": "/nvme1"})
-    dump = dict(harness.store.values)
-    restart_with_disks(harness, {})
-    run = admin.create_run()
-    admin.save_frames(run, range(10))
-    admin.complete_wedges()
-    restore_registry(harness, dump)
-    harness.advance_time(5)
-    assert admin.get_status(run).saved_frame_count == 10
 
 
 @pytest.mark.parametrize("is_repaired", [False, True])
@@ -269,13 +192,6 @@ def test_empty_mount_point_of_an_abandoned_disk_is_refused(harness, admin, run, 
 )
 def test_membership_record_opens_with_and_without_abandoned_disks(encoded, expected):
     assert msgspec.msgpack.decode(encoded, type=MembershipRecord).abandoned_disk_ids == expected
-
-
-@pytest.mark.parametrize(
-    ("encoded", "expected"), [(b"\x95\x01\x90\x80\x00\x80", []), (b"\x96\x01\x90\x80\x00\x80\x91\x07", [7])]
-)
-def test_membership_record_opens_with_and_without_superseded_runs(encoded, expected):
-    assert msgspec.msgpack.decode(encoded, type=MembershipRecord).superseded_run_ids == expected
 
 
 def restart_with_unreadable_segment(receiver):
@@ -315,67 +231,6 @@ def test_unreadable_segments_of_another_run_delay_no_finish(harness, admin, run)
         receiver.start()
     assert request_finish(harness, run).reply == control.Done()
     assert admin.get_status(run).saved_frame_count == 10
-
-
-def test_finish_after_a_restore_waits_for_unreadable_segments(harness, admin, run):
-    dump = dict(harness.store.values)
-    admin.save_frames(run, range(10))
-    for receiver in harness.receivers:
-        restart_with_unreadable_segment(receiver)
-    restore_registry(harness, dump)
-    assert request_finish(harness, run).reply is None
-    assert "read errors on receiver-0, receiver-1" in format_findings(admin, run)
-    assert request_finish(harness, run, force=True).reply == control.Done()
-
-
-def test_forgotten_run_is_not_reported_as_deleted_before_its_frames_are_assessed(harness, admin, monkeypatch):
-    dump = dict(harness.store.values)
-    run = admin.create_run()
-    admin.save_frames(run, range(10))
-    monkeypatch.setattr("wedgeline.registry.model.inventory.Locations.assess_series", lambda *_: None)
-    restore_registry(harness, dump)
-    harness.advance_time(1)
-    with pytest.raises(PreconditionError, match="names no run yet"):
-        admin.wait_for_reply(control.FinishRun(run.run_id, None, frame_set_id=run.frame_set_id))
-
-
-@pytest.mark.timeout(300)
-@pytest.mark.parametrize("is_known", [True, False], ids=["returned", "added"])
-def test_restore_awaits_disks_that_were_mounted_after_the_dump(harness, admin, run, is_known):
-    for index in (0, 1) if is_known else ():
-        add_and_remove_disk(harness, index)
-    harness.advance_time(70)
-    dump = dict(harness.store.values)
-    for index in (0, 1):
-        add_and_remove_disk(harness, index)
-    restore_registry(harness, dump)
-    assert request_finish(harness, run).reply is None
-    assert "accept-disks" in format_findings(harness.create_client(), run)
-    for name in ("receiver-0", "receiver-1"):
-        admin.wait_for_reply(control.AcceptDisks(name))
-    harness.restart_coordinator()  # Before a directive has replaced the lists of the receivers.
-    assert request_finish(harness, run).reply == control.Done()
-
-
-@pytest.mark.parametrize("other_disks", [{"empty": "/"}, {"third": "/nvme1"}], ids=["empty mount point", "added disk"])
-def test_no_disk_replaces_an_absent_one_that_the_dump_lacks(harness, admin, run, other_disks):
-    dump = dict(harness.store.values)
-    restart_with_disks(harness, {"second": "/nvme1", "third": "/nvme1"})
-    harness.receivers[0].stop()
-    restore_registry(harness, dump)
-    restart_with_disks(harness, other_disks)
-    assert not is_loss_final(admin, run)
-    assert bool(harness.receivers[0].directive.disk_refusal) == ("empty" in other_disks)
-
-
-def test_restore_reuses_no_membership_version(harness, admin):
-    dump = dict(harness.store.values)
-    add_and_remove_disk(harness)
-    version = admin.call(control.GetMembership()).membership.version
-    restore_registry(harness, dump)
-    harness.advance_time(5)
-    restart_with_disks(harness, {"second": "/nvme1"}, index=1)
-    assert harness.create_client().wait_for_reply(control.GetMembership()).membership.version > version
 
 
 def test_copies_on_a_read_only_disk_do_not_abandon_that_disk(harness, admin, run):
@@ -455,88 +310,3 @@ def test_mount_over_an_outdated_copy_ends_the_refusal_and_the_abandonment(harnes
     disable_repair(harness)
     restart_on_mount_point("/")
     assert not is_loss_final(admin, run)
-
-
-def test_restore_refuses_the_copy_of_a_disk_that_was_moved_after_the_dump(harness, admin, run):
-    restart_with_disks(harness, {"second": "/"})
-    dump = dict(harness.store.values)
-    restart_with_disks(harness, {"second": "/nvme1"})
-    harness.receivers[0].stop()
-    restore_registry(harness, dump)
-    restart_with_disks(harness, {"second": "/"})
-    assert harness.receivers[0].directive.disk_refusal
-    assert not is_loss_final(admin, run)
-    restart_with_disks(harness, {"second": "/nvme1"})
-    assert harness.receivers[0].directive.disk_refusal is None
-
-
-@pytest.mark.timeout(300)
-@pytest.mark.parametrize(
-    "was_refused",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-restore-ignores-later-disks.md"
-            ),
-        ),
-    ],
-    ids=["refused before", "never used"],
-)
-def test_restore_refuses_the_mount_point_of_a_receiver_that_the_dump_lacks(harness, was_refused):
-    dump = dict(harness.store.values)
-    harness.receivers.append(receiver := ModelReceiver(harness, ReceiverInfo("added", "host", 9, "added")))
-    harness.advance_time(2)
-    receiver.stop()
-    receiver.mount_point = "/"
-    if was_refused:
-        receiver.start(is_wiped=True)
-        harness.advance_time(2)
-        receiver.stop()
-    restore_registry(harness, dump)
-    receiver.start(is_wiped=not was_refused)
-    harness.advance_time(5)
-    assert receiver.directive.recovery_epoch and receiver.directive.disk_refusal
-
-
-@pytest.mark.parametrize("mounted_disk_id", ["replacement", "third"])
-def test_restore_awaits_no_disk_that_was_replaced_after_the_dump(harness, admin, run, mounted_disk_id):
-    restart_with_disks(harness, {"second": "/nvme1", "third": "/nvme2"})
-    dump = dict(harness.store.values)
-    restart_with_disks(harness, disks := {"replacement": "/nvme1", "third": "/nvme2"})
-    harness.receivers[0].stop()
-    restore_registry(harness, dump)
-    restart_with_disks(harness, {mounted_disk_id: disks[mounted_disk_id]})
-    assert not is_loss_final(admin, run)
-    restart_with_disks(harness, disks)
-    assert harness.receivers[0].directive.disk_refusal is None
-    assert is_loss_final(admin, run)
-
-
-def test_second_restore_refuses_no_disk_that_its_dump_lists(harness):
-    dumps = []
-    for disk_name in ("second", "replacement"):
-        for index in range(2):
-            restart_with_disks(harness, {f"{disk_name}-{index}": "/nvme1"}, index)
-        dumps.append(dict(harness.store.values))
-    for epoch, dump in zip((1000, 2000), dumps, strict=True):
-        restore_registry(harness, dump, epoch)
-        harness.advance_time(10)
-    directives = [receiver.directive for receiver in harness.receivers]
-    assert all(directive.recovery_epoch >= 2000 for directive in directives)
-    assert [directive.disk_refusal for directive in directives] == [None] * 3
-
-
-@pytest.mark.timeout(60)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-awaits-moved-disks.md")
-def test_restore_awaits_no_disk_whose_replacement_was_accepted_before_the_dump(harness, admin, run):
-    for index, receiver in enumerate(harness.receivers[:2]):
-        receiver.mount_point = "/nvme1"
-        receiver.start(is_wiped=True)
-        harness.advance_time(2)
-        admin.call(control.AcceptDisks(f"receiver-{index}"))
-    harness.advance_time(2)
-    restore_registry(harness, dict(harness.store.values))
-    harness.advance_time(30)
-    assert is_loss_final(admin, run)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archive_files import complete_all_jobs, create_finished_run, report_files
 from tests.unit.registry.test_archiving import commit_hits, get_counts, list_held_frames
-from tests.unit.registry.test_retention import release_frames, restore_registry
+from tests.unit.registry.test_retention import release_frames
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION
@@ -54,39 +54,9 @@ def discard_frames(harness, admin, run, archiver):
     assert get_counts(admin, run) == (1, 0, 9)
 
 
-def test_run_that_returns_from_the_archive_cancels_the_discards(harness, admin, run):
-    archiver = ModelArchiver(harness, may_release=False, keeps_only_hits=True)
-    discard_frames(harness, admin, run, archiver)
-    dump = dict(harness.store.values)
-    second = admin.create_run("second", source=run)
-    complete_all_jobs(harness, archiver)
-    restore_registry(harness, dump)
-    complete_all_jobs(harness, archiver)
-    commit_hits(admin, [2, 3])
-    complete_all_jobs(harness, archiver)
-    assert admin.get_status(second).is_archived
-    assert sorted(archiver.files.rows[run.frame_set_id]) == [1, 2, 3]
-
-
 def test_first_archiver_cancels_the_discards_of_format_2(harness, admin, run):
     discard_frames(harness, admin, run, ModelArchiver(harness, may_release=False, keeps_only_hits=True))
     copies = harness.active_node.core.machine.state.copies
     copies.restore_record(replace(copies.archive, marker_id=""))
     ModelArchiver(harness, may_release=False, keeps_only_hits=True)
     assert get_counts(admin, run) == (1, 0, 0)
-
-
-@pytest.mark.parametrize(("absent_count", "saved_count"), [(1, 10), (2, 1)])
-def test_released_discards_are_adopted_while_one_failure_domain_is_down(harness, admin, run, absent_count, saved_count):
-    archiver = ModelArchiver(harness, keeps_only_hits=True)
-    dump = dict(harness.store.values)
-    discard_frames(harness, admin, run, archiver)
-    release_frames(harness, keeps_only_hits=True)
-    assert list_held_frames(harness) == []
-    for receiver in harness.receivers[:absent_count]:
-        receiver.stop()
-    restore_registry(harness, dump)
-    for _ in range(3):
-        complete_all_jobs(harness, archiver)
-    status = admin.get_status(run)
-    assert (status.saved_frame_count, status.awaits_adoption) == (saved_count, absent_count > 1)

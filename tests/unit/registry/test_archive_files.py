@@ -4,14 +4,13 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from tests.unit.registry.harness import Harness, create_rows
+from tests.unit.registry.harness import Harness
 from tests.unit.registry.model_archiver import ModelArchiver, ModelFiles
-from tests.unit.registry.test_archiving import commit_hits, get_counts, list_held_frames
-from tests.unit.registry.test_retention import delete_run, overfill_receivers, release_frames, restore_registry
-from wedgeline.errors import PreconditionError, StaleTokenError
+from tests.unit.registry.test_archiving import commit_hits, get_counts
+from tests.unit.registry.test_retention import overfill_receivers, release_frames
+from wedgeline.errors import StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION
-from wedgeline.protocol.records import unpack_rows
 from wedgeline.registry.archive.planning import RUN_JOB_INTERVAL
 from wedgeline.registry.archive.scheduler import MAX_BACKOFF
 
@@ -98,16 +97,6 @@ def test_archive_keeps_its_records_at_another_path(harness, admin):
     assert ModelArchiver(harness, path=b"/mnt/archive", files=first.files).complete_jobs() == []
     paths = [location.directory.path for location in admin.call(control.GetExports(run.run_id)).frame_locations]
     assert paths == [b"/mnt/archive/finished", b"/archive/finished"]
-
-
-def test_restored_registry_learns_the_new_path_of_a_moved_archive(harness, admin):
-    run, first = create_finished_run(admin), release_frames(harness)
-    dump = dict(harness.store.values)
-    first.client.disconnect()
-    second = ModelArchiver(harness, path=b"/moved", files=first.files)
-    restore_registry(harness, dump)
-    second.complete_jobs()
-    assert admin.call(control.GetExports(run.run_id)).frame_locations[0].directory.path == b"/moved/finished"
 
 
 def test_earlier_archive_keeps_its_path_until_it_is_forgotten(harness, admin):
@@ -265,160 +254,6 @@ def test_earlier_archive_is_unreadable_only_if_no_host_can_read_it(harness, admi
 # Adoption
 
 
-def read_rows(client, run):
-    return unpack_rows(client.wait_for_reply(control.GetFrameTable(run.run_id, 0, 100)).table)
-
-
-@pytest.mark.parametrize("dump_time", ["before the run", "before the frames", "before the release"])
-@pytest.mark.parametrize("has_takeover", [False, True])
-def test_forgotten_frames_are_adopted_from_the_archive(harness, admin, dump_time, has_takeover):
-    dumps = {"before the run": dict(harness.store.values)}
-    run = admin.create_run("forgotten", processor=None)
-    dumps["before the frames"] = dict(harness.store.values)
-    admin.save_frames(run, range(20))
-    dumps["before the release"] = dict(harness.store.values)
-    archiver = release_frames(harness)
-    admin.save_frames(run, range(20, 30))
-    archiver.complete_jobs()
-    assert list_held_frames(harness) == list(range(20, 30))
-    restore_registry(harness, dumps[dump_time])
-    harness.advance_time(2)
-    if has_takeover:
-        archiver.claim_wedge()
-        harness.restart_coordinator()
-    complete_all_jobs(harness, archiver)
-    assert [info.name for info in admin.call(control.ListRuns()).runs] == ["forgotten"]
-    assert read_rows(admin, run) == create_rows(range(30))
-    assert (get_counts(admin, run), admin.get_status(run).lost_frame_count) == ((30, 20, 0), 0)
-    assert list_held_frames(harness) == list(range(20, 30)), "adoption released a frame that the receivers held"
-
-
-def test_forgotten_discards_are_adopted_and_their_wedge_is_processed_again(harness, admin, run):
-    dump = dict(harness.store.values)
-    admin.save_frames(run, range(10))
-    commit_hits(admin, [3])
-    archiver = release_frames(harness, keeps_only_hits=True)
-    assert list_held_frames(harness) == []
-    restore_registry(harness, dump)
-    complete_all_jobs(harness, archiver)
-    assert (get_counts(admin, run), admin.get_status(run).missing_frame_count) == ((1, 10, 9), 0)
-    assert [row[0] for row in unpack_rows(admin.claim_wedge().table)] == [3]
-
-
-@pytest.mark.parametrize("dump_time", ["before the run", "before any session", "after a closed session"])
-@pytest.mark.parametrize(("stopped_early", "expected_counts"), [(False, (19, 0, 1)), (True, (19, 1, 0))])
-def test_gaps_of_a_forgotten_sender_are_excluded_only_on_request(
-    harness, admin, dump_time, stopped_early, expected_counts
-):
-    archiver = ModelArchiver(harness)
-    dumps = {"before the run": dict(harness.store.values)}
-    run = admin.create_run("run", on_gap="exclude")
-    dumps["before any session"] = dict(harness.store.values)
-    admin.save_frames(run, range(5))
-    dumps["after a closed session"] = dict(harness.store.values)
-    crashed_session_id = admin.open_session(run)
-    harness.store_frames(run, crashed_session_id, range(6, 20))
-    admin.report_frames(crashed_session_id, range(6, 20))
-    archiver.complete_jobs()
-    restore_registry(harness, dumps[dump_time])
-    complete_all_jobs(harness, archiver)
-    admin.finish_run(run, stopped_early=stopped_early)
-    status = admin.get_status(run)
-    assert (status.saved_frame_count, status.excluded_frame_count, status.blocking_frame_count) == expected_counts
-
-
-def test_restored_reprocessed_run_inherits_excluded_gaps(harness, admin):
-    archiver, source = ModelArchiver(harness), admin.create_run("source", on_gap="exclude")
-    admin.save_frames(source, sorted(set(range(20)) - {5}))
-    admin.finish_run(source)
-    dump = dict(harness.store.values)
-    run = admin.create_run("again", source=source)
-    complete_all_jobs(harness, archiver)
-    restore_registry(harness, dump)
-    complete_all_jobs(harness, archiver)
-    status = admin.get_status(run)
-    assert (status.excluded_frame_count, status.blocking_frame_count) == (1, 0)
-
-
-def test_frames_of_receivers_that_are_down_are_not_adopted_as_released(harness, admin, run):
-    archiver = ModelArchiver(harness, may_release=False)
-    dump = dict(harness.store.values)
-    admin.save_frames(run, range(10))
-    archiver.complete_jobs()
-    for receiver in harness.receivers[:2]:
-        receiver.stop()
-    restore_registry(harness, dump)
-    complete_all_jobs(harness, archiver)
-    for receiver in harness.receivers[:2]:
-        receiver.start()
-    complete_all_jobs(harness, archiver)
-    assert (get_counts(admin, run), list_held_frames(harness)) == ((10, 0, 0), list(range(10)))
-
-
-def test_deletion_waits_for_adoption_and_a_deleted_run_is_not_adopted(harness, admin):
-    deleted_run, run = create_finished_run(admin, "deleted"), admin.create_run("kept", processor=None)
-    archiver = release_frames(harness)
-    admin.call(control.DeleteRun(deleted_run.run_id, True))
-    dump = dict(harness.store.values)
-    admin.save_frames(run, range(10))
-    release_frames(harness)
-    list_held_frames(harness)
-    restore_registry(harness, dump)
-    with pytest.raises(PreconditionError, match="archive files await adoption"):
-        delete_run(admin, run)
-    status = admin.get_status(run)
-    assert (status.health, status.findings[0].title) == ("critical", "Awaiting the archive")
-    complete_all_jobs(harness, archiver)
-    assert not admin.get_status(run).awaits_adoption
-    assert [info.name for info in admin.call(control.ListRuns()).runs] == ["kept"]
-    assert delete_run(admin, run) == control.Done()
-
-
-@pytest.mark.parametrize("stage", ["archive is not in the dump", "before the scan", "after the scan"])
-def test_archive_is_not_changed_until_it_is_adopted(harness, admin, stage):
-    run = admin.create_run("forgotten", processor=None)
-    if stage != "archive is not in the dump":
-        ModelArchiver(harness).client.disconnect()
-    dump = dict(harness.store.values)
-    admin.save_frames(run, range(20))
-    release_frames(harness).client.disconnect()
-    list_held_frames(harness)
-    restore_registry(harness, dump)
-    if stage == "after the scan":
-        archiver = ModelArchiver(harness)
-        archiver.commit_job(archiver.claim_job())
-        archiver.client.disconnect()
-    with pytest.raises(PreconditionError, match="/archive may hold frames"):
-        ModelArchiver(harness, path=b"/other")
-    complete_all_jobs(harness, archiver := ModelArchiver(harness))
-    archiver.client.disconnect()
-    complete_all_jobs(harness, ModelArchiver(harness, path=b"/other"))
-    assert read_rows(admin, run) == create_rows(range(20))
-
-
-def test_archive_that_awaits_adoption_is_changed_after_it_is_forgotten(harness, admin):
-    create_finished_run(admin)
-    release_frames(harness).client.disconnect()
-    restore_registry(harness, dict(harness.store.values))
-    admin.call(control.ForgetArchive(ARCHIVE_PATH))
-    assert ModelArchiver(harness, path=b"/other").settings.options.marker_id == "/other"
-
-
-@pytest.mark.parametrize("is_running", [False, True])
-@pytest.mark.parametrize("path", [b"/archive", b"/other"])
-def test_restored_registry_accepts_an_archive_that_replaced_that_of_the_dump(harness, admin, path, is_running):
-    ModelArchiver(harness).client.disconnect()
-    dump = dict(harness.store.values)
-    admin.call(control.ForgetArchive(ARCHIVE_PATH))
-    run, files = create_finished_run(admin), ModelFiles("new disk")
-    overfill_receivers(harness)
-    complete_all_jobs(harness, archiver := ModelArchiver(harness, path=path, files=files))
-    assert list_held_frames(harness) == []
-    restore_registry(harness, dump)
-    complete_all_jobs(harness, archiver if is_running else ModelArchiver(harness, path=path, files=files))
-    assert read_rows(admin, run) == create_rows(range(20))
-
-
 def test_failing_run_jobs_leave_the_slot_to_new_wedges(harness, admin):
     failing_ids = {create_finished_run(admin, f"old-{index}", 0).run_id for index in range(10)}
     archiver, run = ModelArchiver(harness), create_finished_run(admin, "new", 200)
@@ -431,51 +266,6 @@ def test_failing_run_jobs_leave_the_slot_to_new_wedges(harness, admin):
     assert admin.get_status(run).archived_frame_count == 200
     complete_all_jobs(harness, archiver)
     assert admin.get_status(run).is_archived and failing_ids <= archiver.files.masters.keys()
-
-
-@pytest.mark.parametrize("is_running", [False, True])
-def test_replaced_archive_waits_for_receivers_that_are_down_after_a_restore(harness, admin, is_running):
-    ModelArchiver(harness).client.disconnect()
-    dump = dict(harness.store.values)
-    admin.call(control.ForgetArchive(ARCHIVE_PATH))
-    run, files = create_finished_run(admin), ModelFiles("new disk")
-    overfill_receivers(harness)
-    complete_all_jobs(harness, archiver := ModelArchiver(harness, files=files))
-    assert list_held_frames(harness) == []
-    for receiver in harness.receivers:
-        receiver.stop()
-    restore_registry(harness, dump)
-    harness.advance_time(120)
-    request = control.ClaimArchiveJob(archiver.settings, 0.5) if is_running else archiver.settings.options
-    outcome = archiver.client.send(request)
-    harness.advance_time(1)
-    assert outcome.reply is None
-    for receiver in harness.receivers:
-        receiver.start()
-    harness.wait_until(lambda: outcome.reply)
-    complete_all_jobs(harness, archiver)
-    assert read_rows(admin, run) == create_rows(range(20))
-
-
-def test_failing_run_jobs_leave_the_slot_to_other_run_jobs_and_the_adoption(harness, admin):
-    failing_ids = {create_finished_run(admin, f"old-{index}", 0).run_id for index in range(10)}
-    ModelArchiver(harness).client.disconnect()
-    dump = dict(harness.store.values)
-    run, archiver = create_finished_run(admin, "forgotten"), release_frames(harness)
-    assert list_held_frames(harness) == []
-    restore_registry(harness, dump)
-    for attempt_index in range(80):
-        if attempt_index == 40:
-            failing_ids.remove(recovered_id := max(failing_ids))
-            del archiver.files.masters[recovered_id]
-        if isinstance(job := archiver.claim_job(), control.RunJob) and job.run_id in failing_ids:
-            archiver.client.call(control.FailArchiveJob(job.token, "cannot read the packed records"))
-            harness.advance_time(4)  # The backoff of a slot.
-        elif job:
-            archiver.commit_job(job)
-    status = admin.get_status(run)
-    assert (status.saved_frame_count, status.awaits_adoption) == (20, False)
-    assert recovered_id in archiver.files.masters
 
 
 def test_run_is_not_archived_until_a_run_job_finds_no_outdated_file(harness, admin):

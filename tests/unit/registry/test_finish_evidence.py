@@ -5,7 +5,6 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from tests.unit.registry.harness import create_rows
-from tests.unit.registry.test_forgotten_frames import recover_from
 from wedgeline.cli.status import get_exit_status
 from wedgeline.errors import InvalidRequestError, PreconditionError, SessionSealedError, UnavailableError
 from wedgeline.protocol import control
@@ -269,27 +268,6 @@ def test_repeats_of_one_report_do_not_clear_a_suspected_disk_loss(harness, admin
     admin.finish_run(run, force=True)
     status = admin.get_status(run)
     assert (status.frame_count, status.is_frame_count_uncertain, get_exit_status(status)) == (10, True, 3)
-
-
-@pytest.mark.parametrize("force", [False, True])
-def test_finish_waits_for_the_second_copy_of_forgotten_frames(harness, admin, run, force):
-    admin.save_frames(run, range(10))
-    snapshot = dict(harness.store.values)
-    admin.save_frames(run, range(10, 25))
-    harness.receivers[1].stop()
-    harness.receivers[2].accepts_repair = False
-    recover_from(harness, snapshot)
-    finish = admin.send(control.FinishRun(run.run_id, None))
-    harness.advance_time(LONG_WAIT)
-    assert finish.reply is None
-    assert "receiver-1" in (summary := admin.get_status(run).summary)
-    assert "15 frames (10-24)" in summary
-    if force:
-        admin.finish_run(run, force=True)
-        assert list_gaps(admin.get_status(run)) == [(10, 24, False)]
-    harness.receivers[1].start()
-    harness.wait_until(lambda: finish.reply and admin.get_status(run).saved_frame_count == 25)
-    assert admin.get_status(run).frame_count == 25
 
 
 # Draining

@@ -7,8 +7,7 @@ import pytest
 from tests.support.containers import count_entries
 from tests.unit.registry.harness import PACK_DELAY
 from tests.unit.registry.model_archiver import ModelArchiver
-from tests.unit.registry.test_archive_files import complete_all_jobs, create_finished_run
-from tests.unit.registry.test_retention import restore_registry
+from tests.unit.registry.test_archive_files import complete_all_jobs
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Series
 from wedgeline.registry import machine, schema
@@ -56,22 +55,6 @@ def test_trickle_adds_no_summary_at_each_pause_and_is_packed_once_it_has_ended(h
     admin.finish_run(run)
     harness.advance_time(1)
     assert admin.get_status(run).is_packed
-
-
-def test_deleted_run_is_not_adopted_from_the_archive_after_its_tombstone_is_removed(harness, admin, monkeypatch):
-    monkeypatch.setattr(orphans, "TOMBSTONE_SECONDS", 5.0)
-    harness.restart_coordinator()
-    archiver, deleted_run = ModelArchiver(harness), create_finished_run(admin, "deleted")
-    complete_all_jobs(harness, archiver)
-    admin.call(control.DeleteRun(deleted_run.run_id, force=True))
-    harness.advance_time(20)
-    assert count_keys(harness, schema.TombstoneRecord) == 0
-    dump = dict(harness.store.values)
-    create_finished_run(admin, "forgotten")
-    complete_all_jobs(harness, archiver)
-    restore_registry(harness, dump)
-    complete_all_jobs(harness, archiver)
-    assert [info.name for info in admin.call(control.ListRuns()).runs] == ["forgotten"]
 
 
 @pytest.mark.parametrize("is_archived", [False, True])

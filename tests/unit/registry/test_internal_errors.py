@@ -7,12 +7,10 @@ import pytest
 
 from tests.unit.registry.harness import PACK_DELAY, Harness
 from tests.unit.registry.test_archiving import commit_hits, list_held_frames
-from tests.unit.registry.test_retention import release_frames, restore_registry
+from tests.unit.registry.test_retention import release_frames
 from wedgeline.errors import PreconditionError, RunExistsError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.registry import schema
-from wedgeline.registry.archive.scheduler import ArchiveScheduler
-from wedgeline.registry.dump import omit_damaged_records
 from wedgeline.registry.machine import HandlerError
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.replicas.receivers import Receivers
@@ -210,23 +208,6 @@ def test_failing_step_of_one_receiver_is_suspended(monkeypatch, owner, method, s
     assert "Registry task failing" not in list_titles(admin)
 
 
-def test_failing_archive_registration_is_suspended_and_its_receiver_stays_up(monkeypatch):
-    harness = RecoveringHarness()
-    admin = harness.create_client()
-    release_frames(harness)
-    harness.wait_until(lambda: all(receiver.archive for receiver in harness.receivers))
-    for receiver in harness.receivers:
-        recover_from_sync_errors(harness, receiver)
-    with monkeypatch.context() as patch:
-        patch.setattr(ArchiveScheduler, "restore_registration", raise_error)
-        harness.advance_time(10)
-        assert harness.error_count == len(harness.receivers)
-        assert [receiver.is_up for receiver in admin.get_cluster_status().receivers] == [True] * 3
-        assert any("the archive registration of receiver-2 is suspended" in text for text in list_details(admin))
-    harness.advance_time(INITIAL_SUSPENSION_SECONDS)
-    assert "Registry task failing" not in list_titles(admin)
-
-
 def corrupt_run_record(harness, run):
     """Return the key and its intact value."""
     key = schema.RunRecord.format_key(run.run_id)
@@ -276,15 +257,3 @@ def test_repaired_run_is_renamed_if_a_later_run_has_its_name():
         reload_registry(harness)
         run_ids = [admin.call(control.GetRun(name)).run_id for name in ("run+", "run")]
         assert run_ids == [damaged_run.run_id, later_run.run_id]
-
-
-def test_restore_that_omits_an_undecodable_reprocessed_run_keeps_its_source():
-    harness = RecoveringHarness()
-    admin = harness.create_client()
-    first_run, second_run = create_reprocessed_runs(admin)
-    corrupt_run_record(harness, second_run)
-    restore_registry(harness, omit_damaged_records(harness.store.values))
-    harness.advance_time(10)
-    assert "Registry record damaged" not in list_titles(admin)
-    assert admin.get_status(first_run).completed_wedge_count == 1
-    admin.call(control.DeleteRun(first_run.run_id, True))

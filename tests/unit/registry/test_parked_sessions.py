@@ -2,38 +2,9 @@
 
 import pytest
 
-from tests.unit.registry.test_finish_evidence import LONG_WAIT, format_reopen, start_sender
-from tests.unit.registry.test_forgotten_frames import recover_from
+from tests.unit.registry.test_finish_evidence import LONG_WAIT, start_sender
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
-
-
-@pytest.mark.parametrize("ending", ["crash", "crash during a takeover", "close", "resumption"])
-def test_count_covers_the_buffer_of_a_waiting_sender_whose_session_a_restore_forgot(harness, admin, run, ending):
-    snapshot = dict(harness.store.values)
-    sender, session_id = start_sender(harness, run, range(10), 10)
-    harness.receivers[1].stop()
-    harness.receivers[2].accepts_repair = False
-    recover_from(harness, snapshot)
-    finish = admin.send(control.FinishRun(run.run_id, None))
-    request = format_reopen(sender, run, session_id, frame_extent=20)
-    reopening = sender.send(request)
-    assert (finish.reply, reopening.reply) == (None, None)
-    if ending == "close":
-        sender.call(control.CloseSender(run.frame_set_id, session_id, request.request_key, 20))
-    elif ending != "resumption":
-        sender.disconnect()
-    if ending == "crash during a takeover":
-        harness.restart_coordinator()
-        finish = admin.send(control.FinishRun(run.run_id, None))
-    harness.receivers[1].start()
-    if ending == "resumption":
-        harness.wait_until(lambda: reopening.reply)
-        sender.report_frames(reopening.get_reply().session_id)
-    harness.wait_until(lambda: finish.reply)
-    status = admin.get_status(run)
-    assert (status.saved_frame_count, status.frame_count) == (10, 20)
-    assert status.is_frame_count_uncertain == ending.startswith("crash")
 
 
 def test_cancelled_request_opens_no_session(harness, admin, run):

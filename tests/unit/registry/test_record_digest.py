@@ -10,7 +10,7 @@ from wedgeline.registry import schema
 from wedgeline.registry.core import CoordinatorCore, Phase
 from wedgeline.registry.damaged_records import LoadError
 from wedgeline.registry.digest import RecordDigest, compute_digest
-from wedgeline.registry.dump import describe_corruption, omit_damaged_records
+from wedgeline.registry.dump import describe_corruption
 from wedgeline.registry.election import decode_head
 from wedgeline.registry.state import Settings
 from wedgeline.registry.store import ReadPage
@@ -43,11 +43,6 @@ def store(harness):
     admin.save_frames(admin.create_run(), range(30))
     admin.complete_wedges()
     return harness.store
-
-
-def list_run_ids(store):
-    keys = sorted(key for key in store.values if key.startswith(schema.RunRecord.format_key()))
-    return [schema.decode_stored(store.values[key], schema.RunRecord).run_id for key in keys]
 
 
 def load_watermarks(store, corrupt, member_states):
@@ -91,23 +86,8 @@ def test_every_flipped_bit_of_a_dump_is_detected(store):
             assert describe_corruption(store.values | {key: bytes([version]) + value[1:]})
 
 
-@pytest.mark.parametrize("identifier", ["another run", "no run", "not hexadecimal"])
-def test_record_with_a_changed_run_id_in_its_key_is_omitted_with_its_own_run(harness, store, identifier):
-    key = min(key for key in store.values if key.startswith(schema.WedgeRecord.format_key()))
-    harness.create_client().create_run(name="other")
-    run_id, other_id = list_run_ids(store)
-    changed_id = {"another run": b"%016x" % other_id, "no run": b"f" * 16, "not hexadecimal": b"p" * 16}[identifier]
-    values = dict(store.values)
-    values[key.replace(b"%016x" % run_id, changed_id, 1)] = values.pop(key)
-
-    prefixes = schema.RunRecord.format_key(), schema.WedgeRecord.format_key()
-    remaining_keys = [key for key in omit_damaged_records(values) if key.startswith(prefixes)]
-    assert remaining_keys == ([] if identifier == "another run" else [schema.RunRecord.format_key(other_id)])
-
-
 def test_registry_of_format_2_gets_a_digest_at_its_first_load(harness, store):
-    head = msgspec.structs.astuple(decode_head(store.values[schema.HEAD_KEY]))[:-1]
-    store.values = {key: b"\x02" + value[1 : -schema.CHECKSUM_SIZE] for key, value in store.values.items()}
+    head = msgspec.structs.astuple(decode_head(store.values[schema.HEAD_KEY]))[:5]
     store.values[schema.HEAD_KEY] = b"\x02" + msgspec.msgpack.encode(head)
     harness.restart_coordinator()
     harness.advance_time(1)

@@ -1,14 +1,12 @@
 """A frame that is sent again before its release is archived whole. Frame 7 is the only hit, and 3 is the repeat."""
 
 import pytest
-from msgspec.structs import replace
-from pyroaring import BitMap
 
 from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archiving import commit_hits, get_counts, list_held_frames
-from tests.unit.registry.test_retention import overfill_receivers, release_frames, restore_registry
+from tests.unit.registry.test_retention import overfill_receivers, release_frames
 from wedgeline.protocol import control
-from wedgeline.protocol.records import Series, decode_bitmap, unpack_rows
+from wedgeline.protocol.records import Series, decode_bitmap
 
 
 def assert_repeat_is_archived(harness, admin, run):
@@ -84,59 +82,3 @@ def test_announced_repeat_of_a_crashed_sender_is_archived_whole(harness, admin, 
     harness.advance_time(15)
     commit_hits(admin, [7])
     assert_repeat_is_archived(harness, admin, run)
-
-
-def archive_repeat_after_dump(harness, admin, run):
-    """Return a dump that lists frame 3 as discarded."""
-    admin.save_frames(run, range(10))
-    commit_hits(admin, [7])
-    release_frames(harness, keeps_only_hits=True)
-    dump = dict(harness.store.values)
-    admin.save_frames(run, [3])
-    assert_repeat_is_archived(harness, admin, run)
-    return dump
-
-
-def test_read_of_a_forgotten_repeat_waits_for_its_wedge_job(harness, admin, run):
-    restore_registry(harness, archive_repeat_after_dump(harness, admin, run))
-    harness.advance_time(10)
-    outcome = (reader := harness.create_client()).send(control.GetFrameTable(run.run_id, 0, 10))
-    assert reader.wait_for_reply(control.GetFrameTable(run.run_id, 7, 1)).table
-    job = (archiver := ModelArchiver(harness, keeps_only_hits=True)).claim_wedge()
-    harness.advance_time(2)
-    assert outcome.reply is None
-    archiver.commit_job(job)
-    harness.advance_time(10)
-    archiver.complete_jobs()
-    assert list(decode_bitmap(outcome.get_reply().archived.discarded_frames)) == [0, 1, 2, 4, 5, 6, 8, 9]
-
-
-def test_corrupt_forgotten_repeat_is_lost_and_ends_the_adoption(harness, admin, run):
-    restore_registry(harness, archive_repeat_after_dump(harness, admin, run))
-    harness.advance_time(10)
-    job = (archiver := ModelArchiver(harness, keeps_only_hits=True)).claim_wedge()
-    corrupt_commit = {"frames": BitMap([7]).serialize(), "corrupt_frames": BitMap([3]).serialize()}
-    for _ in range(3):
-        if job:
-            archiver.client.wait_for_reply(replace(archiver.write_files(job), **corrupt_commit))
-        harness.advance_time(10)
-        job = archiver.claim_wedge()
-    status = admin.get_status(run)
-    assert (status.awaits_adoption, status.lost_frame_count, status.discarded_frame_count) == (False, 1, 8)
-
-
-def test_returned_run_processes_a_forgotten_repeat(harness, admin, run):
-    dump = archive_repeat_after_dump(harness, admin, run)
-    run_id = admin.call(control.ReserveRun("second", 0)).run_id
-    admin.wait_for_reply(control.CreateRun(run_id, "second", "processor", 10, b"{}", {}, None, run.run_id))
-    ModelArchiver(harness, keeps_only_hits=True).complete_jobs()
-    restore_registry(harness, dump)
-    harness.advance_time(10)
-    outcome = (worker := harness.create_client()).send(worker.format_claim(wait_seconds=30))
-    job = (archiver := ModelArchiver(harness, keeps_only_hits=True)).claim_wedge()
-    harness.advance_time(2)
-    assert outcome.reply is None
-    archiver.commit_job(job)
-    harness.advance_time(10)
-    archiver.complete_jobs()
-    assert [row[0] for row in unpack_rows(outcome.get_reply().table)] == [3, 7]

@@ -22,10 +22,8 @@ from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.records import Series, decode_bitmap, pack_rows
 from wedgeline.registry.frame_sets.sealing import REPEAT_COPY_TIMEOUT
 from wedgeline.registry.model.frame_set import parse_rows
-from wedgeline.registry.recovery import create_recovery
 from wedgeline.registry.replicas.receivers import QUARANTINE_TIMEOUT
 from wedgeline.registry.retention.policy import LEASE_GRACE_SECONDS, RECLAIM_SECONDS
-from wedgeline.registry.schema import HEAD_KEY
 
 
 def overfill_receivers(harness):
@@ -39,13 +37,6 @@ def release_frames(harness, **options):
     archiver.complete_jobs()
     set_free_bytes(harness, 10**10)
     return archiver
-
-
-def restore_registry(harness, dump, epoch=1000):
-    harness.nodes.clear()
-    harness.store.values = dict(dump)
-    harness.store.execute(create_recovery(dump[HEAD_KEY], epoch, "restore")[0])
-    harness.start_node("coordinator-0")
 
 
 def delete_run(admin, run):
@@ -229,19 +220,6 @@ def test_frame_whose_metadata_the_file_lacks_is_not_discarded(harness, admin, ru
     commit = archiver.write_files(archiver.claim_wedge())
     archiver.client.call(msgspec.structs.replace(commit, stub_frames=BitMap(range(8)).serialize()))
     assert list_held_frames(harness) == [8, 9], "discarded without its metadata"
-
-
-def test_run_that_returns_from_the_archive_excludes_the_discarded_frames_again(harness, admin, run):
-    admin.save_frames(run, range(10))
-    admin.finish_run(run)
-    commit_hits(admin, [3])
-    archiver = release_frames(harness, keeps_only_hits=True)
-    dump = dict(harness.store.values)
-    admin.create_run("second", source=run)
-    archiver.complete_jobs()
-    restore_registry(harness, dump)
-    archiver.complete_jobs()
-    assert set(decode_bitmap(admin.claim_wedge().excluded_frames)) == set(range(10)) - {3}
 
 
 def test_unprocessed_wedges_are_archived_whole_only_when_space_is_short(harness, admin, run):
@@ -434,15 +412,6 @@ def test_drain_reports_the_quarantined_repeat_of_a_discarded_frame(harness, admi
     assert (receiver.state, receiver.unreadable_frame_count) == (ReceiverState.DRAINING, 1)
 
 
-def test_repeat_survives_a_restore_that_forgets_its_session(harness, admin, run):
-    admin.save_frames(run, range(10))
-    release_frames(harness)
-    dump = dict(harness.store.values)
-    admin.save_frames(run, [3])
-    restore_registry(harness, dump)
-    assert (list_held_frames(harness), admin.get_status(run).released_frame_count) == ([3], 9)
-
-
 @pytest.mark.parametrize("follows_takeover", [False, True])
 def test_late_report_of_frames_that_were_released_since_is_no_repeat(harness, admin, run, follows_takeover):
     session_id = admin.open_session(run)
@@ -540,29 +509,6 @@ def test_copy_in_a_session_with_a_final_report_is_no_repeat(harness, admin, run)
 # Deletions
 
 
-@pytest.mark.parametrize(("stopped_indexes", "message"), [([1, 2], "frames 0-9 await"), ([0, 1], "receiver-0, rec")])
-def test_deletion_waits_for_the_adoption_of_forgotten_frames(harness, admin, run, stopped_indexes, message):
-    dump = dict(harness.store.values)
-    admin.save_frames(run, range(10))
-    for index in stopped_indexes:
-        harness.receivers[index].stop()
-    restore_registry(harness, dump)
-    with pytest.raises(PreconditionError, match=message):
-        delete_run(admin, run)
-    for index in stopped_indexes:
-        harness.receivers[index].start()
-    harness.advance_time(2)
-    assert list(decode_bitmap(admin.call(control.PlanDeletion(run.run_id)).frames)) == list(range(10))
-
-
-def test_deletion_directly_after_a_restore_waits_for_the_inventories(harness, admin, run):
-    dump = dict(harness.store.values)
-    admin.save_frames(run, range(10))
-    restore_registry(harness, dump)
-    with pytest.raises(PreconditionError, match="frames"):
-        admin.wait_for_reply(control.DeleteRun(run.run_id, False))
-
-
 def test_receiver_that_is_down_blocks_no_deletion_of_reported_frames(harness, admin, run):
     admin.save_frames(run, range(10))
     harness.receivers[0].stop()
@@ -616,37 +562,6 @@ def test_deletion_revokes_the_archive_lease_of_a_wedge_that_another_run_shares(h
         first_archiver.client.call(control.RenewArchiveJob(first_job.token))
     second_archiver.commit_job(second_job)
     assert get_counts(admin, second_run)[0] == 10
-
-
-def test_run_that_returns_from_the_archive_gets_the_frames_that_only_receivers_hold(harness, admin):
-    archiver = ModelArchiver(harness)
-    dump = dict(harness.store.values)
-    run = admin.create_run()
-    admin.save_frames(run, range(10))
-    archiver.complete_jobs()
-    admin.save_frames(run, range(10, 20))
-    harness.receivers[2].stop()  # So the archive's scan precedes the last inventory.
-    restore_registry(harness, dump)
-    harness.advance_time(1)
-    archiver.complete_jobs()
-    harness.advance_time(REPAIR_DELAY)
-    assert admin.get_status(run).saved_frame_count == 20
-
-
-def test_recovered_run_does_not_take_the_id_of_a_frame_set_whose_receivers_are_down(harness, admin):
-    dump = dict(harness.store.values)
-    first_run = admin.create_run("first", processor=None)
-    admin.save_frames(first_run, range(10), holders=(0, 1))
-    harness.advance_time(PACK_DELAY + 2)  # Every receiver gets its packed part.
-    admin.save_frames(admin.create_run("second", processor=None), range(10), holders=(1, 2))
-    for index in (0, 1):
-        harness.receivers[index].stop()
-    restore_registry(harness, dump)
-    harness.advance_time(REPAIR_DELAY)
-    for index in (0, 1):
-        harness.receivers[index].start()
-    harness.advance_time(2)
-    assert [admin.get_status(run).saved_frame_count for run in admin.call(control.ListRuns()).runs] == [10, 10]
 
 
 def test_lost_frame_with_only_an_unreadable_repeat_blocks_no_release_of_its_wedge(harness, admin, run):

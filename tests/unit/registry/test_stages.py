@@ -4,12 +4,11 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from tests.unit.registry.harness import PACK_DELAY, REPAIR_DELAY, Harness
+from tests.unit.registry.harness import PACK_DELAY, Harness
 from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archive_files import complete_all_jobs
 from tests.unit.registry.test_archiving import get_counts, list_held_frames
-from tests.unit.registry.test_restored_runs import complete_adoption
-from tests.unit.registry.test_retention import delete_run, release_frames, restore_registry
+from tests.unit.registry.test_retention import delete_run, release_frames
 from wedgeline.dashboard.views import create_group_table
 from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError
 from wedgeline.health.indicators import NO_VALUE
@@ -344,26 +343,6 @@ def test_released_wedge_that_awaits_its_parent_is_not_counted_as_unreadable(harn
     commit_hits(admin, [3])
     grant = claim_stage_wedge(admin)
     assert list(decode_bitmap(grant.archived.frames)) == list_frames(grant) == [3]
-
-
-def test_parent_and_stage_return_from_the_archive_after_a_restore(harness, admin):
-    ModelArchiver(harness)
-    dump = dict(harness.store.values)
-    parent = admin.call(admin.format_staged_run())
-    stage = admin.call(control.GetRun("run.index"))
-    admin.save_frames(parent, range(10))
-    commit_hits(admin, [1])
-    complete_stage(admin)
-    harness.advance_time(1)
-    archiver = release_frames(harness)
-    harness.wait_until(lambda: not list_held_frames(harness))
-    restore_registry(harness, dump)
-    harness.advance_time(REPAIR_DELAY)
-    complete_adoption(harness, archiver)
-    assert (list_run_names(admin), admin.get_status(stage).parent) == (["run", "run.index"], "run")
-    assert complete_stage(admin) == {}
-    commit_hits(admin, [2])
-    assert complete_stage(admin) == {0: [2]}
 
 
 @pytest.mark.parametrize("is_stage_deleted", [False, True])

@@ -7,8 +7,6 @@ from wedgeline.errors import AuthenticationError, RegistryMismatchError, StaleTo
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
 from wedgeline.registry.core import Phase
-from wedgeline.registry.recovery import create_recovery
-from wedgeline.registry.schema import HEAD_KEY
 
 
 @pytest.fixture
@@ -222,24 +220,6 @@ def test_worker_credential_cannot_halt_the_registry_with_a_false_position(harnes
         worker.call(control.GetMembership())
     harness.advance_time(2)
     assert admin.create_run().name == "run"
-
-
-def test_recovery_clears_the_halt_and_adopts_frames_of_forgotten_sessions(harness, admin, run):
-    snapshot = dict(harness.store.values)
-    admin.save_frames(run, range(10))
-    forgotten = admin.claim_wedge()
-    harness.advance_time(1)
-    harness.store.values = snapshot
-    restart_all_nodes(harness)
-    harness.wait_until(lambda: all(node.core.phase == Phase.HALTED for node in harness.nodes))
-    restart_all_nodes(harness)
-    assert harness.active_node is None
-    harness.store.execute(create_recovery(harness.store.values[HEAD_KEY], 50, "recovery")[0])
-    restart_all_nodes(harness)
-    grant = admin.claim_wedge(wait_seconds=5)
-    assert (grant.table, grant.token >> 32) == (forgotten.table, 51)
-    with pytest.raises(StaleTokenError):
-        admin.commit_result(forgotten)
 
 
 def test_many_leases_get_time_for_their_holders_to_reconnect(harness, admin):

@@ -2,9 +2,7 @@
 
 import pytest
 
-from tests.unit.registry.test_finish_evidence import LONG_WAIT, format_reopen, start_sender
-from tests.unit.registry.test_forgotten_frames import recover_from
-from tests.unit.registry.test_gap_exclusion import report_gaps
+from tests.unit.registry.test_finish_evidence import LONG_WAIT, start_sender
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 
@@ -66,13 +64,11 @@ def test_cancelled_session_hides_no_crashed_sender(harness, admin, run, is_await
         "crash during a short etcd stall",
         "crash during an etcd stall",
         "crash during a pause",
-        "crash before a restore",
         "finish after an abort",
     ],
 )
 def test_count_covers_an_unreported_extent_or_is_uncertain(harness, admin, run, fault):
     """The sender has accepted 20 frames, and reported 10."""
-    snapshot = dict(harness.store.values)
     sender, session_id = start_sender(harness, run, range(10), 10)
     if fault in STALL_SECONDS:
         node = harness.active_node
@@ -91,9 +87,6 @@ def test_count_covers_an_unreported_extent_or_is_uncertain(harness, admin, run, 
         harness.advance_time(0.1)
         sender.report_frames(session_id, frame_extent=11)
         sender.disconnect()
-    elif fault == "crash before a restore":
-        sender.disconnect()
-        recover_from(harness, snapshot)
     else:
         sender.call(control.CloseSender(run.frame_set_id, session_id, "next", 10))
     harness.advance_time(LONG_WAIT)
@@ -104,23 +97,6 @@ def test_count_covers_an_unreported_extent_or_is_uncertain(harness, admin, run, 
     assert status.frame_count == 20 or status.is_frame_count_uncertain
 
 
-@pytest.mark.parametrize("evidence", ["close", "next session"])
-def test_count_is_certain_if_a_forgotten_sender_states_its_extent(harness, admin, run, evidence):
-    snapshot = dict(harness.store.values)
-    _, session_id = start_sender(harness, run, range(10), 10)
-    recover_from(harness, snapshot)
-    harness.advance_time(LONG_WAIT)
-    sender = harness.create_client()
-    if evidence == "close":
-        sender.call(control.CloseSender(run.frame_set_id, session_id, "next", 10))
-    else:
-        opened = sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=10))
-        sender.report_frames(opened.session_id, is_final=True)
-    admin.finish_run(run)
-    status = admin.get_status(run)
-    assert (status.frame_count, status.is_frame_count_uncertain) == (10, False)
-
-
 def test_count_is_certain_if_a_stall_follows_the_exit_of_the_sender(harness, admin, run):
     sender, _ = start_sender(harness, run, range(10), 10)
     sender.disconnect()
@@ -128,58 +104,6 @@ def test_count_is_certain_if_a_stall_follows_the_exit_of_the_sender(harness, adm
     harness.active_node.is_store_reachable = False
     harness.advance_time(1.5)
     harness.active_node.is_store_reachable = True
-    harness.advance_time(LONG_WAIT)
-    admin.finish_run(run)
-    status = admin.get_status(run)
-    assert (status.frame_count, status.is_frame_count_uncertain) == (10, False)
-
-
-def test_close_of_one_forgotten_partition_hides_no_crash_of_another(harness, admin, run):
-    snapshot = dict(harness.store.values)
-    start_sender(harness, run, range(0, 10, 2), 19, Partition(0, 2))[0].disconnect()
-    _, session_id = start_sender(harness, run, range(1, 10, 2), 10, Partition(1, 2))
-    recover_from(harness, snapshot)
-    harness.advance_time(LONG_WAIT)
-    harness.create_client().call(control.CloseSender(run.frame_set_id, session_id, "next", 10))
-    admin.finish_run(run)
-    assert admin.get_status(run).is_frame_count_uncertain
-
-
-@pytest.mark.parametrize("has_frames_on_receivers", [True, False])
-def test_extent_of_a_master_file_hides_no_forgotten_crash(harness, admin, run, has_frames_on_receivers):
-    snapshot = dict(harness.store.values)
-    if has_frames_on_receivers:
-        start_sender(harness, run, range(10), 20)[0].disconnect()
-    recover_from(harness, snapshot)
-    harness.advance_time(LONG_WAIT)
-    machine = harness.active_node.core.machine
-    machine._archive._adopter.adopt_extent(machine.state.runs[run.run_id], generation=1, frame_count=10)
-    admin.finish_run(run)
-    assert admin.get_status(run).is_frame_count_uncertain
-
-
-@pytest.mark.parametrize(("master_extent", "is_uncertain"), [(12, False), (13, True)])
-def test_reported_gaps_in_a_master_file_are_no_forgotten_sender(harness, admin, run, master_extent, is_uncertain):
-    sender, session_id = start_sender(harness, run, range(10), 10)
-    report_gaps(sender, session_id, [10, 11])
-    sender.report_frames(session_id, is_final=True)
-    recover_from(harness, dict(harness.store.values))
-    harness.advance_time(LONG_WAIT)
-    machine = harness.active_node.core.machine
-    machine._archive._adopter.adopt_extent(machine.state.runs[run.run_id], generation=1, frame_count=master_extent)
-    admin.finish_run(run)
-    status = admin.get_status(run)
-    assert (status.frame_count, status.is_frame_count_uncertain) == (master_extent, is_uncertain)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason=EXTENT_BUG)
-def test_close_of_a_forgotten_sender_survives_a_takeover(harness, admin, run):
-    snapshot = dict(harness.store.values)
-    _, session_id = start_sender(harness, run, range(10), 10)
-    recover_from(harness, snapshot)
-    harness.advance_time(LONG_WAIT)
-    harness.create_client().call(control.CloseSender(run.frame_set_id, session_id, "next", 10))
-    harness.restart_coordinator()
     harness.advance_time(LONG_WAIT)
     admin.finish_run(run)
     status = admin.get_status(run)

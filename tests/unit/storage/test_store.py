@@ -26,7 +26,6 @@ from tests.unit.storage.harness import (
     get_segment_paths,
 )
 from wedgeline.errors import ConfigurationError, DiskFullError, StorageError
-from wedgeline.protocol import control
 from wedgeline.protocol.control import KnownDisks
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE
 from wedgeline.protocol.messages import Position
@@ -163,14 +162,6 @@ def test_close_completes_pending_appends_and_refuses_later_ones(store):
         store.write_records(FRAMES, {0: b"a"})
 
 
-def test_archive_registration_survives_a_restart(store, tmp_path):
-    options = control.OpenArchive(control.HostPath("host", b"/archive/\xff"), "marker", True, True)
-    store.archive = registration = control.ArchiveRegistration(store.seen_position, options)
-    store.save_registry_state("registry", store.seen_position)
-    with RecordingStore(store.copy_open_directory(tmp_path / "copy")) as reopened:
-        assert reopened.archive == registration
-
-
 def test_other_threads_may_use_the_store_after_its_last_append(store):
     store.write_records(FRAMES, {0: b"a", 1: b"b"})
     store.finish_appends()
@@ -273,30 +264,12 @@ def test_full_directory_permits_an_added_one_and_stores_its_id(tmp_path, monkeyp
         store.save_registry_state("registry", Position(1, 1))
     simulate_full_disk(monkeypatch, tmp_path / "full")
     with RecordingStore(tmp_path / "full", tmp_path / "added") as store:
-        store.known_disks = expected_disks = KnownDisks(0, store.mount_points)
+        store.known_disks = expected_disks = KnownDisks(store.mount_points)
         store.save_registry_state("registry", Position(1, 2))
         assert (tmp_path / "full" / FILLER_FILE_NAME).stat().st_size == FILLER_FILE_SIZE
     for name in ("full", "added"):
         with RecordingStore(tmp_path / name) as store:
             assert (store.registry_id, store.known_disks) == ("registry", expected_disks)
-
-
-@pytest.mark.parametrize("case", ["forgotten", "no recovery", "replaced directory"])
-def test_late_directory_adds_the_disks_that_a_recovery_has_forgotten(tmp_path, case):
-    with RecordingStore(tmp_path / "late") as store:
-        (disk_id,) = store.disk_ids
-        store.known_disks = KnownDisks(0, {disk_id: "/a", "added": "/b", "returned": "/c", "moved": "/d"})
-        store.superseded_run_ids = [7]
-        store.save_registry_state("registry", Position(1, 1))
-    mount_points = {"new" if case == "replaced directory" else disk_id: "/a", "returned": "/c", "moved": "/"}
-    newest_disks = KnownDisks(0 if case == "no recovery" else 9, mount_points | {"gone": "/e"}, ["gone", "returned"])
-    merged_disks = KnownDisks(0, store.known_disks.mount_points | {"gone": "/e"}, ["gone"])
-    with RecordingStore(tmp_path / "refused") as store:
-        store.known_disks = newest_disks
-        store.save_registry_state("registry", Position(9, 1))
-    with RecordingStore(tmp_path / "late", tmp_path / "refused", tmp_path / "empty") as store:
-        assert store.known_disks == (merged_disks if case == "forgotten" else newest_disks)
-        assert store.superseded_run_ids == [7]
 
 
 def test_delete_during_append_and_scan_leaves_nothing(store, monkeypatch):

@@ -53,7 +53,7 @@ class Destinations:
         matches += [archive for archive in archives if marker_id and archive.marker_id == marker_id]
         return next(iter(matches), None)
 
-    def register_archive(self, archive: schema.ArchiveRecord, path: control.HostPath, position: Position) -> None:
+    def register_archive(self, archive: schema.ArchiveRecord, path: control.HostPath) -> None:
         """Make `archive` the present one. A forgotten archive whose newest path is `path` is gone."""
         state = self._state
         for other in list(state.copies.archives.values()):
@@ -67,20 +67,12 @@ class Destinations:
                 self._save_record(replace(directory, version=None, is_unreadable=False))
                 state.batches.end_group()
         paths = [path, *(known for known in archive.paths if known.path != path.path)][:MAX_PATH_COUNT]
-        self._save_record(replace(archive, paths=paths, is_present=True, is_forgotten=False, position=position))
+        self._save_record(replace(archive, paths=paths, is_present=True, is_forgotten=False))
         state.changed_run_ids.update(state.runs)
 
-    def restore_paths(self, paths: dict[str, control.HostPath]) -> None:
-        """Record the moves of earlier archives that a recovery has forgotten. `paths` is by marker id."""
-        for archive in list(self._state.copies.archives.values()):
-            path = paths.get(archive.marker_id)
-            if path and not (archive.is_present or archive.has_path(path) or self.find_archive(path)):
-                self._save_record(replace(archive, paths=[path, *archive.paths][:MAX_PATH_COUNT]))
-                self._state.batches.end_group()
-
-    def forget_archive(self, path: control.HostPath, position: Position) -> None:
+    def forget_archive(self, path: control.HostPath) -> None:
         if archive := self.find_archive(path):
-            self._save_record(replace(archive, is_present=False, is_forgotten=True, position=position))
+            self._save_record(replace(archive, is_present=False, is_forgotten=True))
         elif present := self._state.copies.archive:
             raise InvalidRequestError(f"the archive is {present.paths[0].format_path()}; name that directory")
 

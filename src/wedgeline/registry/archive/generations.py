@@ -19,7 +19,6 @@ def compute_version(state: State, run: Run, directory: schema.DirectoryRecord | 
     if directory and not is_export:  # A file that has only stubs changes nothing else when it arrives.
         discarded_frames -= copies.find_absent_stubs(directory)
     return schema.FileVersion(
-        recovery_epoch=0 if is_export else state.head.recovery_epoch,
         is_closed=frame_set.is_closed,
         extent=frame_set.extent,
         saved_count=len(frame_set.saved),

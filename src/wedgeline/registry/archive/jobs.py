@@ -9,10 +9,9 @@ from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps, schema
-from wedgeline.registry.archive.adoption import Adopter
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.generations import compute_version, has_current_files, has_master_version
-from wedgeline.registry.archive.planning import SCAN_KEY, JobKey, Planner
+from wedgeline.registry.archive.planning import JobKey, Planner
 from wedgeline.registry.model.copies import compute_bitmap_checksum
 from wedgeline.registry.model.frame_set import parse_rows, sort_unique_rows
 from wedgeline.registry.model.run import Run
@@ -25,7 +24,7 @@ INCOMPLETE_RESULT_COUNT = -1  # In the version of a directory whose results file
 @dataclass
 class Job:
     key: JobKey
-    message: control.WedgeJob | control.RunJob | control.ScanJob
+    message: control.WedgeJob | control.RunJob
     start_time: float
     ends_in_release: bool = False
     is_last_attempt: bool = False  # Its export does not try the wedge again, whatever the file then lacks.
@@ -43,13 +42,10 @@ def _select_existing_numbers(run: Run, numbers: BitMap) -> BitMap:
 
 
 class Jobs:
-    def __init__(
-        self, state: State, destinations: Destinations, retention: Retention, adopter: Adopter, planner: Planner
-    ) -> None:
+    def __init__(self, state: State, destinations: Destinations, retention: Retention, planner: Planner) -> None:
         self._state = state
         self._destinations = destinations
         self._retention = retention
-        self._adopter = adopter
         self._planner = planner
 
     @property
@@ -68,11 +64,12 @@ class Jobs:
     def create_job(self, key: JobKey, ends_in_release: bool) -> Job:
         """May raise `PartMissError`."""
         token = self._state.allocate_id()
-        job = Job(key, control.ScanJob(token), self._state.clock.service, ends_in_release)
-        if key.wedge_index is not None:
-            job.message = self._plan_wedge_job(job, self._state.runs[key.run_id], key.wedge_index)
-        elif key != SCAN_KEY:
-            job.message = self._plan_run_job(job, self._state.runs[key.run_id])
+        run = self._state.runs[key.run_id]
+        job = Job(key, control.RunJob(token, key.run_id, token, []), self._state.clock.service, ends_in_release)
+        if key.wedge_index is None:
+            job.message = self._plan_run_job(job, run)
+        else:
+            job.message = self._plan_wedge_job(job, run, key.wedge_index)
         return job
 
     def _list_sources(self, run: Run, key: JobKey) -> list[control.FrameLocation]:
@@ -167,13 +164,6 @@ class Jobs:
     def commit_job(self, job: Job, request: control.CommitArchiveJob, ends_in_release: bool) -> bool:
         """Return False if an immediate repeat of the job would be of no use. A `PartMissError` permits a repeat."""
         state = self._state
-        if job.key == SCAN_KEY:
-            self._archive.scanned_epoch = state.head.recovery_epoch
-            self._archive.unadopted_runs = self._adopter.list_forgotten_runs(
-                request.directory_names, request.undescribed_directories
-            )
-            state.batches.put_record(self._archive)
-            return True
         run = state.get_run(job.key.run_id)
         frames, stub_frames = decode_bitmap(request.frames), decode_bitmap(request.stub_frames)
         outdated_frames = (
@@ -189,18 +179,14 @@ class Jobs:
                 job, run, directories[0], frames, stub_frames, corrupt_frames, is_complete
             )
             if not job.key.export_id:
-                self._destinations.restore_paths(request.earlier_paths)
                 self._planner.add_suspects(run, outdated_frames)
                 is_resolved &= not outdated_frames
                 lost_stubs = self._retention.restore_discards(run.frame_set, job.recorded_stubs - frames - stub_frames)
                 self._planner.add_suspects(run, lost_stubs)  # Another directory or an export may have them.
-                is_resolved &= self._record_objects(run, request, ends_in_release, bool(lost_stubs))
+                self._record_objects(run, request, ends_in_release, bool(lost_stubs))
         for directory in () if job.key.export_id else directories:
             copies = state.copies.get_frame_copies(directory.frame_set_id)
             copies.get_stubs(directory).update_numbers(state.batches, stub_frames & copies.discarded.numbers)
-        if job.plan and not job.key.export_id and state.awaits_adoption(run.frame_set):
-            for member in state.list_runs(run.frame_set):  # Only a run job after the comparison completes the adoption.
-                self.invalidate_run_files(member)
         self._planner.finish_job(job.key, run, state.clock.service - job.start_time)
         return is_resolved and request.is_complete
 
@@ -228,9 +214,6 @@ class Jobs:
         # The slot could not compare these with the registry's checksums. One that was saved since may differ.
         unchecked_frames = bitmaps.convert_to_bitmap(unsaved_rows["number"]) & frame_set.saved
         frames, stub_frames = frames - unchecked_frames, stub_frames - unchecked_frames
-        if not job.key.export_id:
-            self._adopter.adopt_frames(frame_set, frames, stub_frames, unsaved_rows)
-            self._adopter.adopt_corrupt_frames(frame_set, numbers, sort_unique_rows(parse_rows(request.corrupt_table)))
         for directory in directories:
             self._destinations.record_frames(directory, frames, numbers)
         if job.key.export_id:
@@ -238,12 +221,8 @@ class Jobs:
                 bitmaps.add_numbers(self._planner.ended_wedges, job.key.export_id, BitMap([job.key.wedge_index]))
             return True
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
-        if self._state.awaits_adoption(frame_set):  # A forgotten repeat that is corrupt is lost, and not discarded.
-            corrupt_frames = decode_bitmap(request.corrupt_frames) & numbers & copies.released.numbers
-            copies.discarded.update_numbers(self._state.batches, removed=corrupt_frames)
         if job.is_copy:
             return not numbers.intersect(self._planner.find_absent_frames(run, self._archive))
-        copies.uncompared.update_numbers(self._state.batches, removed=numbers - unchecked_frames)
         # A file that lacks released stubs is replaced when the user puts the lost one back. That would erase the new
         # frames, but not those that were sent again and had been archived whole.
         recorded_stubs = bitmaps.compute_union(copies.get_stubs(each).numbers & numbers for each in directories)
@@ -268,8 +247,6 @@ class Jobs:
         assert job.version is not None and isinstance(job.message, control.RunJob)
         frame_set, copies = run.frame_set, self._state.copies.get_frame_copies(run.info.frame_set_id)
         frames |= stub_frames - frame_set.saved
-        if not job.key.export_id and directory.adopted_epoch < self._state.head.recovery_epoch:
-            self._adopter.check_frame_count(frame_set, frames)
         frames = frames & frame_set.saved if job.key.export_id else _select_existing_numbers(run, frames)
         # A file that has become a hard link since is as verified as its source.
         sources = (
@@ -286,19 +263,7 @@ class Jobs:
         # A verification that finds other frames leaves it unknown which of them the master file lists.
         directory.version = None if is_verification and not has_master_version(directory, version) else version
         directory.generation = job.message.generation
-        # A wedge job must first compare each withheld frame with its file. A damaged one may never be verified,
-        # so a lost frame does not delay the adoption. It stays withheld, because a receiver's copy can return.
-        uncompared_frames = frames & self._state.find_withheld_frames(frame_set)
         unrecorded_frames = frames - copies.get_frames(directory)
-        # A discarded frame that a file lists as whole is a forgotten repeat. Its wedge job cancels the discard.
-        has_forgotten_frames = not frames <= frame_set.saved or unrecorded_frames.intersect(copies.discarded.numbers)
-        if not has_forgotten_frames and uncompared_frames <= self._adopter.find_lost_frames(frame_set):
-            if not job.key.export_id:
-                copies.uncompared.update_numbers(self._state.batches, uncompared_frames)
-            awaited_adoption = self._state.awaits_adoption(frame_set)
-            directory.adopted_epoch = self._state.head.recovery_epoch
-            if awaited_adoption and not self._state.awaits_adoption(frame_set):  # Stored before `adopted_epoch`.
-                self._adopter.exclude_discards(frame_set)
         self._state.batches.put_record(directory)
         if job.key.export_id:
             return True
@@ -307,8 +272,7 @@ class Jobs:
 
     def _record_objects(
         self, run: Run, request: control.CommitArchiveJob, ends_in_release: bool, lacks_stubs: bool
-    ) -> bool:
-        self._adopter.adopt_objects(run, request.objects)
+    ) -> None:
         if ends_in_release:
             self._retention.release_objects(run, request.objects)
         verified = {records.series: records.decode_numbers() for records in request.objects}
@@ -322,4 +286,3 @@ class Jobs:
             if other.run_id == run.run_id and other.lacks_objects != lacks_objects:
                 other.lacks_objects = lacks_objects
                 self._state.batches.put_record(other)
-        return not self._adopter.has_lost_objects(run)

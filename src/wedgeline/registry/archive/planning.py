@@ -1,7 +1,7 @@
 """Which jobs are due, and in which order. Everything here follows from the stored state, so a takeover loses nothing.
 
-The archive's order: a scan after a recovery, run jobs, releases, new wedges, repairs, and the scrub. While releases
-lag or several run jobs fail, those get only one slot ahead of the wedges: after a recovery or an upgrade, every run
+The archive's order: run jobs, releases, new wedges, repairs, and the scrub. While releases
+lag or several run jobs fail, those get only one slot ahead of the wedges: after an upgrade, every run
 has one. Run jobs that have failed follow the others, and are last before the scrub if they do not precede the wedges.
 
 - A wedge waits while its worker writes a draft. So does the next wedge of each such worker. A longer backlog is
@@ -24,7 +24,6 @@ from pyroaring import BitMap
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import SCRUB_PAUSE_FACTOR
 from wedgeline.registry import bitmaps, schema
-from wedgeline.registry.archive.adoption import Adopter
 from wedgeline.registry.archive.generations import has_current_files, has_whole_directory, is_archived
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.run import Run
@@ -42,9 +41,6 @@ class JobKey(NamedTuple):
     export_id: int = 0  # The id of the export's directory, or 0 for the archive.
 
 
-SCAN_KEY = JobKey(0, None)
-
-
 @dataclass
 class Scrub:
     advance_cursor: Callable[[schema.ArchiveRecord], JobKey | None]
@@ -59,10 +55,9 @@ def _has_same_files(first: Run, second: Run) -> bool:
 
 
 class Planner:
-    def __init__(self, state: State, retention: Retention, adopter: Adopter) -> None:
+    def __init__(self, state: State, retention: Retention) -> None:
         self._state = state
         self._retention = retention
-        self._adopter = adopter
         self.plans: dict[int, WedgePlan] = {}  # This and the next are by frame set id.
         self._repairs: dict[int, BitMap] = {}
         self._copy_wedges: dict[int, BitMap] = {}  # Those that need a copy job, by run id.
@@ -86,11 +81,10 @@ class Planner:
         frame_set_ids = {
             key for key, plan in self.plans.items() if plan.is_volatile or plan.run.run_id not in state.runs
         }
-        lost_ids = {series.collection_id for series in state.locations.lost} if state.head.recovery_epoch else set()
-        for run in filter(None, map(state.runs.get, state.changed_run_ids | lost_ids)):
+        for run in filter(None, map(state.runs.get, state.changed_run_ids)):
             frame_set_ids.add(run.info.frame_set_id)
         state.changed_run_ids.clear()
-        for frame_set_id in sorted(frame_set_ids | lost_ids | self._repairs.keys() - state.frame_sets.keys()):
+        for frame_set_id in sorted(frame_set_ids | self._repairs.keys() - state.frame_sets.keys()):
             self.plans.pop(frame_set_id, None)
             self._repairs.pop(frame_set_id, None)
             if frame_set := state.frame_sets.get(frame_set_id):
@@ -108,7 +102,7 @@ class Planner:
         if plan.has_work:
             self.plans[frame_set.frame_set_id] = plan
         repairs = bitmaps.find_overlapping_blocks(
-            self._find_repair_frames(frame_set, archive), plan.run.info.file_wedge_size
+            self.find_absent_frames(self.get_owner(frame_set), archive), plan.run.info.file_wedge_size
         )
         bitmaps.add_numbers(self._repairs, frame_set.frame_set_id, repairs)
         for run in state.list_runs(frame_set):
@@ -123,7 +117,7 @@ class Planner:
             )
             self._outdated_run_ids.discard(run.run_id)
             is_current = directory and directory.generation and has_current_files(state, run, directory)
-            if not is_current or self._adopter.has_lost_objects(run):
+            if not is_current:
                 self._outdated_run_ids.add(run.run_id)
             self.unarchived_run_ids.discard(run.run_id)
             if frame_set.saved and not is_archived(state, run):
@@ -135,7 +129,7 @@ class Planner:
     def list_sharing_runs(self, run: Run) -> list[Run]:
         """Return the runs whose directories get the same wedge files as that of `run`, oldest first.
 
-        Those are all runs over the frames, unless one was reprocessed by version 0.1.0, or from a placeholder.
+        Those are all runs over the frames, unless one was reprocessed by version 0.1.0.
         """
         runs = (other for other in self._state.list_runs(run.frame_set) if _has_same_files(run, other))
         return sorted(runs, key=lambda other: other.run_id)
@@ -144,11 +138,6 @@ class Planner:
         """Return the frames that each directory of `archive` needs, because they are archived or released."""
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         return (copies.released.numbers | copies.find_archived_frames(archive.archive_id)) - copies.discarded.numbers
-
-    def _find_repair_frames(self, frame_set: FrameSet, archive: schema.ArchiveRecord) -> BitMap:
-        copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
-        frames = self._adopter.find_lost_frames(frame_set) | copies.uncompared.numbers
-        return frames | self.find_absent_frames(self.get_owner(frame_set), archive)
 
     def find_absent_frames(self, owner: Run, archive: schema.ArchiveRecord) -> BitMap:
         """Return the frames and stubs that a directory with the wedge files of `owner` lacks.
@@ -170,7 +159,7 @@ class Planner:
 
     def needs_repair(self, frame_set: FrameSet, archive: schema.ArchiveRecord, numbers: BitMap) -> bool:
         return frame_set.frame_set_id in self._repairs and numbers.intersect(
-            self._find_repair_frames(frame_set, archive)
+            self.find_absent_frames(self.get_owner(frame_set), archive)
         )
 
     def add_suspects(self, run: Run, frames: BitMap) -> None:
@@ -190,9 +179,6 @@ class Planner:
         self, archive: schema.ArchiveRecord, needs_release: bool, plans: dict[int, WedgePlan], run_jobs_fail: bool
     ) -> Iterator[JobKey]:
         state = self._state
-        if archive.scanned_epoch < state.head.recovery_epoch:
-            yield SCAN_KEY
-            return
         failed_keys = self._failed_run_keys
         run_keys = (key for key in self._iter_run_jobs() if key not in failed_keys)
         retry_keys = [
@@ -294,14 +280,6 @@ class Planner:
         if key.wedge_index is None and not key.export_id:
             self._failed_run_keys.pop(key, None)
             self._failed_run_keys[key] = None
-
-    def clear_run_job_pauses(self) -> None:
-        """Call when the archive changes, because releases then wait for its first run jobs."""
-        self._run_job_times.clear()
-
-    def has_failed(self, key: JobKey) -> bool:
-        """Return whether the last attempt of the run job `key` has failed."""
-        return key in self._failed_run_keys
 
     def finish_job(self, key: JobKey, run: Run, duration: float) -> None:
         """A plan costs time in proportion to the run, so it is made again at once only when it has run out."""

@@ -16,9 +16,6 @@ Rules:
   write. One wedge that always fails does not stop the releases, which would soon stop ingest.
 - Nor while a slot reports a marker conflict: the first archiver may have started on an empty mount point.
   The conflict is persisted, and lasts for a lease duration after its last report, a takeover or an outage.
-- A recovery adopts only the archive that the receivers have stored. They store a new one once each run with released
-  records has had a run job there, which copies those or lists where they are, and nothing is released before that.
-  If all the remaining run jobs have failed, a release goes first, because an earlier archive can hang for good.
 """
 
 from collections import Counter
@@ -26,30 +23,24 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
-import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.backoff import compute_backoff
 from wedgeline.errors import PreconditionError, StaleTokenError
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, validate_range
-from wedgeline.protocol.messages import Position
+from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION
 from wedgeline.protocol.status import ArchiveStatus
 from wedgeline.registry import bitmaps, schema
-from wedgeline.registry.archive.adoption import Adopter
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.jobs import Job, Jobs
-from wedgeline.registry.archive.planning import SCAN_KEY, JobKey, Planner
+from wedgeline.registry.archive.planning import JobKey, Planner
 from wedgeline.registry.clock import MAX_RESTART_COUNT
-from wedgeline.registry.frame_sets.conflicts import adopt_archived_versions
 from wedgeline.registry.model.packed_parts import PartMissError
-from wedgeline.registry.model.run import Run
-from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
+from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.policy import Retention
 from wedgeline.registry.state import State
 
-MAX_REGISTRATION_SIZE = 3000  # Bytes of JSON. A receiver stores it in one block of 4,096.
 STOPPED_WEDGE_COUNT = 2
 INITIAL_BACKOFF = 0.25
 MAX_BACKOFF = 8.0
@@ -88,14 +79,10 @@ def _is_copy(first: control.OpenArchive, second: control.OpenArchive) -> bool:
     return first.directory.path != second.directory.path and first.marker_inode != second.marker_inode
 
 
-def _is_replaced(options: control.OpenArchive, registered: control.OpenArchive) -> bool:
+def _is_replaced(options: control.OpenArchive, archive: schema.ArchiveRecord) -> bool:
     """Whether the archive has moved to a copy, as it can while the archiver with `options` is paused or cut off."""
-    return bool(options.marker_inode and registered.marker_inode) and _is_copy(options, registered)
-
-
-def _validate_registration_size(options: control.OpenArchive) -> None:
-    size = len(msgspec.json.encode(options))
-    validate_range("the encoded size of the archive's path and mount point", size, 0, MAX_REGISTRATION_SIZE)
+    has_other_marker_file = 0 != options.marker_inode != archive.marker_inode != 0
+    return has_other_marker_file and options.directory.path != archive.paths[0].path
 
 
 class ArchiveScheduler:
@@ -103,9 +90,8 @@ class ArchiveScheduler:
         self._state = state
         self._destinations = destinations
         self._retention = retention
-        self._adopter = Adopter(state, retention)
-        self._planner = Planner(state, retention, self._adopter)
-        self._jobs = Jobs(state, destinations, retention, self._adopter, self._planner)
+        self._planner = Planner(state, retention)
+        self._jobs = Jobs(state, destinations, retention, self._planner)
         self._slots: dict[str, Slot] = {}  # By client id.
         self._marker_conflicts: dict[str, MarkerConflict] = {}  # By client id, which is "" for a restored one.
         self._failures: dict[JobKey, JobFailure] = {}
@@ -116,55 +102,6 @@ class ArchiveScheduler:
     # Destinations
 
     def open_archive(self, _: PendingCall, request: control.OpenArchive) -> control.Reply:
-        _validate_registration_size(request)
-        self._require_stored_registrations(request)
-        self._require_adoption(request)
-        return self._register_archive(request, self._state.batches.position)
-
-    def _require_stored_registrations(self, options: control.OpenArchive) -> None:
-        """After a recovery, a new registration would supersede the forgotten one that receivers have yet to report.
-
-        If the path has another marker than its record, the timeout of all receivers does not end that wait.
-        """
-        state, recovery_epoch = self._state, self._state.head.recovery_epoch
-        is_current = any(archive.position.epoch >= recovery_epoch for archive in state.copies.archives.values())
-        if not recovery_epoch or is_current:
-            return
-        locations, known = state.locations, self._destinations.find_archive(options.directory)
-        are_all_absent = locations.list_absent_receivers() and not any(
-            receiver.is_up and not receiver.has_absent_disk for receiver in locations.receivers.values()
-        )
-        has_other_marker = known and known.marker_id not in ("", options.marker_id)
-        if not locations.has_all_inventories() or (are_all_absent and has_other_marker):
-            raise NotReadyError(INVENTORY_TOPIC)
-
-    def _require_adoption(self, request: control.OpenArchive) -> None:
-        """Refuse a change of the archive until it is adopted, because adoption reads only the present one."""
-        state, present = self._state, self._state.copies.archive
-        if present is None or self._destinations.find_archive(request.directory, request.marker_id) is present:
-            return
-        frame_sets = (frame_set for frame_set in state.frame_sets.values() if frame_set.run_ids)
-        if present.scanned_epoch < state.head.recovery_epoch or any(map(state.awaits_adoption, frame_sets)):
-            raise PreconditionError(
-                f"the registry was restored, and the archive {present.paths[0].format_path()} may hold frames and runs "
-                "that it has forgotten; first run an archiver there until no run has `awaits_adoption`, or, if that "
-                "archive is gone for good, give them up with `wedgeline archive DIR --forget`"
-            )
-
-    def restore_registration(self, registration: control.ArchiveRegistration) -> None:
-        """Repeat a registration that a receiver has stored, if a recovery has forgotten it and no archiver runs."""
-        is_forgotten = all(archive.position < registration.position for archive in self._state.copies.archives.values())
-        if is_forgotten and not self._list_archivers():
-            options = registration.options
-            known = self._destinations.find_archive(options.directory)
-            if known and known.marker_id not in ("", options.marker_id):  # The recovery has also undone a `--forget`.
-                self._destinations.forget_archive(options.directory, registration.position)
-            self._register_archive(options, registration.position, is_stored=True)
-            self._state.batches.end_group()
-
-    def _register_archive(
-        self, request: control.OpenArchive, position: Position, is_stored: bool = False
-    ) -> control.Reply:
         state, present = self._state, self._state.copies.archive
         archive = self._destinations.find_archive(request.directory, request.marker_id)
         is_change = present is None or archive is not present or present.keeps_only_hits != request.keeps_only_hits
@@ -176,7 +113,6 @@ class ArchiveScheduler:
         if is_change or (archive and not archive.marker_id):  # The results of format 2 justify no discard.
             self._retention.cancel_discards()
             self._failures.clear()
-            self._planner.clear_run_job_pauses()
             self._marker_conflicts.clear()
         if not self._list_archivers():
             self._progress_time = state.clock.service
@@ -184,43 +120,20 @@ class ArchiveScheduler:
         archive = replace(
             archive,
             mount_point=request.mount_point if request.marker_id == marker_id else archive.mount_point,
-            scanned_epoch=0 if archive.unadopted_runs else archive.scanned_epoch,
             marker_inode=request.marker_inode if request.marker_id == marker_id else archive.marker_inode,
             marker_id=marker_id,
             keeps_only_hits=request.keeps_only_hits,
             releases_frames=any(options.may_release for options in (request, *self._list_archivers())),
         )
-        if is_stored or not archive.is_present:
-            archive.awaits_run_jobs = not is_stored and any(map(self._has_released_records, state.runs.values()))
-        self._destinations.register_archive(archive, request.directory, position)
+        self._destinations.register_archive(archive, request.directory)
         options = replace(request, marker_id=marker_id, mount_point=archive.mount_point)
-        return control.ArchiveSettings(options, state.head.position.epoch, len(state.copies.archives) > 1)
-
-    def _has_released_records(self, run: Run) -> bool:
-        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
-        return bool(copies.released.numbers or self._state.locations.get_released_objects(run.run_id))
-
-    def _iter_awaited_jobs(self, archive: schema.ArchiveRecord) -> Iterator[JobKey]:
-        """Yield the run jobs that must commit before the receivers store the registration of `archive`."""
-        for run in filter(self._has_released_records, self._state.runs.values()) if archive.awaits_run_jobs else ():
-            copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
-            if not ((directory := copies.find_directory(run.info, archive.archive_id)) and directory.version):
-                yield JobKey(run.run_id, None)
-
-    def _publish_registration(self, precedes_release: bool = False) -> None:
-        archive = self._state.copies.archive
-        if archive and archive.awaits_run_jobs and (precedes_release or not any(self._iter_awaited_jobs(archive))):
-            archive.awaits_run_jobs = False
-            self._state.batches.put_record(archive)
-            self._state.batches.end_group()
+        return control.ArchiveSettings(options, len(state.copies.archives) > 1)
 
     def forget_archive(self, _: PendingCall, request: control.ForgetArchive) -> control.Reply:
         if (present := self._state.copies.archive) and present.has_path(request.directory):
             self._require_no_archiver()
             self._retention.cancel_discards()
-            for frame_set in filter(self._state.awaits_adoption, self._state.frame_sets.values()):
-                self._adopter.exclude_discards(frame_set)
-        self._destinations.forget_archive(request.directory, self._state.batches.position)
+        self._destinations.forget_archive(request.directory)
         return control.Done()
 
     def _list_archivers(self) -> list[control.OpenArchive]:
@@ -261,7 +174,6 @@ class ArchiveScheduler:
             self._save_marker_conflict()
             self._planner.update_plans(archive)
             needs_release = settings.options.may_release and self._retention.is_space_short
-            needs_release = needs_release and all(map(self._planner.has_failed, self._iter_awaited_jobs(archive)))
             keys = self._iter_archive_jobs(archive, needs_release and not self._has_stopped())
             topic = Topic(TopicKind.ARCHIVE, str(settings.options.may_release))
         else:
@@ -295,20 +207,12 @@ class ArchiveScheduler:
         return topic if clock.monotonic < call.deadline else control.Done()
 
     def _get_archive(self, settings: control.ArchiveSettings) -> schema.ArchiveRecord:
-        def find_match() -> schema.ArchiveRecord | None:
-            archive, terms = self._state.copies.archive, (settings.options.marker_id, settings.options.keeps_only_hits)
-            registration = self._state.copies.get_registration(includes_pending=True)
-            if registration and _is_replaced(settings.options, registration.options):
-                return None
-            return archive if archive and (archive.marker_id, archive.keeps_only_hits) == terms else None
-
-        is_registered = (archive := find_match()) and archive.has_path(settings.options.directory)
-        if not is_registered and settings.epoch < self._state.head.recovery_epoch:
-            self._require_stored_registrations(settings.options)
-            self._require_adoption(settings.options)
-            _validate_registration_size(settings.options)
-            self._register_archive(settings.options, self._state.batches.position)  # The registry has forgotten it.
-        if not (archive := find_match()):
+        archive, options = self._state.copies.archive, settings.options
+        if (
+            archive is None
+            or (archive.marker_id, archive.keeps_only_hits) != (options.marker_id, options.keeps_only_hits)
+            or _is_replaced(options, archive)
+        ):
             raise PreconditionError("another `wedgeline archive` command has changed the directory or --keep")
         return archive
 
@@ -359,23 +263,8 @@ class ArchiveScheduler:
 
     def renew_job(self, call: PendingCall, request: control.RenewArchiveJob) -> control.Reply:
         _, job = self._renew_lease(call, request.token)
-        if request.uncertain_generation and isinstance(job.message, control.RunJob) and not job.key.export_id:
-            self._adopter.adopt_uncertainty(self._state.get_run(job.key.run_id), request.uncertain_generation)
-        if request.master_extent and isinstance(job.message, control.RunJob) and not job.key.export_id:
-            self._adopter.adopt_extent(self._state.get_run(job.key.run_id), *request.master_extent)
         if request.replaces_file and isinstance(job.message, control.RunJob) and not job.key.export_id:
             self._jobs.invalidate_run_files(self._state.get_run(job.key.run_id))
-        return control.Done()
-
-    def adopt_run(self, call: PendingCall, request: control.AdoptRun) -> control.Reply:
-        self._renew_lease(call, request.token)
-        self._adopter.adopt_run(request.info, request.creation_time)
-        return control.Done()
-
-    def report_conflicts(self, call: PendingCall, request: control.ReportFileConflicts) -> control.Reply:
-        _, job = self._renew_lease(call, request.token)
-        if not job.key.export_id:
-            adopt_archived_versions(self._state, self._state.get_run(job.key.run_id).frame_set, request.table)
         return control.Done()
 
     def fail_job(self, call: PendingCall, request: control.FailArchiveJob) -> control.Reply:
@@ -394,9 +283,7 @@ class ArchiveScheduler:
         if slot.options and request.has_written_wedge:
             self._unwritten_keys.clear()
         ends_in_release = job.ends_in_release and not self._has_stopped()
-        self._publish_registration(ends_in_release)
         is_resolved = self._jobs.commit_job(job, request, ends_in_release)
-        self._publish_registration()
         self._end_job(slot, job.key)
         now = self._state.clock.service
         if is_resolved:
@@ -464,7 +351,7 @@ class ArchiveScheduler:
         self._failures = {
             key: failure
             for key, failure in self._failures.items()
-            if (key.run_id in state.runs or key == SCAN_KEY)
+            if key.run_id in state.runs
             and (key in leased_keys or failure.retry_time + FAILURE_RETENTION_SECONDS > state.clock.service)
         }
 
@@ -496,12 +383,9 @@ class ArchiveScheduler:
             slot_count=len(self._list_archivers()),
             backlog_frame_count=sum(plan.backlog_frame_count for plan in self._planner.plans.values()),
             unarchived_run_count=len(self._planner.unarchived_run_ids),
-            deleted_run_job_count=sum(
-                key.run_id not in self._state.runs for key in self._list_leased_keys() - {SCAN_KEY}
-            ),
+            deleted_run_job_count=sum(key.run_id not in self._state.runs for key in self._list_leased_keys()),
             stalled_seconds=self._state.clock.service - progress_time,
             error=self._get_error(),
-            unadopted_runs=archive.unadopted_runs,
             is_release_due=self._retention.is_space_short,
             release_obstacle=self._retention.describe_obstacle(self._planner.plans.values()),
         )

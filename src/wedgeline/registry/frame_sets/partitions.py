@@ -184,16 +184,14 @@ def has_presumed_dead_sender(frame_set: FrameSet) -> bool:
     )
 
 
-def select_closed_partitions(
-    frame_set: FrameSet, numbers: BitMap, first_session_id: int = 0, awaits_successors: bool = False
-) -> BitMap:
-    """Return the `numbers` whose latest sender has closed, and has a session id of at least `first_session_id`.
+def select_closed_partitions(frame_set: FrameSet, numbers: BitMap, awaits_successors: bool = False) -> BitMap:
+    """Return the `numbers` whose latest sender has closed.
 
     With `awaits_successors`, omit the sessions with `may_have_successor`.
     """
     closed_partitions, other_partitions = list[Partition](), list[Partition]()
     for record in list_latest_sessions(frame_set):
-        is_awaited = record.session_id < first_session_id or (awaits_successors and record.may_have_successor)
+        is_awaited = awaits_successors and record.may_have_successor
         (closed_partitions if is_sender_closed(record) and not is_awaited else other_partitions).append(
             record.partition
         )

@@ -5,8 +5,7 @@ hold, the session can get no further acknowledgment, and each acknowledged frame
 lost meanwhile. Every listed frame is adopted, because the sender may have had its acknowledgment.
 
 A frame is adopted only when it has two copies, never into the partition of a later active session, and never at or past
-a fixed frame count. The series of a sealed session is examined again whenever a receiver shows more of it. If two
-sessions from before a recovery wrote one frame, the later one has precedence, even if the earlier one is active again.
+a fixed frame count. The series of a sealed session is examined again whenever a receiver shows more of it.
 
 A saved frame that is lost at its address is *restored* from any other session that holds the same bytes: one whose
 sender repeated it and stopped before its report, or one that the repeat had superseded. One copy is enough for that.
@@ -25,9 +24,8 @@ from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
-from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, RecordTable, Series, count_overlaps, format_numbers
+from wedgeline.protocol.records import RecordSet, RecordTable, Series, count_overlaps, format_numbers
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frame_sets.forgotten import ForgottenRuns
 from wedgeline.registry.frame_sets.report_barrier import request_frame_reports
 from wedgeline.registry.frame_sets.sessions import ActiveSession, Sessions
 from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
@@ -50,7 +48,6 @@ class Sealer:
     def __init__(self, state: State, sessions: Sessions) -> None:
         self._state = state
         self._sessions = sessions
-        self._forgotten_runs = ForgottenRuns(state)
         self.single_copy_frames: Inventory = {}  # To be adopted after repair has copied them.
         self.single_copy_repeats: Inventory = {}  # To be restored after repair has copied them.
         self._repeat_deadlines: dict[Series, float] = {}  # Service times at which `REPEAT_COPY_TIMEOUT` expires.
@@ -66,10 +63,9 @@ class Sealer:
         if not series.holds_frames or series.collection_id not in self._state.frame_sets:
             return False
         record = self._sessions.records.get(series.origin)
-        if record and (record.state == SessionState.OPEN or record.frame_set_id != series.collection_id):
+        if record is None or record.frame_set_id != series.collection_id:
             return False
-        may_have_forgotten_reports = series.origin >> ID_COUNTER_BITS < self._state.head.recovery_epoch
-        return may_have_forgotten_reports or (record is not None and record.state != SessionState.ENDED)
+        return record.state in (SessionState.SEALING, SessionState.SEALED)
 
     def _find_candidates(self, series: Series) -> tuple[BitMap, BitMap]:
         """Return the frames that may be adopted from `series`: those with one copy, and those with two."""
@@ -84,23 +80,6 @@ class Sealer:
             later_records = (record for key, record in frame_set.active_sessions.items() if key > series.origin)
             once -= bitmaps.select_partitions(once, (record.partition for record in later_records))
         return once - twice, once & twice
-
-    def _find_superseded_frames(self, series: Series) -> BitMap:
-        """Return the frames to adopt from a later session than that of `series`, whose reports a recovery discarded.
-
-        That session either repeated the saved bytes, or found the frame unsaved and may have had the acknowledgment.
-        Its single copies have precedence only until `FORGOTTEN_FRAMES_TIMEOUT`, because their repair can fail.
-        """
-        state, frames = self._state, BitMap()
-        frame_set = state.frame_sets.get(series.collection_id)
-        if frame_set is None or series.origin >> ID_COUNTER_BITS >= state.head.recovery_epoch:
-            return frames
-        awaits_repair = self._sessions.awaits_forgotten_frames(frame_set)
-        for other in self._sessions.adoption_series:
-            if other.collection_id == series.collection_id and other.origin > series.origin:
-                single_copy_frames, adoptable_frames = self._find_candidates(other)
-                frames |= adoptable_frames | single_copy_frames if awaits_repair else adoptable_frames
-        return frames
 
     def _find_restorable_frames(self) -> Inventory:
         locations = self._state.locations
@@ -180,8 +159,6 @@ class Sealer:
         """Park `call` while a discarded frame among `numbers` may have an acknowledged repeat that is not saved."""
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         frames = numbers & copies.discarded.numbers & copies.released.numbers
-        if frames and self._state.awaits_adoption(frame_set):  # Only an archive file may show a forgotten repeat.
-            raise NotReadyError(Topic(TopicKind.REPORT, frame_set.frame_set_id))
         late_sessions = request_frame_reports(call, frame_set, frames)
         for record in late_sessions if self._sessions.has_two_absent_domains() else ():
             elapsed = self._state.clock.service - self._sessions.active[record.session_id].contact_time
@@ -195,19 +172,10 @@ class Sealer:
         if late_sessions or (frames and frames.intersect(self.find_unrestored_repeats(frame_set))):
             raise NotReadyError(Topic(TopicKind.REPORT, frame_set.frame_set_id))
 
-    def is_adoption_blocked(self, frame_set: FrameSet) -> bool:
-        """Whether every receiver that is up has listed its frames, and none of those is ready for adoption."""
-        series_list = (series for series in self._sessions.adoption_series if series.holds_frames)
-        return self._state.locations.has_all_inventories() and not any(
-            self._find_candidates(series)[1] for series in series_list if series.collection_id == frame_set.frame_set_id
-        )
-
     def may_have_unreported_frames(self, frame_set: FrameSet) -> bool:
-        """Whether a sender may have had an acknowledgment that the registry was never told of, or has forgotten."""
+        """Whether a sender may have had an acknowledgment that the registry was never told of."""
         frame_set_id, reported_series = frame_set.frame_set_id, self._state.locations.reported_series
-        return frame_set_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch or any(
-            Series(frame_set_id, session_id) not in reported_series for session_id in frame_set.sessions
-        )
+        return any(Series(frame_set_id, session_id) not in reported_series for session_id in frame_set.sessions)
 
     def _has_quarantined_frames(self, session: ActiveSession) -> bool:
         """Whether a frame that may have been acknowledged has no readable copy, but one that is still being retried."""
@@ -247,8 +215,7 @@ class Sealer:
         rows, elapsed = session.unreported_rows, self._state.clock.service - session.contact_time
         if rows is None or elapsed < SECOND_COPY_TIMEOUT or session.series in self._adoptable_frames:
             return
-        frames = self.find_blocking_frames(session) & bitmaps.convert_to_bitmap(rows["number"])
-        if frames := frames - self._find_superseded_frames(session.series):
+        if frames := self.find_blocking_frames(session) & bitmaps.convert_to_bitmap(rows["number"]):
             self._state.save_frames(session.frame_set, session.series.origin, select_rows(rows, frames), [])
             self._state.batches.end_group()
 
@@ -262,7 +229,6 @@ class Sealer:
         ]
 
     def advance_sealing(self) -> None:
-        self._forgotten_runs.create_next_run()
         self._sessions.clear_resolved_repeats()
         sealing = [session for session in self._sessions.active.values() if session.record.state != SessionState.OPEN]
         examined_series = self._sessions.adoption_series | dict.fromkeys(session.series for session in sealing)
@@ -274,13 +240,7 @@ class Sealer:
             single_copy_frames, adoptable_frames = self._find_candidates(series)
             bitmaps.add_numbers(self.single_copy_frames, series, single_copy_frames)
             bitmaps.add_numbers(self._adoptable_frames, series, adoptable_frames)
-        # A forgotten frame set returns through `ForgottenRuns` or from the archive. Its series wait for that.
-        forgotten = [
-            series
-            for series in examined_series
-            if series.holds_frames and self._forgotten_runs.is_forgotten(series.collection_id)
-        ]
-        self._sessions.adoption_series = dict.fromkeys([*self.single_copy_frames, *self._adoptable_frames, *forgotten])
+        self._sessions.adoption_series = dict.fromkeys([*self.single_copy_frames, *self._adoptable_frames])
         self._restorable_frames = self._find_restorable_frames()
         self._update_single_copy_repeats()
         for session in sealing:
@@ -351,10 +311,7 @@ class Sealer:
     def list_frames_to_describe(self, receiver: Receiver) -> list[RecordSet]:
         record_sets = []
         remaining_count = MAX_REPORT_ROW_COUNT
-        adoptable = {
-            series: frames - self._find_superseded_frames(series) for series, frames in self._adoptable_frames.items()
-        }
-        inventories = (self._forgotten_runs.undescribed_attachments, adoptable, self._restorable_frames)
+        inventories = (self._adoptable_frames, self._restorable_frames)
         for series, frames in (item for inventory in inventories for item in inventory.items()):
             held = (frames & receiver.inventory.get(series, BitMap())) - self.single_copy_repeats.get(series, BitMap())
             if held := bitmaps.take_lowest(held, remaining_count):
@@ -365,14 +322,11 @@ class Sealer:
         return record_sets
 
     def adopt_frames(self, descriptions: list[RecordTable]) -> None:
-        # If two forgotten sessions wrote one frame, the later session is the one that may have had an acknowledgment.
+        # If two sealed sessions wrote one frame, the later session is the one that may have had an acknowledgment.
         for description in sorted(descriptions, key=lambda description: description.series, reverse=True):
             series = description.series
-            if not series.holds_frames:
-                self._forgotten_runs.record_description(description)
-                continue
             rows = sort_unique_rows(parse_rows(description.table))[:MAX_REPORT_ROW_COUNT]
-            adoptable_frames = self._find_candidates(series)[1] - self._find_superseded_frames(series)
+            adoptable_frames = self._find_candidates(series)[1]
             if frames := bitmaps.convert_to_bitmap(rows["number"]) & adoptable_frames:
                 frame_set = self._state.frame_sets[series.collection_id]
                 self._state.save_frames(frame_set, series.origin, select_rows(rows, frames), [])

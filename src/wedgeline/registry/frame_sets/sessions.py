@@ -9,7 +9,6 @@ from is alive: neither a disconnect nor silence at the coordinator seals it.
 A seal ends a session, but not its sender, which may have buffered frames. A sender that has reported is therefore
 *awaited* after a seal, until it opens its next session, states that it is idle or closed, is replaced by another
 sender, or has lost its connection. The kernel keeps the connection of a paused process, so silence alone never ends it.
-A recovery may have forgotten its close, so the wait also ends if its client keeps making calls, and it makes none.
 The exit of a process closes its connection. A sender that is given up without such a close is only *presumed* dead.
 So is one that exits while its request is parked, or during an outage of the registry, because it could not report the
 frames that it has accepted since.
@@ -34,15 +33,13 @@ from wedgeline.protocol import control, limits
 from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.placement import Partition
-from wedgeline.protocol.records import ID_COUNTER_BITS, Series, decode_bitmap
+from wedgeline.protocol.records import Series, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.frame_sets.partitions import get_partition_extent, is_sender_closed
 from wedgeline.registry.frame_sets.report_barrier import is_whole_report, record_report
 from wedgeline.registry.model.frame_set import (
-    UNREPORTED_REASON,
     FrameSet,
-    GapClass,
     Rows,
     parse_rows,
     select_rows,
@@ -59,11 +56,6 @@ CUT_OFF_TIMEOUT = 3.0  # A sender that is alive, and has not reported for this m
 MAX_REPORT_FAILURE_SIZE = 2 << 20
 # After this many reports over SENDER_SILENCE_TIMEOUT, a sender has reported each acknowledgment from before them.
 CATCH_UP_REPORT_COUNT = 10
-# How long a new session waits for their adoption, from a takeover or a receiver's first inventory after it.
-FORGOTTEN_FRAMES_TIMEOUT = 60.0
-# A client with a call or a ping in this many distinct seconds is not paused, so each of its senders would have called.
-CLIENT_ACTIVITY_SECOND_COUNT = 5
-ADOPTION_REASON = "a registry restore may have forgotten it; it awaits adoption from the receivers or the archive"
 PEER_CLOSE_TIMEOUT = 30.0  # A sender that is given up later than this after a close has outlived that connection.
 # Service time stops in an outage, so a close this near to its end may have happened during it.
 OUTAGE_CLOSE_MARGIN = 0.5
@@ -102,95 +94,15 @@ class Sessions:
         self.active: dict[int, ActiveSession] = {}
         self._adoption_series: dict[Series, None] = {}
         self._freed_frame_set_ids: set[int] = set()  # A session has ended, so earlier ones may adopt in its partition.
-        self._forgotten_frames_deadline = 0.0
         self._unconfirmed_end_positions: dict[int, Position] = {}  # Of ended sessions with `has_unconfirmed_repeats`.
         self._connection_times: dict[int, float] = {}  # When each awaited sender was last connected, by session id.
         self._request_times: dict[int, float] = {}  # Of the senders that are active, by session id.
-        self._restart_time = 0.0
-        self.calling_client_ids: set[str] = set()  # With a call or a ping since the last `seal_silent_sessions`.
-        self._client_activity_seconds: dict[int, set[int]] = {}  # While a sender is silent, by session id.
+        self._restart_time = 0.0  # The service time at which the load ended.
         self._peer_closes: OrderedDict[str, PeerClose] = OrderedDict()  # By client id, oldest first.
         self._outage_end_time = -math.inf
-        self._forgotten_closes: dict[int, int] = {}  # The frame set id of each forgotten session that has closed.
 
-    def finish_restore(self) -> None:
-        """Seal the sessions from before `registry recover`. Their senders would not repeat a forgotten report."""
-        self.restart_adoption_timeout()
+    def finish_load(self) -> None:
         self._restart_time = self._state.clock.service
-        for session_id, session in self.active.items():
-            if session_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch:
-                self.start_sealing(session)
-
-    def restart_adoption_timeout(self) -> None:
-        self._forgotten_frames_deadline = self._state.clock.service + FORGOTTEN_FRAMES_TIMEOUT
-
-    def _predates_recovery(self, identifier: int) -> bool:
-        return identifier >> ID_COUNTER_BITS < self._state.head.recovery_epoch
-
-    def _is_adopting_forgotten_frames(self, frame_set: FrameSet) -> bool:
-        is_adopting = any(
-            series.collection_id == frame_set.frame_set_id
-            for series in self.adoption_series
-            if series.holds_frames and series.origin not in self.active
-        )
-        return is_adopting or not self._state.locations.has_all_inventories()
-
-    def awaits_forgotten_frames(self, frame_set: FrameSet) -> bool:
-        """Whether frames that the registry has forgotten through `registry recover` may be about to be adopted."""
-        return (
-            self._predates_recovery(frame_set.frame_set_id)
-            and self._is_adopting_forgotten_frames(frame_set)
-            and self._state.clock.service < self._forgotten_frames_deadline
-        )
-
-    def has_forgotten_frames(self, frame_set: FrameSet) -> bool:
-        """Whether receivers may hold acknowledged frames that a recovery has forgotten, and no operator has given up.
-
-        Two absent failure domains can have both copies of a frame, and the only record of the archive that has it.
-        """
-        state = self._state
-        if not self._predates_recovery(frame_set.frame_set_id):
-            return False
-        if frame_set.record.abandoned_epoch == state.head.recovery_epoch:
-            return not state.locations.has_all_inventories()
-        return (
-            self.has_two_absent_domains(frame_set.frame_set_id)
-            or self._is_adopting_forgotten_frames(frame_set)
-            or bool(self.find_quarantined_forgotten_frames(frame_set))
-        )
-
-    def has_forgotten_sender(self, frame_set: FrameSet) -> bool:
-        """Whether a recovery forgot a session with adopted frames, and its sender may have accepted higher ones.
-
-        Only a later session of that partition or the sender's own close states an extent that covers them.
-        If only the archive has those frames, the session shows as the extent of a master file, which no sender states.
-        That extent includes reported gaps, which the `frame_extent` of a session can omit.
-        """
-        if (
-            self._predates_recovery(frame_set.frame_set_id)
-            and frame_set.record.sender_extent
-            > max((each.frame_extent for each in frame_set.sessions.values()), default=0)
-            and all(frame_set.record.sender_extent > gaps.max() + 1 for gaps in frame_set.failures.values() if gaps)
-            and frame_set.frame_set_id not in self._forgotten_closes.values()
-        ):
-            return True
-        last_frames = (
-            (series.origin, numbers.max())
-            for series, numbers in self._state.locations.required.items()
-            if series.collection_id == frame_set.frame_set_id
-            and series.holds_frames
-            and series.origin not in frame_set.sessions
-            and self._predates_recovery(series.origin)
-            and numbers
-        )
-        return any(
-            not any(
-                record.session_id > session_id and record.frame_extent > number and number in record.partition
-                for record in frame_set.sessions.values()
-            )
-            for session_id, number in last_frames
-            if session_id not in self._forgotten_closes
-        )
 
     def has_two_absent_domains(self, collection_id: int | None = None) -> bool:
         return self._state.locations.count_unlisted_domains(collection_id) > 1
@@ -206,35 +118,6 @@ class Sessions:
             for receiver in self._state.locations.list_absent_receivers(session.record.frame_set_id)
             if receiver.is_up and receiver.info.failure_domain in session.record.disk_loss_domains
         ]
-
-    def awaits_adoption(self, frame_set: FrameSet) -> bool:
-        """A frame count or an exclusion is permanent, so this wait has no timeout. That of a new session has one."""
-        return self.has_forgotten_frames(frame_set) or self._state.awaits_adoption(frame_set)
-
-    def classify_gaps(self, frame_set: FrameSet) -> list[GapClass]:
-        """As `FrameSet.classify_gaps`, but without the claim that no sender saved a frame that awaits adoption."""
-        gap_classes = frame_set.classify_gaps()
-        if not gap_classes or not self.awaits_adoption(frame_set):
-            return gap_classes
-        return [
-            each._replace(reason=ADOPTION_REASON) if each.reason == UNREPORTED_REASON else each for each in gap_classes
-        ]
-
-    def find_quarantined_forgotten_frames(self, frame_set: FrameSet) -> BitMap:
-        """Return the unsaved frames with an unreadable copy in a session from before the recovery."""
-        locations = self._state.locations
-        return frame_set.select_unsaved_frames(
-            bitmaps.compute_union(
-                numbers
-                for receiver in locations.receivers.values()
-                if not receiver.is_retired
-                for series, numbers in receiver.quarantined.items()
-                if series.collection_id == frame_set.frame_set_id
-                and series.holds_frames
-                and self._predates_recovery(series.origin)
-                and (receiver.is_retrying_reads or series not in locations.reported_series)
-            )
-        )
 
     def add_session(self, record: SessionRecord) -> None:
         frame_set = self._state.frame_sets[record.frame_set_id]
@@ -334,7 +217,7 @@ class Sessions:
 
     def open_session(self, call: PendingCall, request: control.OpenSession) -> control.Reply | Topic:
         state = self._state
-        run = state.get_run(request.run_id)
+        run = state.get_sender_run(request.run_id, request.frame_set_id)
         frame_set = run.frame_set
         for record in frame_set.sessions.values():
             if record.request_key == request.request_key:
@@ -362,10 +245,9 @@ class Sessions:
                     f"{run.info.name}; close that sender, or choose a partition that does not overlap it"
                 )
         is_finishing = Topic(TopicKind.FINISH, frame_set.frame_set_id) in state.parked.by_topic
-        if holders or is_finishing or self.awaits_forgotten_frames(frame_set):
+        if holders or is_finishing:
             if request.is_idle:  # A parked request would become outdated when its sender gets a frame or closes.
                 return Failure.create(UnavailableError(f"run {run.info.name} cannot open a sender session yet"))
-            self._restore_forgotten_session(frame_set, call.client_id, request)
             return Topic(TopicKind.SESSION, frame_set.frame_set_id)
         record = SessionRecord(
             frame_set.frame_set_id, state.allocate_id(), call.client_id, request.request_key, request.partition
@@ -387,21 +269,6 @@ class Sessions:
         state.batches.put_record(record)
         state.notify_frame_set_waiters(frame_set)
         return self._describe_session(frame_set, record)
-
-    def _restore_forgotten_session(self, frame_set: FrameSet, client_id: str, request: control.OpenSession) -> None:
-        """Record the previous session of a waiting sender if a recovery forgot it, so that its sender is awaited.
-
-        The sender has left that session, and the frames of a sealed session are adopted like those of a forgotten one.
-        """
-        session_id = request.previous_session_id
-        if session_id is None or session_id in self.records or not self._predates_recovery(session_id):
-            return
-        record = SessionRecord(
-            frame_set.frame_set_id, session_id, client_id, "", request.partition, SessionState.SEALED
-        )
-        self.add_session(record)
-        frame_set.sessions = dict(sorted(frame_set.sessions.items()))  # Their order decides which is the latest.
-        self._update_sender(record, SenderState.ACTIVE, request.frame_extent)
 
     def seal_unused_session(self, client_id: str, request_key: str) -> None:
         """Free the partition of a cancelled request. Its client has discarded the reply, so the session has no frame.
@@ -452,11 +319,6 @@ class Sessions:
                 if failures and not self._is_superseded(frame_set, record.session_id, record.partition):
                     self._state.save_frames(frame_set, record.session_id, parse_rows(b""), failures)
             self._update_sender(record, SenderState.CLOSED, request.frame_extent)
-        if not records and self._predates_recovery(request.session_id):
-            self._forgotten_closes[request.session_id] = frame_set.frame_set_id
-        if not records and request.frame_extent > frame_set.record.sender_extent:  # A recovery forgot its session.
-            frame_set.record.sender_extent = min(request.frame_extent, limits.MAX_FRAME_COUNT)
-            self._state.batches.put_record(frame_set.record)
         return frame_set
 
     def _record_possible_successor(
@@ -717,7 +579,6 @@ class Sessions:
             elif now - connection_time >= SENDER_SILENCE_TIMEOUT:
                 self._expire_sender(self.records[session_id])
                 self._state.batches.end_group()
-        self._expire_restored_senders()
         while self._peer_closes and now - next(iter(self._peer_closes.values())).time >= PEER_CLOSE_TIMEOUT:
             self._peer_closes.popitem(last=False)
 
@@ -743,25 +604,6 @@ class Sessions:
 
     def record_connection(self, client_id: str) -> None:
         self._peer_closes.pop(client_id, None)
-
-    def _expire_restored_senders(self) -> None:
-        """Stop awaiting each sender from before a recovery that stays silent while its client is running."""
-        state, earlier_seconds = self._state, self._client_activity_seconds
-        self._client_activity_seconds = {}
-        for session_id in list(filter(self._predates_recovery, self._connection_times)):
-            record = self.records[session_id]
-            # A sender whose latest session is forgotten does not name `record` in the request for its next one.
-            calls = state.parked.by_client.get(record.client_id, ())
-            if not self.is_silent(record) or any(isinstance(call.request, control.OpenSession) for call in calls):
-                continue
-            seconds = self._client_activity_seconds[session_id] = earlier_seconds.get(session_id, set())
-            if record.client_id in self.calling_client_ids:
-                seconds.add(int(state.clock.service))
-            if len(seconds) >= CLIENT_ACTIVITY_SECOND_COUNT:
-                record.is_presumed_dead = False
-                self._update_sender(record, SenderState.UNKNOWN)
-                state.batches.end_group()
-        self.calling_client_ids.clear()
 
     def record_disconnect(self, client_id: str) -> None:
         """Have `seal_silent_sessions` seal the sessions of a disconnected client once no receiver hears from them."""

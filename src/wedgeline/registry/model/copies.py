@@ -12,19 +12,16 @@ import xxhash
 from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
 from wedgeline.formats.export_layout import get_results_file_name
-from wedgeline.protocol.control import ArchiveRegistration, FrameLocation, HostPath, OpenArchive, RunInfo
+from wedgeline.protocol.control import FrameLocation, HostPath, RunInfo
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.batches import BatchQueue
-from wedgeline.registry.model.run import Run
 
 BLOCK_SIZE = 1 << 16  # One roaring container, of at most 8 KiB.
 NO_FRAMES = FrozenBitMap()
 RELEASED_BITMAP_ID = 0
 DISCARDED_BITMAP_ID = 1
 PROTECTED_BITMAP_ID = 2
-REPLACED_BITMAP_ID = 3
-UNCOMPARED_BITMAP_ID = 4
 STUB_BITMAP_OFFSET = 1 << 62  # This and the next are added to the id of a directory.
 LOSS_BITMAP_OFFSET = 1 << 61
 
@@ -88,16 +85,6 @@ class FrameCopies:
         """Frames that are never discarded: a deleted run's results may name them as hits, or they were sent again."""
         return self.get_bitmap(PROTECTED_BITMAP_ID)
 
-    @property
-    def replaced(self) -> StoredBitmap:
-        """Frames of which an archive file had other bytes than the saved ones. That file was kept as `*.damaged-*`."""
-        return self.get_bitmap(REPLACED_BITMAP_ID)
-
-    @property
-    def uncompared(self) -> StoredBitmap:
-        """Withheld frames that an archive file listed at its adoption, and that no wedge job has read since."""
-        return self.get_bitmap(UNCOMPARED_BITMAP_ID)
-
     def get_frames(self, directory: schema.DirectoryRecord | None) -> BitMap:
         return self.get_bitmap(directory.directory_id).numbers if directory else BitMap()
 
@@ -144,11 +131,6 @@ class FrameCopies:
         """Whether a released result, attachment or stub was missed, and no run job has found them all since."""
         return any(record.lacks_objects for record in self.list_archive_directories() if record.run_id == run_id)
 
-    def find_unexcluded_discards(self, run: Run) -> BitMap:
-        """Return the discarded and released frames that `run` would process. A stage gets its parent's exclusions."""
-        frames = BitMap() if run.parent else self.discarded.numbers & self.released.numbers
-        return frames - run.excluded - bitmaps.expand_blocks(run.completed, run.info.wedge_size) if frames else frames
-
     def find_released_stubs(self) -> BitMap:
         stubs = bitmaps.compute_union(self.get_stubs(record).numbers for record in self.list_archive_directories())
         return stubs & self.discarded.numbers & self.released.numbers
@@ -194,15 +176,6 @@ class FileCopies:
         """The archive that archivers write to."""
         return next((record for record in self.archives.values() if record.is_present), None)
 
-    def get_registration(self, includes_pending: bool = False) -> ArchiveRegistration | None:
-        """Without `includes_pending`, return only one that receivers may store."""
-        archive = self.archive
-        if archive is None or not archive.marker_id or (archive.awaits_run_jobs and not includes_pending):
-            return None
-        settings = archive.marker_id, archive.keeps_only_hits, archive.releases_frames
-        options = OpenArchive(archive.paths[0], *settings, archive.marker_inode, archive.mount_point)
-        return ArchiveRegistration(archive.position, options)
-
     def get_frame_copies(self, frame_set_id: int) -> FrameCopies:
         if frame_set_id not in self._frame_copies:
             self._frame_copies[frame_set_id] = FrameCopies(frame_set_id, self.archives)
@@ -212,12 +185,11 @@ class FileCopies:
         return [record for each in self._frame_copies.values() for record in each.list_archive_directories(archive_id)]
 
     def list_damaged_frame_sets(self) -> list[int]:
-        """Return the ids of those with a released record that the archive lacks, may lack, or has replaced."""
+        """Return the ids of those with a released record that the archive lacks or may lack."""
         return [
             frame_set_id
             for frame_set_id, copies in self._frame_copies.items()
             if (copies.released.numbers and copies.find_lost_frames())
-            or copies.replaced.numbers
             or any(record.lacks_objects or record.is_unreadable for record in copies.directories.values())
         ]
 

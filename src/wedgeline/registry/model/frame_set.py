@@ -8,7 +8,6 @@ import bisect
 import heapq
 import itertools
 import math
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -176,9 +175,6 @@ class FrameSet:
         self.saved_bytes = 0
         self.failures: dict[str, BitMap] = {}  # Disjoint, by reason.
         self.rows = RowStore()
-        self.conflicts: defaultdict[int, RowStore] = defaultdict(
-            RowStore
-        )  # Versions that are not saved, by session id.
         self.log = FrameLog(self.frame_set_id)
         self.parts = PartIndex()
         self.version = 0  # Rises with each change of the frames, the sessions or the frame count.
@@ -291,9 +287,6 @@ class FrameSet:
             elif session_id in self.awaited_sessions:
                 partitions.append(record.partition)
         return retried_frames | bitmaps.select_partitions(failed_frames, partitions)
-
-    def find_conflicting_frames(self) -> BitMap:
-        return bitmaps.compute_union(rows.numbers for rows in self.conflicts.values())
 
     def find_final_gaps(self) -> BitMap:
         return bitmaps.compute_union(gap_class.frames for gap_class in self.classify_gaps() if not gap_class.is_pending)

@@ -17,7 +17,7 @@ from pyroaring import BitMap
 
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, Series, count_overlaps
+from wedgeline.protocol.records import ObjectPointer, Series, count_overlaps
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
@@ -170,10 +170,8 @@ def find_second_copies(series: Series, numbers: BitMap, receivers: Iterable[Rece
 
 
 class Locations(ReplicaPolicy):
-    def __init__(self, recovery_epoch: int = 0) -> None:
+    def __init__(self) -> None:
         super().__init__()
-        self._recovery_epoch = recovery_epoch
-        self.identical_copies: Inventory = {}  # Frames of sessions before a recovery whose bytes some run has saved.
         self.receivers: dict[str, Receiver] = {}
         self.unsettled: Inventory = {}
         self._unsettled_by_position: deque[tuple[Position, Inventory]] = deque()
@@ -212,8 +210,6 @@ class Locations(ReplicaPolicy):
             bitmaps.add_numbers(inventory, series, numbers)
 
     def release_frames(self, frame_set_id: int, numbers: BitMap) -> None:
-        for series in filter(self._may_have_forgotten_acknowledgments, self.list_series(frame_set_id)):
-            bitmaps.add_numbers(self.identical_copies, series, numbers & self.required[series])
         super().release_frames(frame_set_id, numbers)
         for receiver in self.receivers.values():
             for series in receiver.inventory | receiver.quarantined:
@@ -245,7 +241,6 @@ class Locations(ReplicaPolicy):
         """Whether a live receiver has yet to accept or ignore the `Drop` of a copy of the released `frames`."""
         for receiver in (receiver for receiver in self.receivers.values() if receiver.is_up):
             listed_frames = receiver.select_stored(series, frames & receiver.released_copies.get(series, BitMap()))
-            listed_frames -= self.select_possible_conflicts(series, listed_frames)
             if listed_frames or frames.intersect(receiver.issued_drops.get(series, BitMap())):
                 return True
         return False
@@ -266,15 +261,6 @@ class Locations(ReplicaPolicy):
                 if series.collection_id == frame_set_id:
                     bitmaps.add_numbers(receiver.droppable_quarantined, series, frames & verified_frames)
 
-    def _may_have_forgotten_acknowledgments(self, series: Series) -> bool:
-        predates_recovery = series.origin >> ID_COUNTER_BITS < self._recovery_epoch
-        return predates_recovery and series.holds_frames and series not in self.reported_series
-
-    def find_unreported_frames(self, frame_set_id: int) -> BitMap:
-        """Return the frames that are required in a session from before a recovery, whose final report is unknown."""
-        series_list = filter(self._may_have_forgotten_acknowledgments, self.list_series(frame_set_id))
-        return bitmaps.compute_union(self.required[series] for series in series_list)
-
     def find_quarantined_frames(self, frame_set_id: int) -> BitMap:
         """Return the frames with a quarantined copy in a session whose final report is unknown."""
         return bitmaps.compute_union(
@@ -283,13 +269,6 @@ class Locations(ReplicaPolicy):
             for series, numbers in receiver.quarantined.items()
             if series.collection_id == frame_set_id and series.holds_frames and series not in self.reported_series
         )
-
-    def select_possible_conflicts(self, series: Series, numbers: BitMap) -> BitMap:
-        """Return the `numbers` whose readable copy may have been acknowledged, and may differ from the saved frame."""
-        if not self._may_have_forgotten_acknowledgments(series):
-            return BitMap()
-        frames = numbers - self.required.get(series, BitMap()) - self.identical_copies.get(series, BitMap())
-        return find_copies(series, frames, (receiver for receiver in self.receivers.values() if receiver.is_up), 1)[0]
 
     def list_unclaimed_series(self, collection_id: int) -> list[Series]:
         return [series for series in self.unclaimed if series.collection_id == collection_id]

@@ -8,7 +8,7 @@
 | Any other record is *unclaimed*                         | Unknown: no copy is made, and none given up  |
 
 Every target follows from durable state. That a record is absent from the registry never gives it the target none: a
-writer may be about to report it, or a recovered registry may have forgotten it.
+writer may be about to report it.
 
 A released frame has the target none only in the series of a session that has given its final report. In any other, a
 copy may be an acknowledged *repeat*, which its sender stored because the archive's file is lost. There, only the copies

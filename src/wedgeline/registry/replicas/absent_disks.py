@@ -2,8 +2,7 @@
 
 Safety: every receiver is up, and each kind of acknowledged frame that may be only on absent disks blocks the
 abandonment. A required record lacks its two copies. An unreported frame keeps the domain in `disk_loss_domains` of an
-active session, or its session has ended in uncertainty. A frame that a recovery has forgotten has a listed copy if only
-one domain lacks a disk; if that copy is lost too, its frame set is incomplete, or awaits the adoption of the archive.
+active session, or its session has ended in uncertainty.
 
 An abandoned disk stays in `known_disks`, so its empty mount point is still refused. Its return ends the abandonment.
 """
@@ -11,7 +10,6 @@ An abandoned disk stays in `known_disks`, so its empty mount point is still refu
 from pyroaring import BitMap
 
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.inventory import Receiver, find_second_copies
 from wedgeline.registry.state import State
@@ -23,19 +21,16 @@ class AbsentDisks:
         self._sessions = sessions
         self._locations = state.locations
         self._start_position: Position | None = None  # Since which `_may_abandon_disks` has held.
-        self._has_listed_all_disks = False  # At some time in this epoch, and so after any recovery.
 
     def abandon_unneeded_disks(self) -> None:
         locations, receivers = self._locations, self._locations.list_absent_receivers()
-        if not receivers and not self._sessions.adoption_series:
-            self._has_listed_all_disks = True
         if not receivers or not self._may_abandon_disks():
             self._start_position = None
         elif self._start_position is None:
             self._start_position = self._state.batches.position
         elif locations.has_inventories_since(self._start_position):
             self._start_position = None
-            if self._may_hold_unreported_frames() or self._may_hold_forgotten_frames():
+            if self._may_hold_unreported_frames():
                 return
             # A failed disk that is still needed stays awaited, so its copies count for the other receivers' disks.
             if not self._has_all_copies_without(receivers):
@@ -58,19 +53,6 @@ class AbsentDisks:
         return self._sessions.has_two_absent_domains() and any(
             record.uncertain_extent is not None or record.is_abandoned or record.has_unconfirmed_repeats
             for record in self._sessions.records.values()
-        )
-
-    def _may_hold_forgotten_frames(self) -> bool:
-        state, recovery_epoch = self._state, self._state.head.recovery_epoch
-        if self._has_listed_all_disks or not recovery_epoch:
-            return False
-        archive = state.copies.archive
-        if self._sessions.has_two_absent_domains() or (archive and archive.scanned_epoch < recovery_epoch):
-            return True
-        return any(
-            self._sessions.awaits_adoption(frame_set) or len(frame_set.saved) != frame_set.record.frame_count
-            for frame_set in state.frame_sets.values()
-            if frame_set.run_ids and frame_set.frame_set_id >> ID_COUNTER_BITS < recovery_epoch
         )
 
     def _has_all_copies_without(self, absent_receivers: list[Receiver]) -> bool:

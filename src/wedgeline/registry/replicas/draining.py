@@ -134,8 +134,7 @@ class Drainer:
         locations = self._locations
         numbers = numbers - locations.get_droppable_records(series)
         numbers -= find_copies(series, numbers, targets)[1]
-        identical_frames = numbers - locations.select_possible_conflicts(series, numbers)
-        for current_series, superseded in locations.iter_current_addresses(series, identical_frames):
+        for current_series, superseded in locations.iter_current_addresses(series, numbers):
             numbers = numbers - find_copies(current_series, superseded, targets)[1]
         return numbers
 

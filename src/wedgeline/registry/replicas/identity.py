@@ -64,20 +64,6 @@ def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collectio
     receiver.abandoned_disk_ids &= receiver.known_disks.keys() - receiver.present_disk_ids
 
 
-def find_duplicate_disk_ids(receiver: Receiver, stored: control.KnownDisks) -> set[str]:
-    """Return one id for each mount point at which `receiver` and `stored` differ, because a disk was replaced there.
-
-    Either list may be the older. An absent disk stays known, so the mount point is awaited, and `review_disks` judges
-    the other disk as its replacement, unless `receiver` knows that disk already: then both stay known.
-    """
-    duplicate_ids, known_disks = set(), receiver.known_disks
-    known_ids, stored_ids = known_disks.keys() - stored.mount_points, stored.mount_points.keys() - known_disks
-    for known_id, stored_id in itertools.product(known_ids, stored_ids.difference(stored.abandoned_disk_ids)):
-        if known_disks[known_id] == stored.mount_points[stored_id] and known_id not in (receiver.disk_ids or ()):
-            duplicate_ids.add(stored_id if stored_id in (receiver.disk_ids or ()) else known_id)
-    return duplicate_ids
-
-
 def accept_refused_disks(receiver: Receiver) -> None:
     """Add `refused_disks` to the known disks. An absent disk stays known, so that its empty mount point is refused.
 

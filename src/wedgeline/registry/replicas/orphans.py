@@ -4,16 +4,12 @@ An object becomes required only through the lease, packing job or reservation fo
 orphan when this registry issued its id, and that lease or job has ended without requiring it. A reservation has no end
 of its own, so one that stays unused is ended by a tombstone, which also refuses a late `CreateRun`.
 
-The decision is persisted, and a `Drop` follows only from the persisted record. Nothing is decided for an id from before
-`registry recover`, because the registry may have forgotten the commit or the run that refers to it.
+The decision is persisted, and a `Drop` follows only from the persisted record.
 
 A tombstone is removed once it has outlasted every late request, and every receiver has shown that it holds nothing of
-the collection. The archives keep the files of a deleted run, so each records the highest such id. Every lower id was
-issued `TOMBSTONE_SECONDS` earlier, so a restore of any later state forgets no run that has one.
-
-An old disk can return the frames of a collection after that. The registry therefore records that highest id too. It has
-forgotten no id from its last recovery up to that one, and frames are written only to a frame set that is stored. So an
-unknown frame set in that range was deleted, and gets its tombstone again.
+the collection. An old disk can return the frames of a collection after that, so the registry records the highest such
+id. Frames are written only to a frame set that is stored. An unknown frame set with an id up to that one was therefore
+deleted, and gets its tombstone again.
 """
 
 from pyroaring import BitMap
@@ -22,7 +18,7 @@ from wedgeline.protocol.records import ID_COUNTER_BITS, Series, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.runs.scheduler import Scheduler
-from wedgeline.registry.schema import ArchiveRecord, OrphanRecord, TombstoneRecord
+from wedgeline.registry.schema import OrphanRecord, TombstoneRecord
 from wedgeline.registry.state import State
 
 SCAN_INTERVAL = 1.0
@@ -50,7 +46,7 @@ class OrphanCollector:
         self._scan_time = state.clock.service + SCAN_INTERVAL
         self._forget_dropped_orphans()
         self._remove_tombstones()
-        issued_ids = range(max(state.head.recovery_epoch, 1) << ID_COUNTER_BITS, state.next_id)
+        issued_ids = range(state.head.first_intact_epoch << ID_COUNTER_BITS, state.next_id)
         self._renew_tombstones(range(issued_ids.start, state.deleted_id_bound + 1))
         attachment_counts: dict[int, int] = {}
         for series in [series for series in locations.unclaimed if not series.holds_frames]:
@@ -96,25 +92,13 @@ class OrphanCollector:
                 state.batches.delete_key(OrphanRecord.format_key(*series))
                 state.batches.end_group()
 
-    def _may_have_forgotten_runs(self, archive: ArchiveRecord) -> bool:
-        """Return whether a higher `deleted_id_bound` of `archive` could mark a forgotten run as deleted."""
-        return archive.scanned_epoch < self._state.head.recovery_epoch or bool(archive.unadopted_runs)
-
     def _remove_tombstones(self) -> None:
         state, locations = self._state, self._state.locations
         if state.clock.service < self._tombstone_scan_time or locations.list_absent_receivers():
             return
-        if state.copies.archive and self._may_have_forgotten_runs(state.copies.archive):
-            return
-        if any(archive.unadopted_runs for archive in state.copies.archives.values()):
-            return  # Its `deleted_id_bound` cannot rise, so only the tombstones record the deletions.
         self._tombstone_scan_time = state.clock.service + TOMBSTONE_SECONDS
         held_ids = (receiver.list_collection_ids() for receiver in locations.receivers.values() if receiver.is_up)
         collection_ids = sorted(self._scanned_tombstones.difference(*held_ids))
-        for archive in state.copies.archives.values() if collection_ids else ():
-            if not self._may_have_forgotten_runs(archive):
-                archive.deleted_id_bound = max(archive.deleted_id_bound, collection_ids[-1])
-                state.batches.put_record(archive)
         if collection_ids:
             state.raise_deleted_id_bound(collection_ids[-1])
         for collection_id in collection_ids:
@@ -123,13 +107,13 @@ class OrphanCollector:
             state.batches.end_group()
         self._scanned_tombstones = state.tombstones.copy()
 
-    def _renew_tombstones(self, remembered_ids: range) -> None:
+    def _renew_tombstones(self, deleted_ids: range) -> None:
         state = self._state
         known_ids = (state.frame_sets, state.runs, state.tombstones, state.damaged_records.collection_ids)
         for collection_id in sorted(
             {series.collection_id for series in state.locations.unclaimed if series.holds_frames}
         ):
-            if collection_id in remembered_ids and not any(collection_id in ids for ids in known_ids):
+            if collection_id in deleted_ids and not any(collection_id in ids for ids in known_ids):
                 self._add_tombstone(collection_id)
 
     def _add_tombstone(self, collection_id: int) -> None:

@@ -1,6 +1,6 @@
 """Receivers: membership, liveness, and their inventory streams."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -8,13 +8,11 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError, WedgelineError
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.known_disks import UNKNOWN_DISK_ID, find_copied_disk_ids, merge_known_disks
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import ID_COUNTER_BITS, RecordSet, Series
+from wedgeline.protocol.placement import Membership, ReceiverState
+from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import MAX_RESTART_COUNT
-from wedgeline.registry.frame_sets.conflicts import compare_frames, list_frames_to_compare
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import parse_rows
@@ -24,7 +22,6 @@ from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCa
 from wedgeline.registry.replicas.identity import (
     accept_refused_disks,
     choose_failure_domain,
-    find_duplicate_disk_ids,
     needs_disk_review,
     review_disks,
 )
@@ -58,7 +55,6 @@ class Receivers:
     def restore_membership(self, record: MembershipRecord) -> None:
         state = self._state
         state.membership = Membership(record.version, [info for info, _ in record.receivers])
-        state.superseded_run_ids = record.superseded_run_ids
         for info, disk_ids in record.receivers:
             liveness = Liveness.DOWN if disk_ids is None else Liveness.AWAITED
             receiver = Receiver(info, disk_ids, liveness=liveness, drain_position=state.head.position)
@@ -67,37 +63,12 @@ class Receivers:
             receiver.abandoned_disk_ids = set(record.abandoned_disk_ids.get(info.name, ()))
             self._locations.receivers[info.name] = receiver
 
-    def finish_restore(self) -> None:
-        """A recovered registry may have forgotten the first sync of any configured receiver, and so awaits each."""
-        if self._state.membership.version >> ID_COUNTER_BITS < self._state.head.recovery_epoch:
-            self._await_abandoned_disks()
-        self._add_receivers(self._state.settings.receivers)
-
-    def _await_abandoned_disks(self) -> None:
-        """A recovery may have forgotten their return. Those of two failure domains can have both copies of a frame."""
-        receivers = [receiver for receiver in self._locations.receivers.values() if receiver.abandoned_disk_ids]
-        if len({receiver.info.failure_domain for receiver in receivers}) > 1:
-            for receiver in receivers:
-                receiver.abandoned_disk_ids = set()
-
-    def _add_receivers(self, infos: Iterable[ReceiverInfo]) -> None:
-        """Add `infos` to a new or a recovered registry.
-
-        A receiver whose first sync was forgotten may hold acknowledged frames. Unless it counts as absent, a finish
-        would omit those frames and a deletion would erase them. Each receiver reports the members that it knows
-        before its inventory is complete, so they are awaited before any decision that needs every inventory.
-        """
-        state, receivers = self._state, self._locations.receivers
-        is_changed = not state.membership.version
-        for info in infos if is_changed or state.head.recovery_epoch else ():
-            if info.name not in receivers and len(receivers) >= MAX_RECEIVER_COUNT:
-                continue
-            receiver = receivers.setdefault(info.name, Receiver(info))
-            if state.head.recovery_epoch and receiver.disk_ids is None and not receiver.is_retired:
-                receiver.disk_ids, receiver.liveness, is_changed = [], Liveness.AWAITED, True
-                receiver.deadline = state.clock.service + RECONNECT_TIMEOUT
-        if is_changed:
-            state.save_membership()
+    def finish_load(self) -> None:
+        """Give a new registry the receivers of the cluster file."""
+        if not self._state.membership.version:
+            for info in self._state.settings.receivers[:MAX_RECEIVER_COUNT]:
+                self._locations.receivers[info.name] = Receiver(info)
+            self._state.save_membership()
 
     def sync_receiver(self, call: PendingCall, request: control.SyncReceiver) -> control.Reply:
         """The receiver repeats a message for ever, so an exception suspends its step. The other steps proceed."""
@@ -124,10 +95,7 @@ class Receivers:
             describe=frames or [],
             tasks=tasks or [],
             disk_refusal=receiver.disk_refusal,
-            archive=self._state.copies.get_registration(),
-            recovery_epoch=self._state.head.recovery_epoch,
-            known_disks=self._list_known_disks(receiver),
-            superseded_run_ids=self._state.superseded_run_ids,
+            known_disks=control.KnownDisks(receiver.known_disks, sorted(receiver.abandoned_disk_ids)),
         )
 
     def _apply_message(self, call: PendingCall, request: control.SyncReceiver) -> tuple[bool, bool]:
@@ -141,11 +109,6 @@ class Receivers:
         self._sessions.record_receiver_contact(request.heard_session_ids)
         self._suspect_unreported_loss(request)
         receiver = self._register_receiver(request)
-        self._add_receivers(request.members)
-        self._state.add_superseded_runs(request.superseded_run_ids)
-        for name in request.retired_names if self._state.head.recovery_epoch else ():  # It may have been forgotten.
-            if name in self._locations.receivers:
-                self._retire_without_drain(self._locations.receivers[name])
         if receiver.health:
             written_bytes = max(request.health.written_bytes - receiver.health.written_bytes, 0)
             receiver.write_rate.add_amount(self._state.clock.monotonic, written_bytes)
@@ -223,11 +186,8 @@ class Receivers:
         """Return the frames to describe next."""
         self._sealer.adopt_frames(request.descriptions)
         self._state.save_recovered_rows(request.descriptions)
-        compare_frames(self._state, request.descriptions)
-        return (
-            self._sealer.list_frames_to_describe(receiver)
-            or self._state.row_recovery.list_frames_to_describe(receiver)
-            or list_frames_to_compare(self._state, receiver)
+        return self._sealer.list_frames_to_describe(receiver) or self._state.row_recovery.list_frames_to_describe(
+            receiver
         )
 
     def _suspect_unreported_loss(self, request: control.SyncReceiver) -> None:
@@ -243,32 +203,6 @@ class Receivers:
             self._sessions.record_disk_loss(receiver.info.failure_domain)
             self._keep_repeats_of_absent_receivers()
 
-    def _find_forgotten_disks(self, request: control.SyncReceiver) -> control.KnownDisks:
-        """Return the disks that were known before the recovery, if one of them is absent.
-
-        That disk may have been added, or have returned, after the dump. The present ones are included, because an
-        unknown one would pass for its replacement. The reply replaces the receiver's list, so no later abandonment is
-        undone.
-        """
-        stored = request.known_disks
-        if stored.recovery_epoch >= self._state.head.recovery_epoch:
-            return control.KnownDisks()
-        present_ids = set(request.health.disk_ids) - find_copied_disk_ids(stored.mount_points, request.mount_points)
-        return control.KnownDisks() if stored.mount_points.keys() <= present_ids else stored
-
-    def _list_known_disks(self, receiver: Receiver) -> control.KnownDisks:
-        recovery_epoch = self._state.head.recovery_epoch
-        return control.KnownDisks(recovery_epoch, receiver.known_disks, sorted(receiver.abandoned_disk_ids))
-
-    def _add_forgotten_disks(self, receiver: Receiver, disks: control.KnownDisks) -> None:
-        new_abandoned_ids = set(disks.abandoned_disk_ids) - receiver.known_disks.keys()
-        merged = merge_known_disks(self._list_known_disks(receiver), disks)
-        duplicate_ids = find_duplicate_disk_ids(receiver, disks)
-        receiver.known_disks = {key: path for key, path in merged.mount_points.items() if key not in duplicate_ids}
-        receiver.abandoned_disk_ids = set(merged.abandoned_disk_ids) - duplicate_ids
-        if new_abandoned_ids:
-            self._await_abandoned_disks()
-
     def _register_receiver(self, request: control.SyncReceiver) -> Receiver:
         receivers, disk_ids = self._locations.receivers, request.health.disk_ids
         receiver = receivers.get(request.receiver.name)
@@ -283,8 +217,6 @@ class Receivers:
             receiver.disk_ids,
             receiver.boot_id,
         )
-        forgotten_disks = self._find_forgotten_disks(request)
-        is_changed |= bool(forgotten_disks.mount_points)
         if receiver and not is_changed and not needs_disk_review(receiver, disks):
             return receiver
         limits.validate_name("receiver name", info.name)
@@ -296,17 +228,13 @@ class Receivers:
             limits.validate_range("receiver count", len(receivers) + 1, 1, MAX_RECEIVER_COUNT)
             receiver = receivers[info.name] = Receiver(info)
         if receiver.disk_ids is not None and not receiver.is_retired:
-            awaited_disk_ids = forgotten_disks.mount_points.keys() - forgotten_disks.abandoned_disk_ids
-            has_lost_disk = not awaited_disk_ids.union(receiver.disk_ids) <= set(disk_ids)
+            has_lost_disk = not set(receiver.disk_ids) <= set(disk_ids)
             if has_lost_disk or info.failure_domain != receiver.info.failure_domain:  # Losses are recorded by domain.
                 self._sessions.record_disk_loss(receiver.info.failure_domain)
                 self._sessions.record_disk_loss(info.failure_domain)
                 self._keep_repeats_of_absent_receivers()
         receiver.info, receiver.disk_ids, receiver.boot_id = info, disk_ids, request.boot_id
         previous_disks = receiver.known_disks, set(receiver.abandoned_disk_ids), receiver.copied_disk_ids
-        self._add_forgotten_disks(receiver, forgotten_disks)
-        if not request.known_disks.mount_points.keys().isdisjoint(disk_ids):  # A known disk has named all the others.
-            receiver.known_disks.pop(UNKNOWN_DISK_ID, None)
         review_disks(receiver, disks, receivers.values())
         if is_changed or previous_disks != (
             receiver.known_disks,
@@ -403,8 +331,6 @@ class Receivers:
             receiver.staged_inventory = None
             self._detect_lost_frames(receiver, previous)
             receiver.collection_ids = {series.collection_id for series in receiver.inventory}
-            if not receiver.has_inventory:
-                self._sessions.restart_adoption_timeout()
             receiver.has_inventory = True
         if not receiver.is_up:
             receiver.liveness = Liveness.UP

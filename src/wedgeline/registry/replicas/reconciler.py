@@ -100,8 +100,7 @@ class Reconciler:
         for series in list(itertools.islice(receiver.released_copies, MAX_DROP_SERIES_COUNT)):
             numbers = receiver.released_copies.pop(series) & locations.get_released_frames(series.collection_id)
             numbers = receiver.select_stored(series, numbers)
-            identical_frames = numbers - locations.select_possible_conflicts(series, numbers)
-            bitmaps.add_numbers(records, series, bitmaps.take_lowest(identical_frames, MAX_DROP_RECORD_COUNT))
+            bitmaps.add_numbers(records, series, bitmaps.take_lowest(numbers, MAX_DROP_RECORD_COUNT))
             bitmaps.add_numbers(receiver.released_copies, series, numbers - records.get(series, BitMap()))
         for series in locations.droppable:
             if len(records) < MAX_DROP_SERIES_COUNT:

@@ -90,7 +90,6 @@ class Trimmer:
             yield series, locations.surplus[series]
         if series.origin not in self._sessions.active:  # Its sender may be counting a repeat that it has not reported.
             unclaimed = locations.unclaimed.get(series, BitMap())
-            unclaimed = unclaimed - locations.select_possible_conflicts(series, unclaimed)
             for current_series, numbers in locations.iter_current_addresses(series, unclaimed):
                 deficient = (locations.unsettled, locations.lost, locations.under_replicated, locations.repairable)
                 yield current_series, numbers.difference(*(entry.get(current_series, BitMap()) for entry in deficient))

@@ -3,7 +3,7 @@
 The registry cannot see files. The caller asks what a deletion would remove, reads that from the recorded exports, and
 sends what it found with the request. The comparison and the deletion are one step, so a frame or result that arrived
 during the verification blocks the deletion. `last_copy` decides, the tombstone persists that, and the reconciler passes
-it to each receiver. A guessed run id gets no tombstone, because the id and its objects may be those of another run.
+it to each receiver.
 
 An export may replace a results file of a run that the cluster still has. It keeps the old file under another name until
 `WithdrawResultExport` succeeds. That fails if the deletion came first, and otherwise invalidates the `verification_id`
@@ -14,16 +14,14 @@ import itertools
 
 from pyroaring import BitMap
 
-from wedgeline.errors import PreconditionError, UnavailableError
+from wedgeline.errors import PreconditionError
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol import control
-from wedgeline.protocol.records import EPOCH_MARGIN, ID_COUNTER_BITS, decode_bitmap, format_numbers
+from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap, format_numbers
 from wedgeline.registry import bitmaps, schema
-from wedgeline.registry.frame_sets.forgotten import add_placeholder, has_guessed_id, is_placeholder
 from wedgeline.registry.frame_sets.sessions import Sessions
-from wedgeline.registry.model.inventory import find_readable_copies
 from wedgeline.registry.model.run import Run
-from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
+from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
 from wedgeline.registry.runs.scheduler import Scheduler
@@ -156,52 +154,6 @@ class Deleter:
                 "replaced during the verification; repeat the deletion"
             )
 
-    def _require_archive_scan(self, run: Run) -> None:
-        """The last known run takes its frames with it, and after a recovery a forgotten run may share them."""
-        state, recovery_epoch = self._state, self._state.head.recovery_epoch
-        if len(run.frame_set.run_ids) > 1 or run.info.frame_set_id >> ID_COUNTER_BITS >= recovery_epoch:
-            return
-        if not state.locations.has_all_inventories():  # A receiver may yet report a forgotten archive.
-            raise NotReadyError(INVENTORY_TOPIC)
-        if (archive := state.copies.archive) and archive.scanned_epoch < recovery_epoch:
-            raise UnavailableError(
-                f"run {run.info.name} is not deleted yet, even with --force: the registry was restored, and "
-                f"the archive {archive.paths[0].format_path()} may hold a forgotten run that shares its frames; start "
-                "`wedgeline archive` there, or, if that archive is gone for good, use `wedgeline archive DIR --forget`"
-            )
-
-    def _may_have_forgotten_successor(self, run: Run) -> bool:
-        """Whether a recovery may have undone a deletion of `run` that left its frames to another, forgotten run.
-
-        A receiver that learns of such a deletion stores the id of `run`, except in version 0.3.1 and earlier, and
-        removes its objects. It is ruled out only if every receiver has reported its ids, the receivers still hold all
-        the objects from before the recovery, and one of those predates every recovery. Frames in the present archive
-        need no run, and a lost frame needs one while a receiver can return with it.
-        """
-        state, frame_set, locations = self._state, run.frame_set, self._state.locations
-        if len(frame_set.run_ids) > 1 or run.run_id >> ID_COUNTER_BITS >= state.head.recovery_epoch:
-            return False
-        copies = state.copies.get_frame_copies(frame_set.frame_set_id)
-        held_frames = frame_set.saved - copies.released.numbers
-        if locations.is_loss_final:
-            held_frames -= locations.find_lost_frames(frame_set.frame_set_id)
-        # Until the adoption, the recorded frames are those of the dump, and the user may have removed their files.
-        if (archive := state.copies.archive) and not state.awaits_adoption(frame_set):
-            held_frames -= copies.find_archived_frames(archive.archive_id)
-        if not held_frames:
-            return False
-        run_ids = state.superseded_run_ids
-        may_be_omitted = len(run_ids) == control.MAX_SUPERSEDED_RUN_COUNT and run.run_id < run_ids[0]
-        if run.run_id in run_ids or may_be_omitted or locations.list_absent_receivers():
-            return True
-        series_list = [each for each in locations.list_series(run.run_id) if each.origin < state.head.recovery_epoch]
-        receivers = [receiver for receiver in locations.receivers.values() if receiver.is_readable]
-        for series in series_list:  # `locations.lost` lags behind the inventories after a takeover.
-            if locations.required[series] - find_readable_copies(series, locations.required[series], receivers):
-                return True
-        earliest_recovery_epoch = (run.run_id >> ID_COUNTER_BITS) + EPOCH_MARGIN
-        return not any(series.origin < earliest_recovery_epoch for series in series_list)
-
     def delete_run(self, _: PendingCall, request: control.DeleteRun) -> control.Reply | Topic:
         state = self._state
         if request.run_id in state.tombstones:
@@ -210,10 +162,6 @@ class Deleter:
         frame_set = run.frame_set
         if obstacle := state.damaged_records.find_obstacle(frame_set.frame_set_id):
             raise PreconditionError(f"run {run.info.name} is not deleted, even with --force: {obstacle}")
-        if request.force and not is_placeholder(run.info):  # A placeholder stands for the forgotten runs.
-            self._require_archive_scan(run)
-            if self._may_have_forgotten_successor(run):
-                add_placeholder(state, frame_set.record, state.allocate_id(), {})
         if not request.force:
             if not state.locations.has_all_inventories():
                 return INVENTORY_TOPIC
@@ -224,12 +172,10 @@ class Deleter:
                 other.record.source_run_id = run.record.source_run_id
                 state.batches.put_record(other.record)
                 state.batches.end_group()
-        if max(frame_set.run_ids) > run.run_id:
-            state.add_superseded_runs([run.run_id])
         self._scheduler.forget_run(run)
         self._verification_ids.pop(run.run_id, None)
         state.remove_run(run)
-        self._delete_collection(run.run_id, RUN_RECORD_TYPES, needs_tombstone=not has_guessed_id(run.info))
+        self._delete_collection(run.run_id, RUN_RECORD_TYPES)
         if not frame_set.run_ids:
             self._sessions.forget_frame_set(frame_set)
             del state.frame_sets[frame_set.frame_set_id]
@@ -237,13 +183,10 @@ class Deleter:
         state.parked.notify_kinds(*TopicKind)
         return control.Done()
 
-    def _delete_collection(
-        self, collection_id: int, record_types: tuple[type[schema.Record], ...], needs_tombstone: bool = True
-    ) -> None:
+    def _delete_collection(self, collection_id: int, record_types: tuple[type[schema.Record], ...]) -> None:
         state = self._state
-        if needs_tombstone:
-            state.tombstones.add(collection_id)
-            state.batches.put_record(schema.TombstoneRecord(collection_id))
+        state.tombstones.add(collection_id)
+        state.batches.put_record(schema.TombstoneRecord(collection_id))
         state.copies.forget_collection(collection_id)
         state.change_times.pop(collection_id, None)
         state.locations.stop_requiring_collection(collection_id)

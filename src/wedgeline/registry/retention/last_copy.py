@@ -5,7 +5,7 @@ the decision in the same step, and the reconciler performs it.
 
 Rules:
 - The evidence was read from the files for this decision. The registry's record of an earlier verification is none.
-- Nothing is removable while the registry may not know all that the receivers or the archive hold.
+- Nothing is removable while the registry may not know all that the receivers hold.
 - A frame that no file holds is removable only if it is a non-hit (`discards`), and a file holds its metadata.
 """
 
@@ -13,8 +13,7 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
-from wedgeline.protocol.records import ID_COUNTER_BITS, format_numbers
-from wedgeline.registry.frame_sets.conflicts import find_possible_conflicts
+from wedgeline.protocol.records import format_numbers
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.inventory import Receiver
@@ -65,10 +64,6 @@ class LastCopyGuard:
             )
         if scope is not None:
             return None
-        if self._state.awaits_adoption(frame_set):
-            return "its archive files await adoption since the registry was restored; start `wedgeline archive`"
-        if frames := find_possible_conflicts(self._state, frame_set):
-            return f"the receivers may hold a second version of frames {format_numbers(frames)}; see `wedgeline status`"
         if frame_set.active_sessions or (frame_set.awaited_sessions and not frame_set.is_closed):
             return "it has an open sender, whose frames may be unreported; close it, or see `wedgeline status`"
         if names := [receiver.info.name for receiver in self._list_possible_holders(frame_set)]:
@@ -81,14 +76,12 @@ class LastCopyGuard:
     def _list_possible_holders(self, frame_set: FrameSet) -> list[Receiver]:
         """Return the absent receivers that may hold acknowledged frames of `frame_set` which are not saved.
 
-        The absent disks of a single failure domain are no obstacle if the registry has forgotten no session: a seal
-        waits for such a disk, unless the inventories list a copy of every acknowledged frame.
+        The absent disks of a single failure domain are no obstacle: a seal waits for such a disk, unless the
+        inventories list a copy of every acknowledged frame.
         """
         locations = self._state.locations
         receivers = locations.list_absent_receivers(frame_set.frame_set_id)
-        is_uncertain = (
-            locations.count_unlisted_domains(frame_set.frame_set_id) > 1
-            or not all(receiver.is_up for receiver in receivers)
-            or frame_set.frame_set_id >> ID_COUNTER_BITS < self._state.head.recovery_epoch
+        is_uncertain = locations.count_unlisted_domains(frame_set.frame_set_id) > 1 or not all(
+            receiver.is_up for receiver in receivers
         )
         return receivers if is_uncertain and self._sealer.may_have_unreported_frames(frame_set) else []

@@ -130,14 +130,6 @@ class Retention:
         self.exclude_discarded_frames(source.frame_set)
         return reply
 
-    def restore_exclusions(self, run: Run) -> None:
-        """Give a run that returns from the archive the exclusions that a new run over its frames would get.
-
-        Discarded frames are excluded only at the end of the adoption, which can find forgotten repeats of them.
-        """
-        self._excluder.attach_stages(run.frame_set)
-        self._excluder.inherit_exclusions(run, self._state.runs[min(run.frame_set.run_ids)])
-
     def exclude_discarded_frames(self, frame_set: FrameSet, frames: BitMap | None = None) -> None:
         """Have each run process its remaining wedges without `frames`, by default those that no longer exist."""
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)

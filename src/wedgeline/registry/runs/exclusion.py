@@ -6,7 +6,6 @@ Rules:
   excluded frames in its range, and are not stored with it.
 - The lease of a wedge is revoked before its frames change, so an accepted result covers exactly its grant.
 - A wedge whose frames are all excluded is *skipped*: it gets no grant and no result, and the watermark passes it.
-- After a recovery, no unsaved frame is excluded on request before the adoption of forgotten frames is complete.
 - A gap is excluded only when no sender is expected to save it. If one saves it nevertheless, the frame is *late*.
 - A frame that is excluded by number is a gap too if it is missing then, or once its sender has ended without it.
   An idle sender may open another session, so it ends only by its close, or when its process is seen to exit.
@@ -18,8 +17,7 @@ Rules:
 - A stage gets each exclusion of its parent, after the parent. A takeover between the two repeats the second.
 - With `on_gap="exclude"`, a gap is excluded when its sender reports it, or once the run is finished and that sender
   has closed. A gap that a crashed sender leaves is excluded only on request, or by a finish with `stopped_early`.
-  So is a gap of a sender from before a recovery, which may have forgotten its crash, or that of a later sender,
-  and a gap of a sender that closes without `has_sent_all` while a finish is pending, or of a partition that closes
+  So is a gap of a sender that closes without `has_sent_all` while a finish is pending, or of a partition that closes
   with `has_caller_failed`, because a retry may follow.
 """
 
@@ -29,7 +27,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap, format_numbers
+from wedgeline.protocol.records import decode_bitmap, format_numbers
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import MAX_GROUP_SIZE
 from wedgeline.registry.frame_sets import partitions
@@ -68,19 +66,12 @@ class Excluder:
             self._exclude_gaps(run, frames, request.reason)
         else:
             frames = decode_bitmap(request.frames)
-            if self._sessions.awaits_adoption(frame_set) and (unsaved := frames - frame_set.saved - run.excluded):
-                raise PreconditionError(
-                    f"no frame was excluded, because a registry restore may have forgotten that frames "
-                    f"{format_numbers(unsaved)} of run {run.info.name} were saved; repeat the call after their "
-                    f"adoption from the receivers and the archive; see `wedgeline status {run.info.name}`"
-                )
             self.add_exclusion(run, frames, request.reason)
             if frames and frames.max() < frame_set.extent and not frames.intersect(frame_set.saved):
                 self._record_overdue_frames(run, frames)
-            if not self._sessions.awaits_adoption(frame_set):
-                started = (record.partition for record in frame_set.sessions.values())
-                gaps = bitmaps.select_partitions(frames & frame_set.find_final_gaps(), started)
-                self._record_gaps(run, self._omit_idle_gaps(frame_set, gaps))
+            started = (record.partition for record in frame_set.sessions.values())
+            gaps = bitmaps.select_partitions(frames & frame_set.find_final_gaps(), started)
+            self._record_gaps(run, self._omit_idle_gaps(frame_set, gaps))
             self._examined_versions[frame_set.frame_set_id] = -1
         if run.run_id == min(frame_set.run_ids):
             for run_id in frame_set.run_ids:
@@ -108,12 +99,12 @@ class Excluder:
         return gaps - self._select_unreported_gaps(frame_set, gaps, connected)
 
     def _awaits_frames(self, call: PendingCall, frame_set: FrameSet, gaps: BitMap) -> bool:
-        """Whether one of `gaps` may be about to be reported or adopted, or a pending frame about to become a gap."""
+        """Whether one of `gaps` may be about to be reported, or a pending frame about to become a gap."""
         if not frame_set.is_closed and self._may_reopen_session(frame_set):
             return True
         if not gaps:
             return False
-        return bool(request_frame_reports(call, frame_set, gaps)) or self._sessions.awaits_adoption(frame_set)
+        return bool(request_frame_reports(call, frame_set, gaps))
 
     def _may_reopen_session(self, frame_set: FrameSet) -> bool:
         """Whether a sender that has just been sealed has yet to say if it has frames. They are pending either way."""
@@ -153,8 +144,6 @@ class Excluder:
         )
         if not frames:
             del self._examined_versions[frame_set.frame_set_id]
-            return
-        if self._sessions.awaits_adoption(frame_set):
             return
         if gaps := frames & frame_set.find_final_gaps():
             started_partitions = (record.partition for record in partitions.list_latest_sessions(frame_set))
@@ -211,10 +200,7 @@ class Excluder:
         for run in self._list_excluding_runs(frame_set):
             frames = numbers - frame_set.select_pending_frames(numbers)
             if not stopped_early:
-                first_session_id = self._state.head.recovery_epoch << ID_COUNTER_BITS
-                frames = partitions.select_closed_partitions(
-                    frame_set, frames, first_session_id, awaits_successors=True
-                )
+                frames = partitions.select_closed_partitions(frame_set, frames, awaits_successors=True)
             self._exclude_gaps(run, frames, UNREPORTED_REASON)
 
     def _list_excluding_runs(self, frame_set: FrameSet) -> list[Run]:
@@ -282,7 +268,7 @@ class Excluder:
         return records
 
     def attach_stages(self, frame_set: FrameSet) -> None:
-        """Call after a takeover, and when a run returns from the archive."""
+        """Call after a takeover."""
         self._state.attach_stages(frame_set)
         for stage in self._state.list_runs(frame_set):
             if parent := stage.parent:

@@ -16,13 +16,12 @@ Rules:
 - A failed partition is not awaited if the saved frames are exactly the expected frames. A later sender of the whole
   run ends the wait, unless it fails or is lost too. Nor is the rest of a layout awaited that followed closed
   partitions, if the saved frames are exactly the expected frames.
-- A recovery that knows no archive forgets a stored request, as it forgets later ones: one may hold higher frames.
 - A derived frame count covers the expected frames, unless the caller states that the acquisition stopped early.
 - A derived frame count is *uncertain* if a sender died while two failure domains may have lost its unreported frames,
   if only a timeout says that it died, or if the caller states `may_lack_last_frames`. Nothing can show that such
   frames existed, so status says so until a caller confirms the count. Any count becomes uncertain if a sender that
   was given up, replaced or not asked returns with higher frames. A given count is uncertain if the same request
-  states `may_lack_last_frames`. A derived count is also uncertain if a recovery has forgotten how a sender ended.
+  states `may_lack_last_frames`.
 """
 
 from collections.abc import Iterable
@@ -79,7 +78,6 @@ class Finisher:
         frame_set, record = run.frame_set, run.frame_set.record
         if record.frame_count is not None:
             self._validate_same_count(run, request, record.frame_count)
-            self._record_confirmation(frame_set, request)
             if record.expects_partitions or record.expects_retries or record.is_frame_count_uncertain:
                 if self._abandons_partitions(call, frame_set, request):
                     record.expects_partitions = record.expects_retries = False
@@ -87,9 +85,9 @@ class Finisher:
                 self._state.batches.put_record(record)
                 self._state.notify_frame_set_waiters(frame_set)  # Exclusions and the master file depend on these.
             if request.force:
-                self._abandon_frames(frame_set)
-            if not self._sessions.awaits_adoption(frame_set):  # Further senders may have closed since the first finish.
-                self._exclude_unsent_frames(frame_set, record.frame_count, request.stopped_early)
+                self._sessions.abandon_senders(frame_set)
+            # Further senders may have closed since the first finish.
+            self._exclude_unsent_frames(frame_set, record.frame_count, request.stopped_early)
             return self._await_abandonment(frame_set, request)
         owner = self._state.runs[min(frame_set.run_ids)]
         if run is not owner:
@@ -100,17 +98,14 @@ class Finisher:
         finish = self._merge_requests(call, run, request)
         reason = request.reason or record.finish_reason
         if request.force:
-            self._abandon_frames(frame_set)
+            self._sessions.abandon_senders(frame_set)
         if awaits_partitions(frame_set, finish, owner.info.expected_frame_count):
             record.pending_finish = finish
             record.finish_reason = reason
-            self._record_confirmation(frame_set, request)
             self._state.batches.put_record(record)
             self._examined_versions[frame_set.frame_set_id] = -1
         elif request_reports(call, frame_set, self._list_blocking_sessions(frame_set, finish)):
             return Topic(TopicKind.REPORT, frame_set.frame_set_id)
-        elif self._sessions.awaits_adoption(frame_set):
-            return Topic(TopicKind.SESSION, frame_set.frame_set_id)
         elif self._sealer.has_unlisted_frames(frame_set):
             topic = self._seal_sessions(call, frame_set)
             if request.force:
@@ -118,16 +113,8 @@ class Finisher:
             return topic
         else:
             late_sessions = request_reports(call, frame_set, frame_set.awaited_sessions.values())
-            self._record_confirmation(frame_set, request)
             self._fix_frame_count(frame_set, finish, reason, late_sessions)
         return self._await_abandonment(frame_set, request)
-
-    def _record_confirmation(self, frame_set: FrameSet, request: control.FinishRun) -> None:
-        """A given frame count overrides the uncertainty in a master file that is adopted later."""
-        record, epoch = frame_set.record, self._state.head.recovery_epoch
-        if request.frame_count is not None and not request.may_lack_last_frames and record.confirmed_epoch < epoch:
-            record.confirmed_epoch = epoch
-            self._state.batches.put_record(record)
 
     def _list_blocking_sessions(self, frame_set: FrameSet, finish: PendingFinish) -> list[SessionRecord]:
         """Return the awaited sessions whose senders must report before `finish` takes effect."""
@@ -139,14 +126,6 @@ class Finisher:
         """A forced finish returns when the frames that it has given up are gaps."""
         is_sealing = request.force and any(record.is_abandoned for record in frame_set.active_sessions.values())
         return Topic(TopicKind.SESSION, frame_set.frame_set_id) if is_sealing else control.Done()
-
-    def _abandon_frames(self, frame_set: FrameSet) -> None:
-        """Frames that a recovery has forgotten are given up only once those with two copies have been adopted."""
-        sessions, record = self._sessions, frame_set.record
-        sessions.abandon_senders(frame_set)
-        if sessions.has_forgotten_frames(frame_set) and self._sealer.is_adoption_blocked(frame_set):
-            record.abandoned_epoch = self._state.head.recovery_epoch
-            self._state.batches.put_record(record)
 
     @staticmethod
     def _abandons_partitions(call: PendingCall, frame_set: FrameSet, request: control.FinishRun) -> bool:
@@ -202,7 +181,6 @@ class Finisher:
         return PendingFinish(
             earlier.frame_count if request.frame_count is None else request.frame_count,
             earlier.stopped_early or request.stopped_early,
-            recovery_epoch=self._state.head.recovery_epoch,
             may_lack_last_frames=may_lack_last_frames,
             abandons_partitions=earlier.abandons_partitions or self._abandons_partitions(call, frame_set, request),
         )
@@ -241,7 +219,7 @@ class Finisher:
             frame_set = self._state.frame_sets[record.frame_set_id]
             is_sealing = any(each.state == SessionState.SEALING for each in frame_set.active_sessions.values())
             has_inventories = self._state.locations.has_all_inventories()
-            if is_sealing or not has_inventories or self._sessions.awaits_adoption(frame_set):
+            if is_sealing or not has_inventories:
                 return
             numbers = bitmaps.create_range(0, frame_set.extent) - self._find_stored_frames(frame_set)
             self._excluder.exclude_unsent_frames(frame_set, bitmaps.select_partition(numbers, record.partition), False)
@@ -276,11 +254,8 @@ class Finisher:
                 finish.may_lack_last_frames
                 or partitions.has_presumed_dead_sender(frame_set)
                 or partitions.may_have_lost_last_frames(frame_set)
-                or self._sessions.has_forgotten_sender(frame_set)
-                or (record.abandoned_epoch > 0 and self._sessions.has_two_absent_domains(frame_set.frame_set_id))
             )
-            # The adoption of a master file can have set it while the run was open.
-            record.is_frame_count_uncertain |= may_lack_last_frames and not has_expected_count
+            record.is_frame_count_uncertain = may_lack_last_frames and not has_expected_count
         self._exclude_unsent_frames(frame_set, frame_count, finish.stopped_early)
         has_unclosed_partition = partitions.has_unclosed_partition(frame_set)
         is_abandoned = finish.stopped_early or finish.abandons_partitions
@@ -312,15 +287,7 @@ class Finisher:
             finish = frame_set.record.pending_finish if frame_set else None
             if frame_set is None or finish is None:
                 del self._examined_versions[frame_set_id]
-            elif finish.recovery_epoch < self._state.head.recovery_epoch and self._state.copies.archive is None:
-                frame_set.record.pending_finish = None
-                self._state.batches.put_record(frame_set.record)
-                self._state.batches.end_group()
-            elif (
-                self._sealer.has_unlisted_frames(frame_set)
-                or self._sessions.awaits_adoption(frame_set)
-                or self._list_blocking_sessions(frame_set, finish)
-            ):
+            elif self._sealer.has_unlisted_frames(frame_set) or self._list_blocking_sessions(frame_set, finish):
                 continue
             elif frame_set.version != version:
                 self._examined_versions[frame_set_id] = frame_set.version

@@ -4,12 +4,11 @@ import heapq
 
 from msgspec.structs import replace
 
-from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError, UnavailableError
+from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.groups import validate_group_key
 from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap
 from wedgeline.registry import schema
-from wedgeline.registry.frame_sets.forgotten import is_placeholder
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.state import State
@@ -60,7 +59,6 @@ class RunRequests:
             state.batches.put_record(record)
         else:
             source = state.get_run(request.source_run_id)
-            self._require_final_name(source.info)
             frame_set, on_gap = source.frame_set, source.info.on_gap
             group_by = source.info.group_by
             original_run = source.info.original_run or (source.info.name, source.info.wedge_size)
@@ -86,15 +84,6 @@ class RunRequests:
             self._add_stage(info, stage)
         self._inherit_exclusions(request)
         return info
-
-    def _require_final_name(self, source: control.RunInfo) -> None:
-        """A reprocessed run keeps the file names of its source, so it could not share those of an adopted run."""
-        archive = self._state.copies.archive
-        if is_placeholder(source) and archive and archive.scanned_epoch < self._state.head.recovery_epoch:
-            raise UnavailableError(
-                f"the archive {archive.paths[0].format_path()} may hold the run that {source.name} stands for; "
-                "start `wedgeline archive` there, and reprocess the run that `wedgeline run list` then shows"
-            )
 
     def _add_stage(self, parent: control.RunInfo, stage: control.NewStage) -> None:
         info = replace(

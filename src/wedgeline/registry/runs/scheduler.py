@@ -12,7 +12,6 @@ Rules:
 - A wedge is not granted while one of its frames is known to be unreachable.
 - A worker that cannot read the archive files of a run gets none of its released wedges, and so delays none of them.
 - A worker that has the archive passes over a wedge that an archiver is fetching, for a limited time.
-- After a recovery, a wedge is not granted while an archive file may replace one of its frames.
 """
 
 import itertools
@@ -128,13 +127,6 @@ class Scheduler:
                 omitted_wedges = find_unreachable_wedges(self._state, run) | self._find_unreadable_wedges(request, run)
                 if request.writes_drafts and run.archiving:
                     omitted_wedges |= BitMap(index for index, deadline in run.archiving.items() if deadline > now)
-                withheld_frames = self._state.find_withheld_frames(run.frame_set)
-                if self._state.awaits_adoption(run.frame_set):  # Its end excludes those that are no forgotten repeats.
-                    copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
-                    withheld_frames |= copies.find_unexcluded_discards(run)
-                if withheld_frames:
-                    withheld_wedges = bitmaps.find_overlapping_blocks(withheld_frames, run.info.wedge_size)
-                    omitted_wedges = withheld_wedges | (omitted_wedges or BitMap())
                 if (index := run.find_next_wedge(now, is_suspect, allows_repeated_failure, omitted_wedges)) is not None:
                     wedge_indexes[run.run_id] = index
         while wedge_indexes:

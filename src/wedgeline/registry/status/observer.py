@@ -332,7 +332,7 @@ class Observer:
 
     def classify_missing_frames(self, run: Run) -> tuple[list[GapClass], list[GapClass]]:
         """Return the final gaps, and the pending ones that are overdue, both without the excluded frames."""
-        gap_classes = self._sessions.classify_gaps(run.frame_set)
+        gap_classes = run.frame_set.classify_gaps()
         required_frames = bitmaps.create_range(0, run.frame_set.extent) - run.find_optional_frames()
         overdue_extent = 0 if run.is_drained else self._get_history(run).get_overdue_extent(self._state.clock.service)
         overdue_frames = required_frames & bitmaps.create_range(0, overdue_extent)
@@ -415,25 +415,18 @@ class Observer:
         return LeaseStatus(oldest.wedge.wedge_index, oldest.terms.worker_id, age_seconds)
 
     def _describe_adoption(self, frame_set: FrameSet, status: RunStatus) -> None:
-        """Name the receivers and frames for which a seal, a finish or an exclusion of gaps has waited too long."""
+        """Name the receivers and frames for which a seal has waited too long."""
         sessions, now = self._sessions, self._state.clock.service
         overdue_sessions = [
             session
             for session in map(sessions.active.__getitem__, frame_set.active_sessions)
             if session.record.state == SessionState.SEALING and now - session.contact_time >= SLOW_SEALING_SECONDS
         ]
-        if overdue_sessions:
-            receivers = self._sealer.list_unanswered_receivers(overdue_sessions[0])
-            receivers = list(dict.fromkeys(receivers + sessions.list_absent_disk_receivers(overdue_sessions[0])))
-            frames = bitmaps.compute_union(map(self._sealer.find_blocking_frames, overdue_sessions))
-        elif status.saved_frame_count != status.frame_count and sessions.has_forgotten_frames(frame_set):
-            receivers = self._state.locations.list_absent_receivers(frame_set.frame_set_id)
-            if self.is_recovering or (not receivers and sessions.awaits_forgotten_frames(frame_set)):
-                return
-            frames = self._sealer.find_unadopted_frames(frame_set) - frame_set.saved
-            frames |= sessions.find_quarantined_forgotten_frames(frame_set)
-        else:
+        if not overdue_sessions:
             return
+        receivers = self._sealer.list_unanswered_receivers(overdue_sessions[0])
+        receivers = list(dict.fromkeys(receivers + sessions.list_absent_disk_receivers(overdue_sessions[0])))
+        frames = bitmaps.compute_union(map(self._sealer.find_blocking_frames, overdue_sessions))
         status.sealing_receivers = [receiver.info.name for receiver in receivers]
         status.unadopted_frame_count = len(frames)
         status.unadopted_frames = list_gaps([GapClass.create(UNADOPTED_REASON, True, frames)], 0, LIST_LIMIT)

@@ -124,7 +124,6 @@ class Overview:
         run_ids = set(heapq.nlargest(NEWEST_RUN_COUNT, runs))
         undrained_ids = [run_id for run_id, run in runs.items() if not run.is_drained]
         damaged_ids.update(self._state.copies.list_damaged_frame_sets())
-        damaged_ids.update(key for key, frame_set in self._state.frame_sets.items() if frame_set.conflicts)
         damaged_run_ids = [
             run_id for run_id, run in runs.items() if run_id in damaged_ids or run.info.frame_set_id in damaged_ids
         ]

@@ -3,9 +3,7 @@
 import numpy as np
 from pyroaring import BitMap
 
-from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.protocol.status import WedgeEvent, WedgeState
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.report_barrier import (
@@ -16,7 +14,7 @@ from wedgeline.registry.frame_sets.report_barrier import (
 )
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
-from wedgeline.registry.model.frame_set import FrameSet, list_gaps, parse_rows, sort_unique_rows
+from wedgeline.registry.model.frame_set import FrameSet, list_gaps
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.archived_records import locate_archived_frames, locate_archived_objects
@@ -57,17 +55,12 @@ class RunQueries:
 
     def get_frame_table(self, call: PendingCall, request: control.GetFrameTable) -> control.Reply | Topic:
         limits.validate_range("frame_count", request.frame_count, 0, MAX_PAGE_SIZE)
-        frame_set = self._state.get_run(request.run_id).frame_set
+        frame_set = self._state.get_sender_run(request.run_id, request.frame_set_id).frame_set
         stop = min(request.first_frame + request.frame_count, limits.MAX_FRAME_COUNT)
         numbers = bitmaps.create_range(request.first_frame, stop)
-        is_reader = not (request.is_for_repeats or request.is_for_archive)
-        if is_reader and numbers.intersect(self._state.find_withheld_frames(frame_set)):
-            return INVENTORY_TOPIC
-        if is_reader and request.awaits_reports and self._select_undetermined_frames(frame_set, numbers):
-            return INVENTORY_TOPIC
         is_current = False
         absent_frames = numbers - frame_set.saved
-        if is_reader and request.awaits_reports:
+        if request.awaits_reports and not request.is_for_repeats:
             self._sealer.await_discarded_repeats(call, frame_set, numbers)
         if request.awaits_reports and frame_set.active_sessions and absent_frames:
             if request_frame_reports(call, frame_set, absent_frames):
@@ -82,14 +75,6 @@ class RunQueries:
             self._encode_final_losses(call, frame_set, numbers),
         )
 
-    def _select_undetermined_frames(self, frame_set: FrameSet, numbers: BitMap) -> BitMap:
-        """Return the unsaved frames among `numbers` whose acknowledgment a recovery may have forgotten."""
-        return numbers - frame_set.saved if self._sessions.awaits_adoption(frame_set) else BitMap()
-
-    def _find_pending_frames(self, call: PendingCall, frame_set: FrameSet) -> BitMap:
-        undetermined_frames = self._select_undetermined_frames(frame_set, bitmaps.create_range(0, frame_set.extent))
-        return find_unconfirmed_frames(self._state, call, frame_set) | undetermined_frames
-
     def _encode_final_losses(self, call: PendingCall, frame_set: FrameSet, numbers: BitMap) -> bytes | None:
         locations = self._state.locations
         if not locations.lost or not locations.is_loss_final:
@@ -100,15 +85,6 @@ class RunQueries:
             bitmaps.serialize_bitmap(frames) if frames and not request_frame_reports(call, frame_set, frames) else None
         )
 
-    def get_conflicting_frames(self, _: PendingCall, request: control.GetConflictingFrames) -> control.Reply:
-        frame_set = self._state.get_run(request.run_id).frame_set
-        frames = frame_set.find_conflicting_frames() - bitmaps.create_range(0, request.first_frame)
-        frames = bitmaps.take_lowest(frames, limits.MAX_REPORT_ROW_COUNT)
-        tables = [rows.get_rows(frames & rows.numbers).tobytes() for _, rows in sorted(frame_set.conflicts.items())]
-        return control.FrameTable(
-            sort_unique_rows(parse_rows(b"".join(tables))).tobytes(), frame_set.record.stripe_size
-        )
-
     def get_run_status(self, call: PendingCall, request: control.GetRunStatus) -> control.Reply | Topic:
         limits.validate_range("gap_limit", request.gap_limit, 0, MAX_PAGE_SIZE)
         run = self._state.get_run(request.run_id)
@@ -116,7 +92,7 @@ class RunQueries:
             return Topic(TopicKind.DRAINED, run.run_id)
         if self._reporter.awaits_copy_count(run):
             return INVENTORY_TOPIC
-        unconfirmed_frames = self._find_pending_frames(call, run.frame_set)
+        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
         if request.gap_limit and self._state.lost_results.is_awaited(run):
             return Topic(TopicKind.PACKED_PART)
         [status] = self._reporter.describe_runs([run], request.gap_limit)
@@ -129,10 +105,8 @@ class RunQueries:
         first_frame = min(request.first_frame, limits.MAX_FRAME_COUNT)
         if request.is_excluded:
             return control.GapList(list_gaps(run.classify_exclusions(), first_frame, request.limit))
-        unconfirmed_frames = self._find_pending_frames(call, run.frame_set)
-        gap_classes = (
-            self._reporter.classify_lost_frames(run) if request.is_lost else self._sessions.classify_gaps(run.frame_set)
-        )
+        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        gap_classes = self._reporter.classify_lost_frames(run) if request.is_lost else run.frame_set.classify_gaps()
         gaps = list_gaps(gap_classes, first_frame, request.limit)
         mark_pending_gaps(unconfirmed_frames, gaps)
         return control.GapList(gaps)
@@ -140,7 +114,7 @@ class RunQueries:
     def list_faults(self, call: PendingCall, request: control.ListFaults) -> control.Reply:
         limits.validate_range("limit", request.limit, 0, limits.MAX_FAULT_PAGE_SIZE)
         run = self._state.get_run(request.run_id)
-        unconfirmed_frames = self._find_pending_frames(call, run.frame_set)
+        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
         faults = self._reporter.list_faults(run, min(request.first_frame, limits.MAX_FRAME_COUNT), request.limit)
         mark_pending_gaps(unconfirmed_frames, faults.missing_frames, faults.lost_frames)
         return faults
@@ -153,7 +127,6 @@ class RunQueries:
     def list_results(self, call: PendingCall, request: control.ListResults) -> control.Reply | Topic:
         """`is_drained` is set only on the page that holds the last result, or after it."""
         run = self._state.get_run(request.run_id)
-        self._validate_cursor(run, request)
         part_index, locations = run.find_cursor_part(request.after), self._state.locations
         if (
             part_index is not None
@@ -166,21 +139,6 @@ class RunQueries:
             return Topic(TopicKind.RESULT, run.run_id)
         is_last_page = request.after + len(wedges) >= len(run.completed)
         return control.ResultList(describe_results(self._state, run, wedges), run.is_drained and is_last_page)
-
-    def _validate_cursor(self, run: Run, request: control.ListResults) -> None:
-        """A restored registry gives the cursors of forgotten results to new ones. No token is accepted again."""
-        token, state = request.previous_token, self._state
-        if token is None or not request.after or token >> ID_COUNTER_BITS >= state.head.recovery_epoch:
-            return
-        part_index = run.find_cursor_part(request.after - 1)
-        if part_index is not None and state.locations.is_object_lost(run.parts.entries[part_index].part.pointer):
-            return
-        results = [wedge.result for wedge in run.list_committed(request.after - 1)[:1]]
-        if not any(result and result.pointer.object_id == token for result in results):
-            raise PreconditionError(
-                f"a registry restore has forgotten the result at cursor {request.after} of run {run.info.name}, and "
-                "wedges are computed again; discard the results that were read, and read them again from the start"
-            )
 
     def get_archived_objects(self, _: PendingCall, request: control.GetArchivedObjects) -> control.Reply:
         run = self._state.get_run(request.run_id)
@@ -196,7 +154,7 @@ class RunQueries:
         run = self._state.get_run(request.run_id)
         wedge_count = run.wedge_count
         limits.validate_range("the wedge count of a wedge map", wedge_count, 0, MAX_MAP_WEDGE_COUNT)
-        unconfirmed_frames = self._find_pending_frames(call, run.frame_set)
+        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
         states = np.full(wedge_count, WedgeState.GAP, np.uint8)
         blocking_frames = run.frame_set.find_final_gaps() - run.find_optional_frames() - unconfirmed_frames
         expected_frames = bitmaps.create_range(0, wedge_count * run.info.wedge_size) - blocking_frames

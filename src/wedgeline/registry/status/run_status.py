@@ -22,9 +22,6 @@ from wedgeline.registry.state import State
 from wedgeline.registry.status.observer import Observer, WorkerPool
 
 MAX_FAILING_WEDGE_COUNT = 100
-CONFLICT_LIMIT = 100  # Ranges in a status.
-RECEIVER_CONFLICT_REASON = "the other is on the receivers"
-ARCHIVE_CONFLICT_REASON = "the other is in a file *.damaged-* in the archive"
 LOST_REASON = "no reachable receiver holds a copy"
 
 
@@ -39,13 +36,6 @@ class RunReporter:
         frames_by_reason = {
             LOST_REASON: self._state.locations.find_lost_frames(run.info.frame_set_id),
             ARCHIVE_LOSS_REASON: self._state.copies.get_frame_copies(run.info.frame_set_id).find_lost_frames(),
-        }
-        return [GapClass.create(reason, False, frames) for reason, frames in frames_by_reason.items() if frames]
-
-    def _classify_conflicts(self, run: Run) -> list[GapClass]:
-        frames_by_reason = {
-            RECEIVER_CONFLICT_REASON: run.frame_set.find_conflicting_frames(),
-            ARCHIVE_CONFLICT_REASON: self._state.copies.get_frame_copies(run.info.frame_set_id).replaced.numbers,
         }
         return [GapClass.create(reason, False, frames) for reason, frames in frames_by_reason.items() if frames]
 
@@ -98,7 +88,7 @@ class RunReporter:
             return sum(len(inventory.get(series, ())) for series in series_list if series.holds_frames == holds_frames)
 
         copies = self._state.copies.get_frame_copies(info.frame_set_id)
-        gap_classes = self._sessions.classify_gaps(frame_set)
+        gap_classes = frame_set.classify_gaps()
         wedge_count = run.wedge_count
         blocking_frames = frame_set.find_final_gaps() - run.find_optional_frames()
         lost_result_count, lost_result_wedges = self._state.lost_results.find_wedges(run)
@@ -182,8 +172,6 @@ class RunReporter:
             eta_seconds=estimate_remaining_seconds(run, frame_rate, completion_rate),
             is_exported=is_exported(self._state, run),
             is_archived=is_archived(self._state, run),
-            conflicting_frames=list_gaps(self._classify_conflicts(run), 0, CONFLICT_LIMIT),
-            awaits_adoption=self._state.awaits_adoption(frame_set),
             unreadable_directory=copies.find_unreadable_directory(),
             lacks_archived_objects=copies.lacks_objects(run.run_id),
             uncounted_record_count=sum(len(locations.unsettled.get(series, ())) for series in series_list),

@@ -1,4 +1,5 @@
-"""Reads the records that only formats 1 and 2 have, and replaces them at the first takeover.
+"""Completes the conversion of a registry at its first takeover: stores what `migration.registry` has converted, and
+replaces the records that only formats 1 and 2 have.
 
 Each step replaces one record in one group, so a successor continues an interrupted migration.
 """
@@ -67,8 +68,11 @@ def decode_summary_frames(summary: schema.FrameSummaryRecord) -> BitMap:
     )
 
 
-def migrate_records(state: State, records: list[schema.Record]) -> None:
-    """`records` are those of `OLD_RECORD_TYPES`, in that order. All others are restored."""
+def migrate_records(state: State, converted_records: list[schema.Record], records: list[schema.Record]) -> None:
+    """`records` are those of `OLD_RECORD_TYPES`, in that order. All others are loaded into `state`."""
+    for record in converted_records:
+        state.batches.put_record(record)
+        state.batches.end_group()
     versions = {record.run_id: record.version for record in records if isinstance(record, ArchivedRunRecord)}
     for record in records:
         match record:

@@ -1,0 +1,132 @@
+"""Converts the stored values of registry formats 1 to 3 to format 4, one value at a time and without I/O.
+
+Stored records are positional arrays. Formats 1 to 3 only ever appended fields, so one conversion serves all three, and
+an array can end before any field that has a default. `schema.decode_stored` converts each old value that it decodes,
+whether from etcd, from an etcd log or from a dump. The first takeover stores the converted records again.
+
+To change a record other than by appending a field with a default, change its function in `CONVERSIONS`. If the kind has
+none, add its fields of format 3 to `FORMAT_3_FIELDS` too. A conversion that needs other records belongs to
+`migration.registry_state`. The wedge records in packed parts are immutable, and are not converted.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+Fields = dict[str, Any]  # The values of a record by field name, in stored order.
+
+# The name and the default of each field in format 3, by the `KIND` of a record or the name of a nested struct.
+FORMAT_3_FIELDS: dict[str, Fields] = {
+    "head": dict.fromkeys(["registry_id", "position", "first_batch", "writer_id", "node_name"])
+    | {"recovery_epoch": 0, "halt_reason": None, "digest": None},
+    "membership": dict.fromkeys(["version", "receivers"])
+    | {"identities": {}, "deleted_id_bound": 0, "abandoned_disk_ids": {}, "superseded_run_ids": []},
+    "pending-finish": {
+        "frame_count": None,
+        "stopped_early": False,
+        "client_ids": [],
+        "recovery_epoch": 0,
+        "may_lack_last_frames": False,
+        "abandons_partitions": False,
+    },
+    "frame-set": {
+        "frame_set_id": None,
+        "primaries": None,
+        "frame_count": None,
+        "finish_reason": None,
+        "pending_finish": None,
+        "sender_extent": 0,
+        "stripe_size": None,
+        "expects_partitions": False,
+        "is_frame_count_uncertain": False,
+        "abandoned_epoch": 0,
+        "lost_session_ids": [],
+        "confirmed_epoch": 0,
+        "expects_retries": False,
+    },
+    "destination": {
+        "archive_id": None,
+        "marker_id": "",
+        "paths": [],
+        "keeps_only_hits": False,
+        "releases_frames": False,
+        "is_present": False,
+        "is_forgotten": False,
+        "scanned_epoch": 0,
+        "deleted_id_bound": 0,
+        "mount_point": None,
+        "unadopted_runs": [],
+        "scrubbed_run_id": 0,
+        "scrubbed_wedge": [0, 0],
+        "marker_conflict": "",
+        "position": None,
+        "marker_inode": 0,
+        "awaits_run_jobs": False,
+    },
+    "directory": dict.fromkeys(["frame_set_id", "directory_id", "run_id", "run_name", "data_name", "wedge_size"])
+    | {
+        "archive_id": None,
+        "name": "",
+        "export_path": None,
+        "generation": 0,
+        "version": None,
+        "lacks_objects": False,
+        "is_unreadable": False,
+        "adopted_epoch": 0,
+    },
+}
+
+
+def _name_fields(kind: str, values: list[Any]) -> Fields:
+    return FORMAT_3_FIELDS[kind] | dict(zip(FORMAT_3_FIELDS[kind], values, strict=False))
+
+
+def _omit_fields(fields: Fields, *names: str) -> list[Any]:
+    return [value for name, value in fields.items() if name not in names]
+
+
+def _convert_head(fields: Fields) -> list[Any]:
+    return _omit_fields(fields | {"recovery_epoch": fields["recovery_epoch"] or 1})  # It is `first_intact_epoch` now.
+
+
+def _convert_membership(fields: Fields) -> list[Any]:
+    return _omit_fields(fields, "superseded_run_ids")
+
+
+def _convert_frame_set(fields: Fields) -> list[Any]:
+    if fields["pending_finish"] is not None:
+        finish = _name_fields("pending-finish", fields["pending_finish"])
+        fields["pending_finish"] = _omit_fields(finish, "client_ids", "recovery_epoch")
+    return _omit_fields(fields, "abandoned_epoch", "confirmed_epoch")
+
+
+def _convert_archive(fields: Fields) -> list[Any]:
+    return _omit_fields(fields, "scanned_epoch", "deleted_id_bound", "unadopted_runs", "position", "awaits_run_jobs")
+
+
+def _convert_directory(fields: Fields) -> list[Any]:
+    if fields["version"] is not None:
+        fields["version"] = fields["version"][1:]  # Its first field was the recovery epoch.
+    return _omit_fields(fields, "adopted_epoch")
+
+
+# Each function takes the fields of format 3, and returns the array of format 4. Other kinds have not changed.
+CONVERSIONS: dict[str, Callable[[Fields], list[Any]]] = {
+    "head": _convert_head,
+    "membership": _convert_membership,
+    "frame-set": _convert_frame_set,
+    "destination": _convert_archive,
+    "directory": _convert_directory,
+}
+
+
+def convert_value(body: memoryview, kind: str | None) -> memoryview:
+    """Return `body`, the MessagePack of an earlier format, in format 4. A packed part has no `kind`."""
+    if kind not in CONVERSIONS:
+        return body
+    try:
+        values = CONVERSIONS[kind](_name_fields(kind, msgspec.msgpack.decode(body, type=list)))
+    except (TypeError, KeyError) as error:
+        raise msgspec.DecodeError(f"the fields of the {kind} record have other types than expected") from error
+    return memoryview(msgspec.msgpack.encode(values))
