@@ -87,6 +87,14 @@ def test_service_files_quote_the_directory(directory):
     assert 'cluster.toml" %f' in (directory / "systemd/wedgeline-archive@.service").read_text()
 
 
+@pytest.mark.parametrize(("options", "slot_count"), [([], 2000), (["--slots", "3000"], 3000), (["--slots=4000"], 4000)])
+def test_slots_of_a_batch_script_default_to_the_cpus_of_its_job(directory, monkeypatch, options, slot_count):
+    """Each count is out of range, so that the worker names it and exits before it reads the cluster file."""
+    monkeypatch.setenv("SLURM_CPUS_PER_TASK", "2000")
+    command = [directory / "worker.sbatch", "--processor", "synthetic", *options]
+    assert f"--slots is {slot_count}" in subprocess.run(command, capture_output=True, text=True).stderr.replace(",", "")
+
+
 def test_only_the_archiver_writes_files_that_the_group_can_read(directory):
     for role, umask in (("archive", "0027"), ("receiver", "0077"), ("registry", "0077")):
         assert f"\nUMask={umask}\n" in (directory / f"systemd/wedgeline-{role}@.service").read_text()

@@ -108,8 +108,6 @@ def create_ungrouped_run(pool):
     return run
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only a run with groups validates these frames")
-@pytest.mark.timeout(180)
 @pytest.mark.parametrize("parameter", ["crystal_counts", "indexed_frames"])
 def test_lease_of_a_run_without_groups_refuses_a_frame_outside_the_wedge(pool, parameter):
     run = create_ungrouped_run(pool)
@@ -120,8 +118,6 @@ def test_lease_of_a_run_without_groups_refuses_a_frame_outside_the_wedge(pool, p
     assert run.wait_until_complete(120).groups == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a run with groups validates these frames")
-@pytest.mark.timeout(180)
 def test_report_in_a_run_without_groups_fails_for_a_frame_outside_the_wedge(pool, tmp_path):
     run = create_ungrouped_run(pool)
     command = shlex.join(["sh", "-c", 'printf %s "$0" > "$1"', json.dumps({"crystal_counts": {"4": 1}})])

@@ -7,6 +7,7 @@ import json
 import os
 import re
 import secrets
+import shlex
 import shutil
 import subprocess
 import sys
@@ -18,9 +19,12 @@ import numpy as np
 import pytest
 
 from tests.support import merge_references, run_cli
-from wedgeline import ImageFormat
+from wedgeline import Frame, ImageFormat
 from wedgeline.formats.crystfel import parse_stream
+from wedgeline.formats.image_format import ImageEncoder
 from wedgeline.synthetic.diffraction import DiffractionModel
+from wedgeline.worker.command import CommandError, create_command_processor
+from wedgeline.worker.wedge import Wedge
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 FRAME_COUNT = 41  # The last wedge has one frame.
@@ -42,6 +46,19 @@ for path in sys.argv[1:]:
         reflections[int(number)] = sorted(zip(rows["miller_index"], rows["intensity.sum.value"]))
 print(json.dumps(reflections))
 """
+# Overwrites the size of the first compressed block of the second image.
+CHUNK_CORRUPTER = """
+import sys, h5py
+with h5py.File(sys.argv[1]) as file:
+    chunk = file["/entry/data/data"].id.get_chunk_info_by_coord((1, 0, 0))
+with open(sys.argv[1], "r+b") as file:
+    file.seek(chunk.byte_offset + 12)
+    file.write(b"\\0\\0\\0\\1")
+"""
+INDEXAMAJIG = (
+    "indexamajig -i {input_list} -o {output} -g {geometry} --temp-dir={scratch} --indexing=none --min-peaks=15"
+)
+STILLS_PROCESS = "env -C {scratch} dials.stills_process {input_file} output.output_dir={output}"
 
 
 @pytest.fixture
@@ -124,8 +141,9 @@ def test_crystfel(process_stills, shared_cluster, tmp_path):
 
 
 @pytest.mark.skipif(shutil.which("dials.stills_process") is None, reason="dials.stills_process is not on PATH")
-def test_dials(process_stills, shared_cluster, tmp_path):
-    run, master_path = process_stills("dials", "stills.phil", "dials")
+@pytest.mark.parametrize("variable", [None, "DIALS_USE_H5"])
+def test_dials(process_stills, shared_cluster, tmp_path, variable):
+    run, master_path = process_stills("dials", "stills.phil", "dials", **({variable: "1"} if variable else {}))
     run_program(tmp_path, "tar", "-xf", "results")
     run_program(tmp_path, "dials.stills_process", master_path, EXAMPLES / "dials/stills.phil", "mp.nproc=3")
     run_program(tmp_path, "dials.combine_experiments", *sorted(tmp_path.glob(f"{run.name}_*_integrated.*")))
@@ -179,3 +197,48 @@ def test_hits_with_nan_pixels_are_indexed_after_the_distance_is_corrected(
         == hit_frames
     )
     assert run.get_status().counters["indexed"] >= len(hit_frames) - 1
+
+
+@pytest.fixture
+def process_blanks(tmp_path, monkeypatch):
+    """Return a function that runs a shell script on a wedge of three blank images, and returns the wedge."""
+    monkeypatch.setenv("HDF5_PLUGIN_PATH", hdf5plugin.PLUGIN_PATH)
+    model = DiffractionModel((256, 256))
+    encoder = ImageEncoder(model.image_format)
+    frames = [Frame(number, encoder.encode_image(number, model.compute_blank(number))) for number in range(3)]
+
+    def process_wedge(script):
+        program, output_format = (
+            ("indexamajig", "crystfel") if INDEXAMAJIG in script else ("dials.stills_process", "dials")
+        )
+        if shutil.which(program) is None:
+            pytest.skip(f"{program} is not on PATH")
+        attachments = {"start.cbor": model.image_format.encode_start()}
+        wedge = Wedge(
+            run_name="run", wedge_index=0, frame_numbers=range(3), iter_frames=frames.__iter__, attachments=attachments
+        )
+        create_command_processor(shlex.join(["sh", "-c", script]), output_format, tmp_path)(wedge)
+        return wedge
+
+    return process_wedge
+
+
+def test_failed_peak_search_of_crystfel_gives_no_non_hit(process_blanks):
+    assert process_blanks(f"{INDEXAMAJIG} --peaks=peakfinder8").processed_frames == {0, 1, 2}
+    with pytest.raises(CommandError, match="image error: Peak search failed"):
+        process_blanks(f"{INDEXAMAJIG} --peaks=cxi")
+    assert process_blanks(f"{INDEXAMAJIG} --peaks=cxi 2> /dev/null").processed_frames.get_marked_frames() is None
+
+
+@pytest.mark.parametrize(
+    ("script", "message"),
+    [
+        (INDEXAMAJIG, "image error: Couldn't read image"),
+        (f"{INDEXAMAJIG} 2> /dev/null", "frames 1 have no chunk"),
+        (STILLS_PROCESS, "frames 1 were not processed"),
+    ],
+    ids=["indexamajig", "indexamajig without a log", "dials.stills_process"],
+)
+def test_corrupt_image_fails_the_attempt(process_blanks, script, message):
+    with pytest.raises(CommandError, match=message):
+        process_blanks(f"{shlex.join([sys.executable, '-c', CHUNK_CORRUPTER])} {{input_file}} && {script}")

@@ -108,6 +108,7 @@ def test_dials_may_fail_on_an_excluded_frame(run_dials):
         ({"txt": b"host,new_data_000002_00000,time,    ,start\n" * 2}, "processed twice"),
         ({"expt": b'{"experiment": ['}, "not an experiment list"),
         ({"refl": b"\x93\x01"}, "integrated.refl is absent or truncated"),
+        ({"events": [*EVENTS[:3], "preprocess_exception"]}, r"frames 11 were not processed \(preprocess_exception\)"),
     ],
 )
 def test_incomplete_dials_output_is_refused(run_dials, overrides, message):
@@ -243,8 +244,8 @@ print(monitor.classify_attempt())
     assert subprocess.check_output([sys.executable, "-c", program]) == b"(None, False)\n"
 
 
-@pytest.mark.parametrize(("channels", "expected_pixels"), [(["low"], [1, 1]), (["low", "high"], [2, np.nan])])
-def test_transform_keeps_the_invalid_pixels_of_each_channel_that_it_reads(channels, expected_pixels):
+@pytest.mark.parametrize(("channels", "expected_pixels"), [(["low"], [1, np.nan]), (["low", "high"], [2, np.nan])])
+def test_transform_keeps_the_invalid_pixels_of_every_channel(channels, expected_pixels):
     def add_channels(frame, _):
         cache = {frame: sum(frame.to_array(name).astype("float32") for name in channels)}  # A frame is hashable.
         return cache[frame]
@@ -282,10 +283,7 @@ def transform_two_channels(transform):
         lambda _, wedge: next(wedge.iter_frames()).to_array("high"),
         lambda frame, wedge: frame.to_array() * next(wedge.iter_frames()).to_array("high"),
         lambda frame, _: Frame(0, frame.payload).to_array("high"),
-        pytest.param(
-            lambda frame, _: frame.to_array() * Frame(0, frame.payload).to_array("high"),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first read is recorded"),
-        ),
+        lambda frame, _: frame.to_array() * Frame(0, frame.payload).to_array("high"),
     ],
     ids=["pickle", "deepcopy", "other object", "both objects", "untracked", "partly tracked"],
 )
@@ -294,24 +292,14 @@ def test_transform_keeps_the_invalid_pixels_that_it_reads_from_a_copy(read_pixel
     np.testing.assert_array_equal(image, [[1, np.nan]])
 
 
-def test_argument_of_a_transform_equals_the_frame_of_its_wedge():
-    def compare_frames(frame, wedge):
-        (other,) = wedge.iter_frames()
-        assert [frame == other, other == frame, frame != other, other != frame] == [True, True, False, False]
-        assert frame in {other}
-        return other.to_array()
-
-    np.testing.assert_array_equal(transform_two_channels(compare_frames), [[1, 1]])
-
-
 def test_restarted_program_counts_each_frame_once(tmp_path):
     def count_frame(frame, wedge):
         wedge.counters["corrected"] += 1
         wedge.crystal_counts[frame.number] += 1
         return frame.to_array()
 
-    (script := tmp_path / "seek.sh").write_text(
-        """test -f /dev/stdout || { echo seek >&2; exit 1; }; echo '{"hit_frames": [0]}' > $1"""
+    (script := tmp_path / "socket.sh").write_text(
+        """test -L "$TMPDIR" || { echo AF_UNIX path too long >&2; exit 1; }; echo '{"hit_frames": [0]}' > $1"""
     )
     encoder = ImageEncoder(FORMAT)
     frame = Frame(0, encoder.create_message(encoder.encode_header(0, None), IMAGE))

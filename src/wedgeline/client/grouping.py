@@ -1,19 +1,15 @@
 """Finds the group of each frame of a wedge. Frames that the processor did not read are read after it."""
 
-import operator
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import TYPE_CHECKING
 from urllib.parse import unquote
 
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.client.validation import encode_frame_numbers
-from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import groups
 from wedgeline.protocol.control import Grant
-from wedgeline.protocol.limits import validate_range
-from wedgeline.protocol.records import decode_bitmap, pack_rows, unpack_rows
+from wedgeline.protocol.records import pack_rows, unpack_rows
 
 if TYPE_CHECKING:
     from wedgeline.client.lease import Frame
@@ -46,12 +42,8 @@ class GroupCollector:
             for frame in fetch_frames(msgspec.structs.replace(self._grant, table=table)):
                 self.add_frame(frame)
 
-    def create_groups(
-        self, crystal_counts: Mapping[int, int], indexed_frames: Iterable[int]
-    ) -> dict[str, groups.FrameGroup]:
-        """Call after `read_remaining_frames`. A frame that has a crystal is indexed, whether listed or not."""
-        counts = self._validate_crystal_counts(crystal_counts)
-        indexed = self._validate_frames("indexed_frames", indexed_frames) | BitMap(counts)
+    def create_groups(self, counts: Mapping[int, int], indexed: BitMap) -> dict[str, groups.FrameGroup]:
+        """Call after `read_remaining_frames`, with the values of `validate_crystals`."""
         frames_by_name: dict[str, BitMap] = {}
         value_count = 0
         for number, name in sorted(self._names.items()):
@@ -65,20 +57,3 @@ class GroupCollector:
             )
             for name, frames in frames_by_name.items()
         }
-
-    def _validate_frames(self, parameter: str, frame_numbers: Iterable[int]) -> BitMap:
-        frames = decode_bitmap(encode_frame_numbers(parameter, frame_numbers))
-        if other_frames := frames - BitMap(self._names):
-            raise InvalidRequestError(
-                f"{parameter} has {other_frames.min()}, which is not a frame number of this wedge"
-            )
-        return frames
-
-    def _validate_crystal_counts(self, crystal_counts: Mapping[int, int]) -> dict[int, int]:
-        """Return the counts that are not 0."""
-        self._validate_frames("crystal_counts", crystal_counts.keys())
-        for number, count in crystal_counts.items():
-            if not hasattr(count, "__index__"):
-                raise InvalidRequestError(f"crystal_counts[{number}] is {type(count).__name__}, expected an integer")
-            validate_range(f"crystal_counts[{number}]", count, 0, groups.MAX_CRYSTAL_COUNT)
-        return {operator.index(number): operator.index(count) for number, count in crystal_counts.items() if count}

@@ -12,7 +12,7 @@ import msgspec
 from wedgeline.client.archive_reader import ArchiveReadError, iter_archived_frames, report_losses, send_reports
 from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.prefetch_retry import iter_with_prefetch_retry
-from wedgeline.client.validation import encode_hit_frames, validate_counters
+from wedgeline.client.validation import encode_hit_frames, validate_counters, validate_crystals
 from wedgeline.config import Role
 from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundError, StaleTokenError, WedgelineError
 from wedgeline.protocol import control
@@ -258,10 +258,11 @@ class Lease:
             self.renew(timeout)  # The read gets a whole lease duration, and a stale lease reads nothing.
             return self._iter_frames(source, timeout)
 
+        counts, indexed = validate_crystals(crystal_counts, indexed_frames, self.frame_numbers)
         if self._collector is None:
             return {}
         self._collector.read_remaining_frames(fetch_frames)
-        return self._collector.create_groups(crystal_counts, indexed_frames)
+        return self._collector.create_groups(counts, indexed)
 
     def _call_with_token(self, request: control.Request, timeout: float) -> None:
         try:

@@ -1,11 +1,13 @@
-"""Checks of the counters and hit frames that callers pass."""
+"""Checks of the counters, hit frames and crystal counts that callers pass."""
 
-from collections.abc import Iterable, Mapping
+import operator
+from collections.abc import Iterable, Mapping, Sequence
 
 from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol.frame_numbers import convert_frame_numbers
+from wedgeline.protocol.groups import MAX_CRYSTAL_COUNT
 from wedgeline.protocol.limits import (
     MAX_COUNTER_COUNT,
     validate_name,
@@ -34,9 +36,25 @@ def encode_frame_numbers(parameter: str, frame_numbers: Iterable[int]) -> bytes:
 
 
 def encode_hit_frames(hit_frames: Iterable[int] | None, frame_numbers: Iterable[int]) -> bytes | None:
-    if hit_frames is None:
-        return None
-    data = encode_frame_numbers("hit_frames", hit_frames)
+    return None if hit_frames is None else _encode_wedge_frames("hit_frames", hit_frames, frame_numbers)
+
+
+def validate_crystals(
+    crystal_counts: Mapping[int, int], indexed_frames: Iterable[int], frame_numbers: Sequence[int]
+) -> tuple[dict[int, int], BitMap]:
+    """Return the counts that are not 0, and the indexed frames, which include every frame with a crystal."""
+    validate_type("crystal_counts", crystal_counts, Mapping)
+    _encode_wedge_frames("crystal_counts", crystal_counts.keys(), frame_numbers)
+    for number, count in crystal_counts.items():
+        if not hasattr(count, "__index__"):
+            raise InvalidRequestError(f"crystal_counts[{number}] is {type(count).__name__}, expected an integer")
+        validate_range(f"crystal_counts[{number}]", count, 0, MAX_CRYSTAL_COUNT)
+    counts = {operator.index(number): operator.index(count) for number, count in crystal_counts.items() if count}
+    return counts, decode_bitmap(_encode_wedge_frames("indexed_frames", indexed_frames, frame_numbers)) | BitMap(counts)
+
+
+def _encode_wedge_frames(parameter: str, numbers: Iterable[int], frame_numbers: Iterable[int]) -> bytes:
+    data = encode_frame_numbers(parameter, numbers)
     if other_frames := decode_bitmap(data) - BitMap(frame_numbers):
-        raise InvalidRequestError(f"hit_frames has {other_frames.min()}, which is not a frame number of this wedge")
+        raise InvalidRequestError(f"{parameter} has {other_frames.min()}, which is not a frame number of this wedge")
     return data

@@ -35,9 +35,14 @@ _SBATCH_SCRIPT = """\
 #SBATCH --open-mode=append
 #SBATCH --signal=B:TERM@60
 
+slot_options=(--slots "${{SLURM_CPUS_PER_TASK:-1}}")
+for argument; do
+    if [[ $argument == --slots || $argument == --slots=* ]]; then slot_options=(); fi
+done
+
 # With exec, the command itself gets Slurm's SIGTERM, at pre-emption or 60 s before the time limit. It then finishes or
 # releases its wedges and exits. A SIGKILL is safe too.
-exec {command} --slots "${{SLURM_CPUS_PER_TASK:-1}}" "$@"
+exec {command} "${{slot_options[@]}}" "$@"
 """
 
 

@@ -74,13 +74,6 @@ def relabel_experiments(path: Path, locate_image: Callable[[str, int], tuple[str
         raise InvalidDialsOutputError(f"{path.name} is not an experiment list of stills: {error!r:.200}") from None
 
 
-def validate_reflections(path: Path) -> None:
-    try:
-        msgspec.msgpack.decode(path.read_bytes(), type=list[msgspec.Raw])
-    except (FileNotFoundError, msgspec.DecodeError):
-        raise InvalidDialsOutputError(f"{path.name} is absent or truncated") from None
-
-
 def create_archive(files: Mapping[str, bytes]) -> bytes:
     """Return a tar archive without its optional end marker, so that archives can be concatenated into one."""
     buffer = io.BytesIO()

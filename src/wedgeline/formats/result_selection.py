@@ -7,16 +7,15 @@ import zlib
 from typing import Any
 
 import msgspec
-import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.formats import dials
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
+from wedgeline.formats.reflection_table import find_table_name, select_reflections
 
 _SERIAL_NUMBER = re.compile(rb"\nImage serial number: (\d{1,10})\n")
 _WEDGE_FILE_NAME = re.compile(r".*_data_(\d+)\.h5")
 _MAX_GROUP_LABEL_LENGTH = 32
-_SHOEBOX_TYPE = "Shoebox<>"  # Its rows differ in size. Scaling and merging do not read it.
 
 
 def select_chunks(payload: bytes, frames: BitMap, wedge_frames: BitMap) -> bytes:
@@ -55,9 +54,9 @@ def select_experiments(payload: bytes, frames: BitMap, file_wedge_size: int, gro
                     if _get_frame_number(document["imageset"][experiment["imageset"]], file_wedge_size) in frames
                 ]
                 if indexes:
-                    table_name = name.removesuffix(".expt") + ".refl"
+                    table_name = find_table_name(name, files)
                     selected_files[name] = _encode_experiments(document, [experiments[index] for index in indexes])
-                    selected_files[table_name] = _select_reflections(files[table_name], indexes)
+                    selected_files[table_name] = select_reflections(table_name, files[table_name], indexes)
     except (msgspec.DecodeError, LookupError, TypeError, ValueError) as error:
         raise dials.InvalidDialsOutputError(f"it is not output of `worker --format dials`: {error!r:.200}") from None
     return dials.create_archive({_format_file_name(name, group): content for name, content in selected_files.items()})
@@ -85,27 +84,3 @@ def _encode_experiments(document: dict[str, Any], experiments: list[dict[str, An
         for experiment in experiments:
             experiment[kind] = indexes.index(experiment[kind])
     return msgspec.json.encode(document | {"experiment": experiments})
-
-
-def _select_reflections(content: bytes, experiment_indexes: list[int]) -> bytes:
-    """Keep the rows whose `id` is in the ascending `experiment_indexes`, and renumber it from 0.
-
-    A column is its type, its row count and either a C array or a list.
-    """
-    file_type, version, table = msgspec.msgpack.decode(content)
-    identifiers = np.frombuffer(table["data"]["id"][1][1], "<i4")
-    rows = np.flatnonzero(np.isin(identifiers, experiment_indexes))
-    columns = {}
-    for name, (column_type, (row_count, data)) in table["data"].items():
-        if column_type == _SHOEBOX_TYPE:
-            continue
-        if name == "id":
-            data = np.searchsorted(experiment_indexes, identifiers[rows]).astype("<i4").tobytes()
-        elif isinstance(data, list):
-            data = [data[row] for row in rows]
-        elif row_count:
-            data = np.frombuffer(data, np.uint8).reshape(row_count, -1)[rows].tobytes()
-        columns[name] = [column_type, [len(rows), data]]
-    names = table.get("identifiers", {})
-    names = {new_index: names[index] for new_index, index in enumerate(experiment_indexes) if index in names}
-    return msgspec.msgpack.encode([file_type, version, {"identifiers": names, "nrows": len(rows), "data": columns}])

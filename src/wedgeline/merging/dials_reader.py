@@ -11,10 +11,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wedgeline.formats.dials import INTEGRATED_SUFFIX, OUTCOME_COUNTERS, InvalidDialsOutputError
+from wedgeline.formats.reflection_table import find_table_name, read_columns
 from wedgeline.merging.cells import convert_metrics
 from wedgeline.merging.crystals import Crystal, Observations
 
 INTEGRATED_SUM_FLAG = 256
+COLUMN_DTYPES = {"id": "<i4", "flags": "<u8", "miller_index": "<i4", "intensity.sum.value": "<f8"}
 
 
 def is_archive(payload: bytes) -> bool:
@@ -37,7 +39,9 @@ def _read_files(files: dict[str, memoryview]) -> tuple[list[Crystal], Observatio
     for name in sorted(name for name in files if name.endswith(INTEGRATED_SUFFIX)):
         document = msgspec.json.decode(files[name])
         experiments = document["experiment"]
-        tables.append(_read_table(files[name.removesuffix(".expt") + ".refl"], len(models), len(experiments)))
+        table_name = find_table_name(name, files)
+        columns = read_columns(table_name, bytes(files[table_name]), COLUMN_DTYPES)
+        tables.append(_convert_columns(columns, len(models), len(experiments)))
         for experiment in experiments:
             image_set = document["imageset"][experiment["imageset"]]
             images.append((image_set["images"][0], image_set["single_file_indices"][0]))
@@ -70,22 +74,16 @@ def _find_centering(hall_symbol: str) -> str:
     return gemmi.symops_from_hall(hall_symbol).find_centering()
 
 
-def _read_table(content: memoryview, first_crystal_index: int, experiment_count: int) -> Observations:
-    """Return the reflections whose summation succeeded. A column is its type, its row count and a C array."""
-    _, _, table = msgspec.msgpack.decode(content)
-
-    def read_column(name: str, dtype: str) -> NDArray[Any]:
-        _, (_, data) = table["data"][name]
-        return np.frombuffer(data, dtype)
-
-    experiment_indexes = read_column("id", "<i4").astype(np.int64)
+def _convert_columns(columns: dict[str, NDArray[Any]], first_crystal_index: int, experiment_count: int) -> Observations:
+    """Return the reflections whose summation succeeded."""
+    experiment_indexes = columns["id"].astype(np.int64)
     if experiment_indexes.max(initial=-1) >= experiment_count:
         raise ValueError(
             f"a reflection has id {experiment_indexes.max()}, but there are {experiment_count} experiments"
         )
-    is_valid = (experiment_indexes >= 0) & (read_column("flags", "<u8") & INTEGRATED_SUM_FLAG != 0)
+    is_valid = (experiment_indexes >= 0) & (columns["flags"] & INTEGRATED_SUM_FLAG != 0)
     return Observations(
         first_crystal_index + experiment_indexes[is_valid],
-        read_column("miller_index", "<i4").reshape(-1, 3)[is_valid].T.astype(np.float64),
-        read_column("intensity.sum.value", "<f8")[is_valid],
+        columns["miller_index"].reshape(-1, 3)[is_valid].T.astype(np.float64),
+        columns["intensity.sum.value"][is_valid],
     )

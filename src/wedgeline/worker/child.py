@@ -22,7 +22,7 @@ from wedgeline.client.archive_reader import ArchiveReadError
 from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.lease import Frame, ReadTimer, decode_frame_numbers, get_frame_numbers, iter_table_frames
 from wedgeline.client.object_reader import Attachments, ObjectReader
-from wedgeline.client.validation import encode_hit_frames, validate_counters
+from wedgeline.client.validation import encode_hit_frames, validate_counters, validate_crystals
 from wedgeline.config import Credential
 from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.protocol.control import ArchivedObjects, Grant
@@ -202,10 +202,13 @@ class JobRunner:
         is_declared = verify_declaration(wedge)
         is_complete = is_declared or len(read_numbers) in (0, len(wedge.frame_numbers))
         counters = validate_counters(wedge.counters)
+        crystal_counts, indexed_frames = validate_crystals(
+            wedge.crystal_counts, wedge.indexed_frames, wedge.frame_numbers
+        )
         groups = {}
         if collector:
             collector.read_remaining_frames(lambda grant: read_timer.iter_timed(fetch_frames(grant)))
-            groups = collector.create_groups(wedge.crystal_counts, wedge.indexed_frames)
+            groups = collector.create_groups(crystal_counts, indexed_frames)
         return messages.Completed(
             len(view),
             counters,

@@ -17,6 +17,7 @@ import msgspec
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.crystfel import InvalidStreamError
 from wedgeline.formats.crystfel_geometry import format_geometry
+from wedgeline.formats.crystfel_log import IndexamajigLog
 from wedgeline.formats.dials import InvalidDialsOutputError, format_image_selection
 from wedgeline.formats.export_layout import get_wedge_file_name
 from wedgeline.formats.geometry_checks import validate_geometry
@@ -29,13 +30,10 @@ from wedgeline.worker.command_line import split_command
 from wedgeline.worker.program_input import has_several_panels, rewrite_images
 from wedgeline.worker.program_output import apply_report, convert_dials_output, convert_stream
 from wedgeline.worker.program_run import (
-    STDOUT_PATH_PATTERN,
     CommandError,
     OutputMode,
     ProgramStreams,
     SocketPathError,
-    TruncatedOutputError,
-    UnseekableOutputError,
     UntraceableProgramError,
     run_program,
 )
@@ -62,7 +60,6 @@ GEOMETRY_REMEDY = "; correct it with the options of `run reprocess`, or with `re
 _STATISTICS_FIELDS = ("counters", "hit_frames", "processed_frames", "crystal_counts", "indexed_frames")
 # Group 1 is a literal, written {{word}}. Group 2 is a placeholder. ${word} is neither.
 _PLACEHOLDER = re.compile(r"\{(\{[A-Za-z_][\w:.+-]*\})\}|(?<!\$)\{([A-Za-z_][\w:.+-]*)\}")
-_REDIRECTION = re.compile(r">\s*/\S+")  # Each `> /dev/stdout` of a shell would truncate a file, but not a pipe.
 
 
 def create_command_processor(
@@ -95,8 +92,7 @@ def create_command_processor(
         raise InvalidRequestError("--format dials needs output.output_dir={output} in --command")
     is_always_declared = output_format is not None and "report" not in _list_placeholders(template)
     is_traced = traces_signals and not is_always_declared and can_call_ptrace()
-    needs_stdout_file = bool(STDOUT_PATH_PATTERN.search(_REDIRECTION.sub("", command)))
-    return _Command(template, output_format, scratch_directory, transform, is_traced, needs_stdout_file)
+    return _Command(template, output_format, scratch_directory, transform, is_traced)
 
 
 def _list_placeholders(template: list[str]) -> set[str]:
@@ -110,31 +106,13 @@ class _Command:
     scratch_directory: Path | None
     transform: Transform | None
     is_traced: bool
-    needs_stdout_file: bool
     needs_short_tmpdir: bool = False  # Not the default: a container or another host may not see the link in /tmp.
 
     def __call__(self, wedge: Wedge) -> bytes:
-        """A program can truncate a file by opening it again, so a file replaces the pipe only if the program fails
-        with the pipe both before and after a success with the file. A single failure may have been transient.
-        """
-        with contextlib.suppress(UnseekableOutputError):
-            return self._compute_result(wedge, self.needs_stdout_file)
-        try:
-            file_result = self._compute_result(wedge, uses_stdout_file=True)
-        except TruncatedOutputError:
-            with contextlib.suppress(UnseekableOutputError):
-                return self._compute_result(wedge, uses_stdout_file=False)
-            raise
-        with contextlib.suppress(UnseekableOutputError):
-            return self._compute_result(wedge, uses_stdout_file=False)
-        self.needs_stdout_file = True
-        return file_result
-
-    def _compute_result(self, wedge: Wedge, uses_stdout_file: bool) -> bytes:
         while True:
             try:
                 with _isolate_statistics(wedge) as wedge_copy:
-                    return self._run_attempt(wedge_copy, uses_stdout_file)
+                    return self._run_attempt(wedge_copy)
             except UntraceableProgramError:
                 self.is_traced = False
             except SocketPathError:
@@ -142,7 +120,7 @@ class _Command:
                     raise
                 self.needs_short_tmpdir = True
 
-    def _run_attempt(self, wedge: Wedge, uses_stdout_file: bool) -> bytes:
+    def _run_attempt(self, wedge: Wedge) -> bytes:
         placeholders = _list_placeholders(self.template)
         with tempfile.TemporaryDirectory("", "", self.scratch_directory, ignore_cleanup_errors=True) as name:
             directory = Path(name).absolute()
@@ -159,13 +137,15 @@ class _Command:
             if is_dials:
                 (directory / "output").mkdir()
             keeps_stdout = not is_dials and "output" not in placeholders
-            stdout_path = directory.resolve() / "output" if keeps_stdout and uses_stdout_file else None
-            mode = OutputMode(keeps_stdout, not keeps_stdout or "report" in placeholders, is_dials, stdout_path)
+            log = IndexamajigLog()
+            read_log = log.add_lines if self.output_format == "crystfel" else None
+            needs_both_ends = not keeps_stdout or "report" in placeholders or read_log is not None
+            mode = OutputMode(keeps_stdout, needs_both_ends, is_dials, read_log)
             scratch = directory / "scratch"
             with create_short_link(scratch) if self.needs_short_tmpdir else contextlib.nullcontext(scratch) as tmpdir:
                 streams = run_program(arguments, directory, mode, self.is_traced, tmpdir)
             try:
-                result = self._read_result(wedge, input_path, streams, uses_stdout_file)
+                result = self._read_result(wedge, input_path, streams, log)
                 if "report" in placeholders:
                     apply_report(self._read_file(directory / "report", streams), wedge)
             except (InvalidStreamError, InvalidDialsOutputError, msgspec.DecodeError) as error:
@@ -175,14 +155,13 @@ class _Command:
                 ) from None
         return result
 
-    def _read_result(self, wedge: Wedge, input_path: Path, streams: ProgramStreams, uses_stdout_file: bool) -> bytes:
+    def _read_result(self, wedge: Wedge, input_path: Path, streams: ProgramStreams, log: IndexamajigLog) -> bytes:
         has_output_path = "output" in _list_placeholders(self.template)
         if self.output_format == "dials":
             name = "output" if has_output_path else "scratch"
             return convert_dials_output(input_path.with_name(name), wedge, input_path)
-        is_file = has_output_path or uses_stdout_file
-        output = self._read_file(input_path.with_name("output"), streams) if is_file else bytes(streams.stdout)
-        return convert_stream(output, wedge, input_path) if self.output_format == "crystfel" else output
+        output = self._read_file(input_path.with_name("output"), streams) if has_output_path else bytes(streams.stdout)
+        return convert_stream(output, log, wedge, input_path) if self.output_format == "crystfel" else output
 
     def _read_file(self, path: Path, streams: ProgramStreams) -> bytes:
         program, name = self.template[0], path.name

@@ -9,7 +9,9 @@ import msgspec
 
 from wedgeline.formats import dials
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
+from wedgeline.formats.crystfel_log import IndexamajigLog
 from wedgeline.formats.dials import InvalidDialsOutputError
+from wedgeline.formats.reflection_table import TABLE_SUFFIXES, find_table_name, validate_table
 from wedgeline.protocol.records import format_numbers
 from wedgeline.worker.wedge import Wedge
 
@@ -44,8 +46,14 @@ def apply_report(content: bytes, wedge: Wedge) -> None:
         wedge.crystal_counts.update(report.crystal_counts)
 
 
-def convert_stream(output: bytes, wedge: Wedge, input_path: Path) -> bytes:
-    """Require one CrystFEL chunk for each frame, and return them in frame order."""
+def convert_stream(output: bytes, log: IndexamajigLog, wedge: Wedge, input_path: Path) -> bytes:
+    """Require one CrystFEL chunk for each frame and no image error, and return the chunks in frame order.
+
+    A peak proves that the search of its image succeeded. For an image without one, only the whole log does. If the
+    command has redirected the log, such a stream declares no frames, and so makes no frame a non-hit.
+    """
+    if log.first_error:
+        raise InvalidStreamError(f"its log has an image error: {log.first_error}")
     stream = parse_stream(output)
     first_frame = wedge.frame_range.start
     frame_numbers = {b"//%d" % (number - first_frame): number for number in wedge.frame_numbers}
@@ -60,7 +68,9 @@ def convert_stream(output: bytes, wedge: Wedge, input_path: Path) -> bytes:
         texts[number] = chunk.relabel(file_name.encode(), number + 1, b"//%d" % index)
     if missing_numbers := set(wedge.frame_numbers) - texts.keys():
         raise InvalidStreamError(f"frames {format_numbers(missing_numbers)} have no chunk")
-    wedge.processed_frames.update(texts)
+    has_whole_log = log.summarized_image_count >= len(stream.chunks)
+    if has_whole_log or not (stream.is_from_crystfel and any(chunk.has_no_peaks for chunk in stream.chunks)):
+        wedge.processed_frames.update(texts)
     if all(chunk.has_hit_flag for chunk in stream.chunks):
         wedge.hit_frames.update(frame_numbers[chunk.event] for chunk in stream.chunks if chunk.is_hit)
     wedge.counters["hits"] = sum(chunk.is_hit for chunk in stream.chunks)
@@ -84,12 +94,13 @@ def convert_dials_output(output_directory: Path, wedge: Wedge, input_path: Path)
         return wedge.locate_exported_image(first_frame + index)
 
     files = {"frames.json": msgspec.json.encode(outcomes)}
-    files |= {path.name: path.read_bytes() for path in output_directory.glob("*.refl")}
+    files |= {path.name: path.read_bytes() for suffix in TABLE_SUFFIXES for path in output_directory.glob(f"*{suffix}")}
     crystal_counts: Counter[int] = Counter()
     for path in output_directory.glob("*.expt"):
         files[path.name], image_indexes = dials.relabel_experiments(path, locate_image)
         if path.name.endswith(dials.INTEGRATED_SUFFIX):
-            dials.validate_reflections(path.with_suffix(".refl"))
+            table_name = find_table_name(path.name, files)
+            validate_table(table_name, files[table_name])
             crystal_counts.update(first_frame + index for index in image_indexes)
     frames = {
         name: {number for number, outcome in outcomes.items() if name in dials.OUTCOME_COUNTERS[outcome]}

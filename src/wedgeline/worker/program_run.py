@@ -6,12 +6,10 @@ Rules:
   of the program can add to it.
 - Files are read only after the end of both pipes, which a background process inherits unless it is a daemon. A result
   on the standard output needs only the end of that.
-- A program that needs a regular file as its standard output, as HDF5 does, gets one. That file is read like any other,
-  and only when no process of the slot has it open. It is refused if the program has reopened and truncated it.
+- A result on the standard output cannot change once it is written: see write_only_pipe.py.
 """
 
 import contextlib
-import glob
 import os
 import re
 import select
@@ -19,15 +17,16 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO
 
 from wedgeline.errors import WedgelineError
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE
-from wedgeline.worker.process_tree import find_process_tree
 from wedgeline.worker.shared_memory import SharedMemoryTracker, remove_shared_memory
 from wedgeline.worker.signal_tracer import SignalTracer
-from wedgeline.worker.stdout_file import StdoutFile, create_stdout_file
+from wedgeline.worker.write_only_pipe import can_override_permissions, create_write_only_pipe, drop_permission_override
 
 TRACKING_INTERVAL = 0.1  # Seconds between two checks of the program's shared memory and of the free space.
 EXIT_POLL_INTERVAL = 0.002
@@ -35,8 +34,12 @@ OPEN_STREAM_WARNING_DELAY = 10.0
 READ_SIZE = 1 << 20
 STDERR_TAIL_SIZE = 800  # The history of a wedge keeps 1,000 characters of a failure.
 MIN_FREE_BYTES = 64 << 10
-STDOUT_PATH_PATTERN = re.compile(r"/dev/stdout\b|/(?:dev|proc/self)/fd/1\b")
-PIPE_ERROR_PATTERN = re.compile(rf"seek|espipe|real path|{STDOUT_PATH_PATTERN.pattern}", re.IGNORECASE)
+MAX_LOG_LINE_SIZE = 1 << 16  # Of a longer line, the log reader may get only the end.
+PIPE_ERROR_PATTERN = re.compile(r"seek|espipe|permission denied|/dev/stdout|/fd/1\b", re.IGNORECASE)
+PIPE_ADVICE = (
+    "; the standard output is a pipe that cannot be read or sought, and a program that writes its result there does "
+    "not bypass file permissions as root: if that is the cause, write the result to {output}"
+)
 SOCKET_PATH_ERROR = b"AF_UNIX path too long"
 
 
@@ -48,14 +51,6 @@ class UntraceableProgramError(Exception):
     """The program cannot run under a `SignalTracer`."""
 
 
-class UnseekableOutputError(Exception):
-    """The program failed with an error that a pipe as its standard output may have caused."""
-
-
-class TruncatedOutputError(CommandError):
-    """The program reopened its standard output, a file, and truncated it."""
-
-
 class SocketPathError(CommandError):
     """The program failed after it reported that the path of a Unix socket is too long."""
 
@@ -63,18 +58,18 @@ class SocketPathError(CommandError):
 @dataclass(frozen=True)
 class OutputMode:
     keeps_stdout: bool  # The standard output is the result.
-    writes_files: bool  # The worker reads {output} or {report}.
+    needs_both_ends: bool  # The worker reads {output}, {report} or the log.
     merges_streams: bool  # The program prints its errors to the standard output, as DIALS does.
-    stdout_path: Path | None = None  # The file that is the standard output. Default: a pipe.
+    read_log: Callable[[bytes], None] | None = None  # Gets the whole lines of each stream that is not the result.
 
 
 class ProgramStreams:
-    def __init__(self, process: "subprocess.Popen[bytes]", mode: OutputMode, stdout_file: StdoutFile | None) -> None:
+    def __init__(self, stdout: IO[bytes], stderr: IO[bytes] | None, mode: OutputMode) -> None:
         self._mode = mode
-        self._stdout_file = stdout_file
-        self._stdout = process.stdout
-        self._stderr = process.stderr or process.stdout
-        self._pipes = {pipe.fileno(): pipe for pipe in (process.stdout, process.stderr) if pipe}
+        self._stdout = stdout
+        self._stderr = stderr or stdout
+        self._pipes = {pipe.fileno(): pipe for pipe in (stdout, stderr) if pipe}
+        self._partial_lines = dict.fromkeys(self._pipes, b"")
         self.stdout = bytearray()
         self._stderr_tail = b""
         self.has_socket_path_error = False  # Later tracebacks often displace it from the tail.
@@ -83,25 +78,22 @@ class ProgramStreams:
         poller = select.poll()
         for descriptor in self._pipes:
             poller.register(descriptor, select.POLLIN)
-        if self._stdout_file and self._stdout_file.event_descriptor is not None:
-            poller.register(self._stdout_file.event_descriptor, select.POLLIN)
-        poll_events = dict(poller.poll(1000 * (timeout if self._pipes else min(timeout, EXIT_POLL_INTERVAL))))
-        if self._stdout_file:
-            self._stdout_file.record_changes()
-        for descriptor in poll_events.keys() & self._pipes.keys():
+        for descriptor, _ in poller.poll(1000 * (timeout if self._pipes else min(timeout, EXIT_POLL_INTERVAL))):
             data, pipe = os.read(descriptor, READ_SIZE), self._pipes[descriptor]
             if pipe is self._stderr:
                 self.has_socket_path_error |= SOCKET_PATH_ERROR in self._stderr_tail + data
                 self._stderr_tail = (self._stderr_tail + data)[-STDERR_TAIL_SIZE:]
-            elif self._mode.keeps_stdout:
+            if pipe is self._stdout and self._mode.keeps_stdout:
                 self.stdout += data
+            elif self._mode.read_log:
+                lines, _, partial_line = (self._partial_lines[descriptor] + (data or b"\n")).rpartition(b"\n")
+                self._partial_lines[descriptor] = partial_line[-MAX_LOG_LINE_SIZE:]
+                self._mode.read_log(lines)
             if not data or len(self.stdout) > MAX_OBJECT_SIZE:
                 self._pipes.pop(descriptor).close()
 
     def has_ended(self) -> bool:
-        if self._stdout_file:
-            return not self._pipes and not _is_file_open(self._stdout_file.link_targets)
-        return not any(self._mode.writes_files or pipe is self._stdout for pipe in self._pipes.values())
+        return not any(self._mode.needs_both_ends or pipe is self._stdout for pipe in self._pipes.values())
 
     def format_tail(self) -> str:
         """Return the end of the program's standard error, as a suffix for a message."""
@@ -114,27 +106,33 @@ def run_program(
 ) -> ProgramStreams:
     environment = os.environ | {"TMPDIR": str(temporary_directory)}
     tracker, program = SharedMemoryTracker(directory), arguments[0]
+    drops_override = mode.keeps_stdout and can_override_permissions()
+
+    def prepare_process() -> None:
+        if drops_override:
+            drop_permission_override()
+        if tracer:
+            tracer.wait_until_attached()
+
     with (
         contextlib.closing(SignalTracer()) if is_traced else contextlib.nullcontext() as tracer,
-        create_stdout_file(mode.stdout_path) if mode.stdout_path else contextlib.nullcontext() as stdout_file,
+        create_write_only_pipe() as (stdout_read_end, stdout_write_end),
         subprocess.Popen(
             arguments,
             stdin=subprocess.DEVNULL,
-            stdout=stdout_file.file if stdout_file else subprocess.PIPE,
+            stdout=stdout_write_end,
             stderr=subprocess.STDOUT if mode.merges_streams else subprocess.PIPE,
             env=environment,
-            preexec_fn=tracer.wait_until_attached if tracer else None,
+            preexec_fn=prepare_process if tracer or drops_override else None,
         ) as process,
     ):
-        if stdout_file:
-            stdout_file.file.close()
-        streams = ProgramStreams(process, mode, stdout_file)
+        stdout_write_end.close()
+        streams = ProgramStreams(stdout_read_end, process.stderr, mode)
         try:
             was_disk_full = _wait_for_end(process, tracer, streams, tracker, directory)
         finally:
             if _poll_status(process, tracer) is None:
                 os.kill(process.pid, signal.SIGKILL)
-        was_truncated = stdout_file and process.returncode == 0 and stdout_file.was_truncated()
     status, tail = process.returncode, streams.format_tail()
     if status != 0 or (tracer and (tracer.needs_privileges or tracer.interruption)):
         remove_shared_memory(directory)
@@ -143,8 +141,8 @@ def run_program(
     # A process has only one tracer, so strace, gdb, PRoot and LeakSanitizer fail. Each names ptrace in its error.
     if tracer and (tracer.needs_privileges or (status != 0 and "ptrace" in tail.lower())):
         raise UntraceableProgramError
-    if status != 0 and mode.keeps_stdout and not mode.stdout_path and PIPE_ERROR_PATTERN.search(tail):
-        raise UnseekableOutputError
+    if mode.keeps_stdout and PIPE_ERROR_PATTERN.search(tail):
+        tail += PIPE_ADVICE
     if status > 0:
         error_type = SocketPathError if streams.has_socket_path_error else CommandError
         raise error_type(f"{program} exited with status {status}{tail}")
@@ -157,11 +155,6 @@ def run_program(
         )
     if was_disk_full:
         raise CommandError(f"{directory} was full while {program} ran, so its result may be partial and is discarded")
-    if was_truncated:
-        raise TruncatedOutputError(
-            f"{program} reopened its standard output and truncated what it had written, so its result may be partial "
-            "and is discarded; append with `>>`, or write the result to {output}"
-        )
     return streams
 
 
@@ -198,15 +191,6 @@ def _poll_status(process: "subprocess.Popen[bytes]", tracer: SignalTracer | None
         pid, status = os.waitpid(process.pid, os.WNOHANG)
         process.returncode = os.waitstatus_to_exitcode(status) if pid else None
     return process.returncode
-
-
-def _is_file_open(link_targets: set[str]) -> bool:
-    for pid in find_process_tree(os.getsid(0)):
-        for link in glob.glob(f"/proc/{pid}/fd/*"):
-            with contextlib.suppress(OSError):  # The descriptor was closed.
-                if os.readlink(link) in link_targets:
-                    return True
-    return False
 
 
 def _is_disk_full(directory: Path) -> bool:

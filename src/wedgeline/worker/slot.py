@@ -35,7 +35,8 @@ CLAIM_TIMEOUT = 10.0
 LATE_CLAIM_SECONDS = 2.0  # A short claim that takes longer shows a late registry, in which no lease expires.
 FAILURE_REPORT_TIMEOUT = 10.0  # How long a lease is still renewed after the attempt timeout.
 UNVERIFIED_RESULT_WARNING = (
-    "the processor marks hit_frames without processed_frames, so its results may omit frames: "
+    "the processor marks hit_frames without processed_frames, or --command redirects the log of indexamajig, "
+    "so its results may omit frames: "
     "`archive --keep hits` and `run reprocess --hits-only` keep every frame of their wedges"
 )
 

@@ -1,6 +1,5 @@
 """`worker --transform`: a function that replaces each image before the wedge file is written."""
 
-import dataclasses
 import functools
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -19,31 +18,6 @@ from wedgeline.worker.wedge import Wedge
 Transform = Callable[[Frame, Wedge], NDArray[Any]]
 
 
-class _TrackedFrame(Frame, frozen=True):
-    """Records the channels that a transform reads, whose invalid pixels reach its result."""
-
-    read_channels: set[str | None]
-
-    def __eq__(self, other: object) -> bool:
-        return isinstance(other, Frame) and (self.number, self.payload) == (other.number, other.payload)
-
-    def __ne__(self, other: object) -> bool:
-        return not self == other
-
-    def __hash__(self) -> int:
-        return hash(Frame(self.number, self.payload))
-
-    def __reduce__(self) -> tuple[type[Frame], tuple[int, bytes]]:
-        """Reads of a pickled or deep copy cannot be recorded, so every channel counts as read."""
-        self.read_channels.update(parse_image(self.payload).channels)
-        return Frame, (self.number, self.payload)
-
-    def to_array(self, channel: str | None = None) -> NDArray[Any]:
-        image = super().to_array(channel)
-        self.read_channels.add(channel)
-        return image
-
-
 @functools.lru_cache(maxsize=2)
 def describe_transformed_images(start: StartMessage | None) -> StartMessage:
     """The geometry and the pixel mask still apply. The valid range of the original values does not."""
@@ -53,28 +27,18 @@ def describe_transformed_images(start: StartMessage | None) -> StartMessage:
 
 
 def iter_transformed_frames(transform: Transform, wedge: Wedge) -> Iterator[Frame]:
-    """A pixel is invalid if it was in the first channel or one that `transform` reads, or is masked or not finite.
+    """A pixel is invalid if it is in any channel of its frame, or if `transform` returns it masked or not finite.
 
-    For a call that reads no channel, as with a cache, those of the earlier calls in `wedge` count, or else all.
+    Every channel counts, because the worker cannot know which of them a function has read.
     """
-    read_channels: set[str | None] = set()
-    wedge_channels: set[str | None] = set()
-
-    def track_frame(frame: Frame) -> Frame:
-        return _TrackedFrame(frame.number, frame.payload, read_channels)
-
-    tracked_wedge = dataclasses.replace(wedge, iter_frames=lambda: (track_frame(each) for each in wedge.iter_frames()))
     encoder = None
     for frame in wedge.iter_frames():
         is_valid = wedge.find_valid_pixels(frame.to_array())
         message = parse_image(frame.payload)
-        read_channels.clear()
-        result = transform(track_frame(frame), tracked_wedge)
-        wedge_channels |= read_channels
-        other_channels = set(message.channels) - {message.default_channel}
-        for channel in other_channels.intersection(read_channels or wedge_channels or other_channels):
+        for channel in set(message.channels) - {message.default_channel}:
             if (pixels := frame.to_array(channel)).shape == is_valid.shape:
                 is_valid &= wedge.find_valid_pixels(pixels, channel)
+        result = transform(frame, wedge)
         try:
             image = _mark_invalid_pixels(result, is_valid)
             encoder = encoder or ImageEncoder(ImageFormat(image.shape, image.dtype))

@@ -12,7 +12,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.data import BULK_READ_PRIORITY
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
-from wedgeline.protocol.records import pack_rows, unpack_rows
+from wedgeline.protocol.records import decode_bitmap, pack_rows, unpack_rows
 from wedgeline.worker import messages
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import WorkerSettings
@@ -44,11 +44,13 @@ def _create_grant(client: Client, run: Run, wedge_index: int) -> control.Grant:
     request = control.GetFrameTable(run.info.run_id, frame_numbers.start, len(frame_numbers))
     reply = client.registry.call(request, control.FrameTable)
     excluded_frames = get_gap_frames(status.excluded_frames) & BitMap(frame_numbers)
+    if reply.archived:  # As in a reprocessed run, the processor gets the frames that `archive --keep hits` has kept.
+        excluded_frames |= decode_bitmap(reply.archived.discarded_frames)
     rows = [row for row in unpack_rows(reply.table) if row[0] not in excluded_frames]
     frame_count = len(frame_numbers) - len(excluded_frames)
     if not frame_count:
         raise InvalidRequestError(
-            f"every frame of wedge {wedge_index} of run {run.name} is excluded; try another wedge"
+            f"every frame of wedge {wedge_index} of run {run.name} is excluded or discarded; try another wedge"
         )
     if len(rows) < frame_count:
         raise IncompleteRunError(
