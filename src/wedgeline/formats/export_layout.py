@@ -1,4 +1,8 @@
-"""The names of a run's files in an export or in the archive, and the marker that identifies an archive."""
+"""The names of a run's files in an export or in the archive, and the marker that identifies an archive.
+
+A *record file* holds frames, results, an attachment or a manifest, and is written once. A *derived file* is computed
+from the record files, and is replaced freely. docs/archive.md lists both kinds.
+"""
 
 import contextlib
 import os
@@ -6,6 +10,14 @@ import re
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
+from wedgeline.errors import PreconditionError
+
+DATA_DIRECTORY_NAME = "data"
+WEDGE_SUFFIX = ".h5"
+BATCH_SUFFIX = ".batch"
+MANIFEST_SUFFIX = ".json"
 MARKER_NAME = ".wedgeline-archive"
 MAX_MARKER_LENGTH = 256
 DRAFT_SUFFIX = ".draft"
@@ -46,6 +58,33 @@ def read_marker(archive_directory: Path) -> str:
         return ""
 
 
+def _list_names(directory: Path) -> list[str]:
+    try:
+        return os.listdir(directory)
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+
+
+def _list_files(directory: Path, suffix: str) -> list[Path]:
+    """Return the files in descending order of their names. A name with a leading dot is an unfinished file."""
+    names = (name for name in _list_names(directory) if name.endswith(suffix) and not name.startswith("."))
+    return [directory / name for name in sorted(names, reverse=True)]
+
+
+def list_run_names(path: Path) -> list[str]:
+    """Return the names of the runs that have a manifest in the directory `path`."""
+    names = (name.removesuffix("_manifests") for name in _list_names(path) if name.endswith("_manifests"))
+    return sorted(name for name in names if ExportLayout(path, name).list_manifest_paths())
+
+
+class StoredIdentity(msgspec.Struct, frozen=True):
+    """The keys of `RUN_run.json` that identify a run in every layout."""
+
+    run_id: int
+    creation_time: float
+    format_version: int | None = None  # None in a directory that needs `wedgeline migrate`.
+
+
 @dataclass(frozen=True)
 class ExportLayout:
     path: Path
@@ -77,9 +116,49 @@ class ExportLayout:
         """Otherwise they have the name, and can have the geometry, of the original run."""
         return self.data_name in (None, self.run_name)
 
+    @property
+    def manifest_directory(self) -> Path:
+        return self.path / f"{self.run_name}_manifests"
+
+    @property
+    def batch_directory(self) -> Path:
+        return self.path / f"{self.run_name}_results"
+
     def get_wedge_path(self, wedge_index: int) -> Path:
+        """Return the wedge's *primary path*, which results name. It is a record file or a link file."""
         return self.path / get_wedge_file_name(self.data_name or self.run_name, wedge_index)
 
+    def get_data_directory(self, wedge_index: int) -> Path:
+        """Return the directory of the wedge's other record files."""
+        return self.path / DATA_DIRECTORY_NAME / self.get_wedge_path(wedge_index).name.removesuffix(WEDGE_SUFFIX)
+
+    def list_data_paths(self, wedge_index: int) -> list[Path]:
+        """Return the files in the wedge's data directory, newest first."""
+        return _list_files(self.get_data_directory(wedge_index), WEDGE_SUFFIX)
+
+    def list_manifest_paths(self) -> list[Path]:
+        """Return the manifests, highest generation first."""
+        return _list_files(self.manifest_directory, MANIFEST_SUFFIX)
+
+    def list_batch_paths(self) -> list[Path]:
+        return _list_files(self.batch_directory, BATCH_SUFFIX)
+
     def list_wedge_indexes(self) -> list[int]:
-        pattern = re.compile(re.escape(self.data_name or self.run_name) + r"_data_([0-9]+)\.h5")
-        return sorted({int(match[1]) for match in map(pattern.fullmatch, os.listdir(self.path)) if match})
+        """Return the wedges that have a primary path or a data directory."""
+        pattern = re.compile(re.escape(self.data_name or self.run_name) + r"_data_([0-9]{6,10})\.h5")
+        names = os.listdir(self.path) + [name + WEDGE_SUFFIX for name in _list_names(self.path / DATA_DIRECTORY_NAME)]
+        return sorted({int(match[1]) for match in map(pattern.fullmatch, names) if match})
+
+    def read_identity(self) -> StoredIdentity | None:
+        """Return the run that `RUN_run.json` names, or None if that file is absent or cannot be decoded."""
+        try:
+            return msgspec.json.decode(self.description_path.read_bytes(), type=StoredIdentity)
+        except (FileNotFoundError, NotADirectoryError, msgspec.DecodeError, UnicodeDecodeError):
+            return None
+
+    def require_migrated(self) -> None:
+        """Raise `PreconditionError` if the run's files have the layout of a version before 0.4.0."""
+        if not self.list_manifest_paths() and (identity := self.read_identity()) and identity.format_version is None:
+            raise PreconditionError(
+                f"{self.path} was written by a version before 0.4.0; run `wedgeline migrate {self.path}`"
+            )

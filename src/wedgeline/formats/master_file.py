@@ -32,6 +32,7 @@ class FrameLists:
     is_frame_count_uncertain: bool = False  # Frames past `frame_count` may be lost.
     wedge_size: int = 0
     wedge_checksums: dict[int, int] = field(default_factory=dict)  # By wedge index. Empty up to version 0.3.1.
+    source_checksum: int | None = None  # Of the manifest and the wedge files from which it was derived.
 
     def has_wedge_rows(self, wedge_index: int, rows: set[Row]) -> bool:
         """Return whether `rows` are exactly those that the wedge's file had when the master file was written."""
@@ -69,4 +70,6 @@ def _read_group(group: h5py.Group) -> FrameLists:
     if "has_start_message" in group.attrs:
         lists.generation, lists.data_name = int(group.attrs["generation"]), group.attrs["data_name"]
         lists.has_start_message = bool(group.attrs["has_start_message"])
+    if "source_checksum" in group.attrs:
+        lists.source_checksum = int(group.attrs["source_checksum"])
     return lists

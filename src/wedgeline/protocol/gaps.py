@@ -12,6 +12,13 @@ def list_intervals(numbers: BitMap) -> list[tuple[int, int]]:
     return [(interval[0], interval[-1]) for interval in iter_ranges(numbers)]
 
 
+def get_interval_numbers(intervals: Iterable[tuple[int, int]]) -> BitMap:
+    numbers = BitMap()
+    for first, last in intervals:
+        numbers.add_range(first, last + 1)
+    return numbers
+
+
 def format_intervals(intervals: list[tuple[int, int]]) -> str:
     return format_ranges(range(first, last + 1) for first, last in intervals)
 

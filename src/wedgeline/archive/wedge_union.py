@@ -1,0 +1,118 @@
+"""What the record files of one wedge hold together, as read back from the disk."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from pyroaring import BitMap
+
+from wedgeline.client.archive_reader import restore_lost_rows
+from wedgeline.client.export_audit import read_intact_rows
+from wedgeline.formats.frame_metadata import MetadataTable
+from wedgeline.formats.nxmx import Channel
+from wedgeline.formats.wedge_file import FrameStub, WedgeContents, read_contents, read_stubs
+from wedgeline.protocol.records import Row
+
+FileVersion = tuple[int, int, int]  # The inode, the size and the modification time.
+
+
+def get_file_version(path: Path) -> FileVersion:
+    status = path.stat()
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def get_frame_numbers(rows: Iterable[Row]) -> BitMap:
+    return BitMap(row[0] for row in rows)
+
+
+@dataclass(frozen=True)
+class WedgeSummary:
+    """What the derived files need to know about a record file. It comes from the index, so a frame may be corrupt."""
+
+    path: Path
+    file_version: FileVersion
+    frame_numbers: range
+    channels: list[Channel]
+    frames: BitMap
+    image_frames: BitMap
+    stub_frames: BitMap
+    metadata: MetadataTable
+    rows_checksum: int
+
+    @classmethod
+    def create(cls, path: Path, file_version: FileVersion, contents: WedgeContents) -> "WedgeSummary":
+        return cls(
+            path,
+            file_version,
+            range(contents.first_frame, contents.first_frame + contents.frame_count),
+            contents.channels,
+            BitMap(contents.index["number"].tolist()),
+            BitMap(contents.image_frame_numbers),
+            BitMap(contents.stubs),
+            contents.metadata,
+            contents.compute_rows_checksum(),
+        )
+
+
+@dataclass(frozen=True)
+class RecordFile:
+    path: Path
+    file_version: FileVersion
+    rows: frozenset[Row]  # The frames whose bytes match their checksums.
+    stubs: list[FrameStub]
+    contents: WedgeContents | None  # None if the metadata is damaged. The number of a frame can then be wrong too.
+
+    @classmethod
+    def read(cls, path: Path) -> "RecordFile":
+        file_version = get_file_version(path)  # First, so that a concurrent write makes the version out of date.
+        rows, contents = read_intact_rows(path), read_contents(path)
+        stubs = list(contents.stubs.values()) if contents else read_stubs(path)
+        return cls(path, file_version, frozenset(rows), stubs, contents)
+
+    def holds_records(self, rows: Iterable[Row], stubs: Iterable[FrameStub]) -> bool:
+        """Return whether the file has each of `rows` intact, and each of `stubs` as a stub or as a whole frame."""
+        stub_rows = {stub.row for stub in stubs} - {stub.row for stub in self.stubs}
+        return self.rows.issuperset(rows) and self.rows.issuperset(stub_rows)
+
+    def supersedes(self, other: "RecordFile", frame_numbers: range) -> bool:
+        """Return whether `other` may be removed, because this file has all that `other` may hold.
+
+        That includes the frames which `other` lists but which cannot be read: the error can be transient, or a person
+        may be able to repair the file. A file whose index is damaged may hold any frame of `frame_numbers`.
+        """
+        if other.contents:
+            return self.holds_records(other.contents.rows, other.stubs)
+        return len(self.rows) >= len(frame_numbers) and self.holds_records(other.rows, other.stubs)
+
+
+@dataclass(frozen=True)
+class Wedge:
+    files: list[RecordFile]  # Those of the data directory, newest first, and then the primary path.
+    rows: frozenset[Row]
+    stubs: list[FrameStub]  # Of frames that are not in `rows`.
+
+    @classmethod
+    def create(cls, files: list[RecordFile], saved_rows: Sequence[Row] = ()) -> "Wedge":
+        """Return the union of `files`, with one version of each frame.
+
+        `saved_rows` are the registry's checksums. They decide between two versions, and otherwise the newer file does.
+        Only they can confirm the frames of a file whose metadata is damaged.
+        """
+        listed_rows = [row for file in reversed(files) if file.contents for row in _list_rows(file)]
+        saved_rows = restore_lost_rows(saved_rows, [*(row for file in files for row in _list_rows(file)), *listed_rows])
+        valid_rows = set({row[0]: row for row in (*listed_rows, *saved_rows)}.values())
+        rows = frozenset(row for file in files for row in file.rows & valid_rows)
+        stubs = {stub.number: stub for file in files for stub in file.stubs if stub.row in valid_rows}
+        return cls(files, rows, [stub for _, stub in sorted(stubs.items()) if stub.row not in rows])
+
+    @property
+    def frames(self) -> BitMap:
+        return get_frame_numbers(self.rows)
+
+    @property
+    def stub_frames(self) -> BitMap:
+        return BitMap(stub.number for stub in self.stubs)
+
+
+def _list_rows(file: RecordFile) -> list[Row]:
+    return [*(stub.row for stub in file.stubs), *file.rows]

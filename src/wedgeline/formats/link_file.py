@@ -1,0 +1,49 @@
+"""A link file: a derived file that reads like a wedge file, through HDF5 external links to another file.
+
+It is neither a hard link nor a symbolic link, because `cp` would write a backup through those into a last copy.
+"""
+
+from datetime import UTC, datetime
+from pathlib import Path
+
+from wedgeline.formats.frame_metadata import METADATA_PATH
+from wedgeline.formats.hdf5 import create_file, h5py
+from wedgeline.formats.link_stamp import append_stamp
+from wedgeline.formats.nxmx import Channel, get_channel_path, write_entry, write_times
+from wedgeline.formats.stream_v2 import StartMessage
+from wedgeline.formats.wedge_file import FRAMES_PATH
+
+
+def write_link_file(path: Path, target_name: str, source_checksum: int) -> None:
+    """Write a file that shows all of the wedge file `target_name`, which is relative to its final directory."""
+    with create_file(path) as file:
+        file["entry"] = h5py.ExternalLink(target_name, "/entry")
+    append_stamp(path, source_checksum)
+
+
+def write_geometry_link_file(
+    path: Path,
+    run_name: str,
+    start: StartMessage | None,
+    *,
+    target_name: str,
+    record_path: Path,
+    frame_numbers: range,
+    channels: list[Channel],
+    source_checksum: int,
+) -> None:
+    """Write a file with the geometry in `start`, and the frames of `target_name`, which leads to `record_path`."""
+    with h5py.File(record_path, "r", locking=False) as file:
+        has_metadata = METADATA_PATH in file
+    channel_paths = list(map(get_channel_path, range(len(channels))))
+    with create_file(path) as file:
+        for channel_path in channel_paths:  # `write_entry` must not set attributes through the links.
+            file.create_group(channel_path)
+        write_entry(file, run_name, channels, start)
+        if channels:
+            write_times(file, start, frame_numbers, datetime.fromtimestamp(record_path.stat().st_mtime, UTC))
+        for channel_path in channel_paths:
+            del file[channel_path]
+        for link_path in (*channel_paths, FRAMES_PATH, *([METADATA_PATH] if has_metadata else [])):
+            file[link_path] = h5py.ExternalLink(target_name, link_path)
+    append_stamp(path, source_checksum)

@@ -1,0 +1,78 @@
+"""The manifest of a run directory: the run's descriptor, and what its record files cannot say about it.
+
+Each version is a file of its own, whose name starts with its generation. The intact file with the highest generation
+counts, so copying a backup over the directory never brings back an earlier state.
+"""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from wedgeline.errors import StorageError
+from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.file_checksum import ChecksumState
+from wedgeline.formats.json_checksum import verify_json_checksum
+from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.protocol.limits import validate_name
+from wedgeline.protocol.status import Gap
+
+FORMAT_VERSION = 1
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+    """An interval is a pair of the first and the last number, inclusive."""
+
+    format_version: int = FORMAT_VERSION
+    descriptor: RunDescriptor
+    generation: int = 0
+    data_name: str = ""  # The run after which the wedge files are named. `RunDirectory` sets this and the next.
+    file_wedge_size: int = 0  # The number of frames in a wedge file.
+    frame_count: int = 0  # For an open run, one more than the highest known frame number.
+    is_finished: bool = False
+    finish_reason: str | None = None
+    is_frame_count_uncertain: bool = False  # Frames from `frame_count` on may have been sent.
+    gaps: list[Gap] = []  # Frames that were never saved.
+    lost_frames: list[Gap] = []  # Saved frames that the cluster could not supply.
+    earlier_frames: list[Gap] = []  # Frames that were released into an earlier archive, which `reason` names.
+    excluded_frames: list[Gap] = []
+    discarded_frames: list[tuple[int, int]] = []
+    accepted_wedges: list[tuple[int, int]] = []  # The wedges that are known to have an accepted result.
+
+    def describes_run(self, descriptor: RunDescriptor) -> bool:
+        return (self.descriptor.registry_id, self.descriptor.run_id) == (descriptor.registry_id, descriptor.run_id)
+
+
+class _Versioned(msgspec.Struct):
+    format_version: int
+
+
+def iter_manifests(layout: ExportLayout) -> Iterator[tuple[Path, Manifest]]:
+    """Yield the intact manifests, highest generation first."""
+    seen_paths: set[Path] = set()
+    paths = layout.list_manifest_paths()
+    while paths:
+        seen_paths.add(path := paths.pop(0))
+        try:
+            payload = path.read_bytes()
+        except FileNotFoundError:  # A writer has published a successor since the listing.
+            paths = [each for each in layout.list_manifest_paths() if each not in seen_paths]
+            continue
+        if verify_json_checksum(payload) is ChecksumState.VALID:
+            yield path, _decode_manifest(path, payload)
+
+
+def read_manifest(layout: ExportLayout) -> Manifest | None:
+    return next((manifest for _, manifest in iter_manifests(layout)), None)
+
+
+def _decode_manifest(path: Path, payload: bytes) -> Manifest:
+    try:
+        if (version := msgspec.json.decode(payload, type=_Versioned).format_version) != FORMAT_VERSION:
+            raise StorageError(f"{path} has format version {version}, expected {FORMAT_VERSION}; upgrade wedgeline")
+        manifest = msgspec.json.decode(payload, type=Manifest)
+    except msgspec.DecodeError as error:
+        raise StorageError(f"{path} is not a valid manifest: {error}") from None
+    manifest.descriptor.validate_names()
+    validate_name("run name", manifest.data_name)
+    return manifest
